@@ -6,11 +6,11 @@ package events
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
@@ -24,7 +24,7 @@ const (
 // StoredEvent is an event with its identity.
 type StoredEvent struct {
 	roster.Event
-	// RosterKey is the meeting ID, which a slash and a lesson ID may follow.
+	// RosterKey is a result of lesson.FormatKey, or FleetID.
 	RosterKey string
 	// RosterVersion and Index, the position within the commit, order and identify a roster's events.
 	// Both stay the same after a restore. For KindChanged, RosterVersion is only a store version.
@@ -39,7 +39,7 @@ type StoredEvent struct {
 
 // GetMeetingID returns the event's meeting ID, or FleetID.
 func (e *StoredEvent) GetMeetingID() string {
-	meetingID, _, _ := strings.Cut(e.RosterKey, "/")
+	meetingID, _ := lesson.ParseKey(e.RosterKey)
 	return meetingID
 }
 

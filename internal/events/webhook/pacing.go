@@ -15,7 +15,7 @@ const (
 	minBatchBytes = 256
 )
 
-// pacer decides the size of the webhook's next request, the pause before it, and which events are set aside.
+// pacer decides the size of the webhook's next request, and the pause before it.
 //
 // Receivers refuse a large body in many ways: with 413, 400 or 500, by a reset or by a timeout. A body
 // is therefore halved if it fails twice, which also isolates an event that the receiver rejects. Halving
@@ -23,14 +23,11 @@ const (
 type pacer struct {
 	batchBytes    int
 	retryInterval time.Duration
-	// failureCount counts the failures since the last success or the last event that was set aside.
-	failureCount int
-	// hasSetAside means that an event, and not the size, has caused the last failures.
-	hasSetAside bool
+	failureCount  int
 }
 
-// recordFailure returns the pause before the next request, and whether the body's only event is rejected.
-func (p *pacer) recordFailure(cause error, bodyBytes, eventCount int) (pause time.Duration, isRejected bool) {
+// recordFailure returns the pause before the next request, and whether the body's only event may be the cause.
+func (p *pacer) recordFailure(cause error, bodyBytes, eventCount int) (pause time.Duration, isIsolated bool) {
 	refusal := &statusError{}
 	errors.As(cause, &refusal)
 	if !refusal.isThrottling() {
@@ -38,20 +35,15 @@ func (p *pacer) recordFailure(cause error, bodyBytes, eventCount int) (pause tim
 			p.batchBytes = bodyBytes / 2
 		}
 	}
-	if refusal.mayConcernBody() {
+	isIsolated = refusal.mayConcernBody() && eventCount == 1 && p.failureCount > 1
+	if refusal.mayConcernBody() && !isIsolated {
 		// The search for the event needs no backoff: it ends after about ten requests.
-		if eventCount > 1 || p.failureCount == 1 {
-			return refusal.retryAfter, false
-		}
-		isRejected, p.hasSetAside, p.failureCount = true, true, 0
+		return refusal.retryAfter, false
 	}
 	p.retryInterval = min(max(2*p.retryInterval, minRetryInterval), maxRetryInterval)
-	return max(p.retryInterval, refusal.retryAfter), isRejected
+	return max(p.retryInterval, refusal.retryAfter), isIsolated
 }
 
 func (p *pacer) recordSuccess() {
-	if p.hasSetAside {
-		p.batchBytes = maxBatchBytes
-	}
 	*p = pacer{batchBytes: min(max(p.batchBytes+p.batchBytes/8, minBatchBytes), maxBatchBytes)}
 }

@@ -3,12 +3,33 @@ package webhook
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 )
 
-// retrySchedule paces the further attempts of all rejected events, so that an event that was set aside during an outage needs no operator.
+// probeReceiver tells a rejected event from an outage, by posting one of the later events. The choice is random, because those may be rejected too.
+func (s *Sender) probeReceiver(ctx context.Context, laterEvents []eventdb.QueuedEvent) (time.Duration, error) {
+	body, batch := encodeBatch(laterEvents[rand.N(len(laterEvents)):], 0)
+	refusal, err := s.postEvents(ctx, body, 1)
+	if err == nil {
+		s.probedID = batch[0].ID
+		return 0, nil
+	}
+	if !refusal.isThrottling() {
+		s.suspect.ID = ""
+	}
+	return s.pauseOrResign(s.pacer.retryInterval, refusal, 1)
+}
+
+func (s *Sender) setSuspectAside(ctx context.Context, event eventdb.QueuedEvent) error {
+	s.suspect.ID, s.pacer, s.failureStartTime = "", pacer{batchBytes: maxBatchBytes}, time.Time{}
+	s.retry.restart()
+	return s.tables.SetAside(ctx, event, s.suspect.StatusCode)
+}
+
+// retrySchedule paces the further attempts of all rejected events, so that an event that was set aside after a transient failure needs no operator.
 type retrySchedule struct {
 	// mayHaveWork makes the next step read the rejected events.
 	mayHaveWork bool
@@ -47,9 +68,5 @@ func (s *Sender) retryRejected(ctx context.Context, isIdle bool) (time.Duration,
 	}
 	s.retry.postpone()
 	err = s.tables.RecordRejection(ctx, event.ID, cmp.Or(refusal.statusCode, event.StatusCode))
-	// If nothing has succeeded since the rejection, the receiver may be refusing this gateway.
-	if err == nil && !s.failureStartTime.IsZero() && time.Since(s.failureStartTime) >= s.failureTimeout {
-		err = errResigned
-	}
 	return max(refusal.retryAfter, minRetryInterval), err
 }

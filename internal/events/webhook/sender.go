@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -62,6 +63,10 @@ type Sender struct {
 
 	pacer pacer
 	retry retrySchedule
+	// suspect is the backlog's first event if the receiver has just refused it alone.
+	suspect eventdb.RejectedEvent
+	// probedID names an event of the backlog that the receiver has accepted ahead of its turn, or is empty.
+	probedID string
 	// failureStartTime is when the first of consecutive failed requests was sent, or zero.
 	failureStartTime       time.Time
 	reportTime, recordTime time.Time
@@ -96,6 +101,7 @@ func (s *Sender) Run(ctx context.Context) {
 
 func (s *Sender) runTerm(ctx context.Context) (err error) {
 	s.failureStartTime, s.reportTime, s.recordTime = time.Time{}, time.Time{}, time.Time{}
+	s.suspect.ID, s.probedID = "", ""
 	for pause := time.Duration(0); err == nil && clock.Sleep(ctx, pause); {
 		stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
 		pause, err = s.runStep(stepContext)
@@ -145,6 +151,18 @@ func (s *Sender) reportBacklog(ctx context.Context, backlog []eventdb.QueuedEven
 }
 
 func (s *Sender) deliverBatch(ctx context.Context, backlog []eventdb.QueuedEvent) (time.Duration, error) {
+	probedIndex := slices.IndexFunc(backlog, func(event eventdb.QueuedEvent) bool { return event.ID == s.probedID })
+	switch isSuspect := backlog[0].ID == s.suspect.ID; {
+	case probedIndex == 0:
+		s.probedID = ""
+		return 0, s.tables.ConfirmDelivery(ctx, backlog[:1])
+	case isSuspect && probedIndex > 0:
+		return 0, s.setSuspectAside(ctx, backlog[0])
+	case isSuspect && len(backlog) > 1:
+		return s.probeReceiver(ctx, backlog[1:])
+	case probedIndex > 0:
+		backlog = backlog[:probedIndex]
+	}
 	// If each request times out, halving takes minutes to reach one event. The last request before failureTimeout therefore has only one.
 	requestTime, batchBytes := time.Now(), s.pacer.batchBytes
 	if !s.failureStartTime.IsZero() && requestTime.Sub(s.failureStartTime) >= s.failureTimeout-requestTimeout {
@@ -152,29 +170,32 @@ func (s *Sender) deliverBatch(ctx context.Context, backlog []eventdb.QueuedEvent
 	}
 	body, batch := encodeBatch(backlog, batchBytes)
 	refusal, err := s.postEvents(ctx, body, len(batch))
-	if err == nil {
+	if s.suspect.ID = ""; err == nil {
 		s.pacer.recordSuccess()
 		return 0, s.tables.ConfirmDelivery(ctx, batch)
 	}
-	pause, isRejected := s.pacer.recordFailure(err, len(body), len(batch))
-	if isRejected {
-		s.retry.restart()
-		if err := s.tables.SetAside(ctx, batch[0], refusal.statusCode); err != nil {
-			return 0, err
-		}
+	pause, isIsolated := s.pacer.recordFailure(err, len(body), len(batch))
+	if s.failureStartTime = cmp.Or(s.failureStartTime, requestTime); isIsolated && (len(backlog) > 1 || probedIndex > 0) {
+		s.suspect = eventdb.RejectedEvent{ID: batch[0].ID, StatusCode: refusal.statusCode}
+		return refusal.retryAfter, nil
 	}
+	return s.pauseOrResign(pause, refusal, len(batch))
+}
+
+// pauseOrResign ends a step whose request of eventCount events has failed.
+func (s *Sender) pauseOrResign(backoff time.Duration, refusal *statusError, eventCount int) (time.Duration, error) {
 	if refusal.isThrottling() || refusal.retryAfter > 0 {
 		// A successor would not know the pause.
 		s.failureStartTime = time.Time{}
-		return pause, nil
+		return max(backoff, refusal.retryAfter), nil
 	}
-	s.failureStartTime = cmp.Or(s.failureStartTime, requestTime)
+	s.failureStartTime = cmp.Or(s.failureStartTime, time.Now())
 	remainingTime := s.failureTimeout - time.Since(s.failureStartTime)
-	if remainingTime <= 0 && len(batch) == 1 {
+	if remainingTime <= 0 && eventCount == 1 {
 		return 0, errResigned
 	}
 	// The backoff must not postpone the resignation.
-	return min(pause, max(remainingTime, minRetryInterval)), nil
+	return min(backoff, max(remainingTime, minRetryInterval)), nil
 }
 
 // postEvents sends and counts one request. refusal has the zero value unless the receiver has answered with an error.

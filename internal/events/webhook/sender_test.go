@@ -145,16 +145,36 @@ func TestRejectedEventIsSetAsideAndResent(t *testing.T) {
 	}
 }
 
-func TestEventsThatAnOutageSetsAsideNeedNoOperator(t *testing.T) {
-	f, statusCode := newFixture(t), &atomic.Int32{}
-	statusCode.Store(http.StatusInternalServerError)
-	sender := f.newSender(func(http.Header, string) int { return int(statusCode.Load()) })
+func TestOutageSetsNoEventAside(t *testing.T) {
+	f := newFixture(t)
+	sender := f.newSender(answerWith(http.StatusInternalServerError))
+	sender.failureTimeout = time.Hour
 	f.queueEvents(3)
+	for range 20 {
+		_, err := sender.runStep(t.Context())
+		require.NoError(t, err)
+	}
+	backlogCount, err := f.tables.CountBacklog(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, 3, backlogCount)
+}
+
+func TestEventsThatRateLimitedReceiverRejectsAreRetriedWithoutOperator(t *testing.T) {
+	f, isRepaired, requestCount := newFixture(t), &atomic.Bool{}, &atomic.Int32{}
+	sender := f.newSender(func(_ http.Header, body string) int {
+		switch {
+		case requestCount.Add(1)%2 == 0:
+			return http.StatusTooManyRequests
+		case !isRepaired.Load() && (strings.Contains(body, `"s0"`) || strings.Contains(body, `"s1"`)):
+			return http.StatusUnprocessableEntity
+		}
+		return http.StatusOK
+	})
+	f.queueEvents(30)
+	f.runSteps(sender, 200, 28)
+	isRepaired.Store(true)
 	eventstest.StartWorker(t, sender.Run)
-	require.Eventually(t, func() bool { return testutil.ToFloat64(sender.metrics.rejectedCount) == 3 }, testTimeout, testInterval)
-	statusCode.Store(http.StatusOK)
-	f.waitForEvents(3)
-	require.Eventually(t, func() bool { return testutil.ToFloat64(sender.metrics.rejectedCount) == 0 }, testTimeout, testInterval)
+	f.waitForEvents(30)
 }
 
 func TestRateLimitKeepsBatchSizeAndSetsPause(t *testing.T) {
