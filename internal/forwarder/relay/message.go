@@ -38,8 +38,8 @@ const MaxRepairCount = 64
 const (
 	headerBytes    = 15
 	mediaBytes     = 14
-	subscribeBytes = 6
-	statusBytes    = 12
+	subscribeBytes = 14
+	statusBytes    = 24
 )
 
 // The flags of a KindMedia message.
@@ -75,7 +75,6 @@ type Subscription struct {
 	// KeyframeEnd is one more than the sequence number of the newest keyframe downstream, or zero.
 	KeyframeEnd uint32
 	// KeyframeRecoveryDelay is the time until every viewer of a screen downstream can take another keyframe.
-	// Zero is not encoded, and earlier releases ignore it.
 	KeyframeRecoveryDelay time.Duration
 }
 
@@ -90,7 +89,7 @@ type Message struct {
 	Subscription Subscription
 	ClockMapping rtcppacket.ClockMapping
 	// NextSequence, in KindStatus, follows the newest entry of a screen's log on the publisher's loop, as of NextSequenceAge ago.
-	// It is zero if the sender does not know it, and from a release that omits it. A NextSequenceAge of zero is not encoded.
+	// It is zero if the sender does not know it.
 	NextSequence    uint32
 	NextSequenceAge time.Duration
 	Sequences       []uint32
@@ -116,15 +115,10 @@ func (m *Message) Append(buffer []byte, now time.Duration) []byte {
 	case KindSubscribe:
 		buffer = append(buffer, m.Subscription.LayerCount, byte(m.Subscription.KeyframePriority))
 		buffer = order.AppendUint32(buffer, m.Subscription.KeyframeEnd)
-		if delay := m.Subscription.KeyframeRecoveryDelay; delay > 0 {
-			buffer = order.AppendUint64(buffer, uint64(delay))
-		}
+		buffer = order.AppendUint64(buffer, uint64(m.Subscription.KeyframeRecoveryDelay))
 	case KindStatus:
 		buffer = order.AppendUint32(order.AppendUint64(buffer, m.ClockMapping.NTPTime), m.ClockMapping.Timestamp)
-		buffer = order.AppendUint32(buffer, m.NextSequence)
-		if m.NextSequenceAge > 0 {
-			buffer = order.AppendUint64(buffer, uint64(m.NextSequenceAge))
-		}
+		buffer = order.AppendUint64(order.AppendUint32(buffer, m.NextSequence), uint64(m.NextSequenceAge))
 	case KindRepair:
 		for _, sequence := range m.Sequences {
 			buffer = order.AppendUint32(buffer, sequence)
@@ -160,18 +154,10 @@ func (m *Message) Parse(encoded []byte, now time.Duration) error {
 		}
 	case m.Kind == KindSubscribe && len(body) >= subscribeBytes &&
 		body[0] <= packetlog.LayerCount && keyframe.Priority(body[1]) <= keyframe.PriorityUrgent:
-		m.Subscription = Subscription{body[0], keyframe.Priority(body[1]), order.Uint32(body[2:]), 0}
-		if len(body) >= subscribeBytes+8 {
-			m.Subscription.KeyframeRecoveryDelay = time.Duration(order.Uint64(body[subscribeBytes:]))
-		}
+		m.Subscription = Subscription{body[0], keyframe.Priority(body[1]), order.Uint32(body[2:]), time.Duration(order.Uint64(body[6:]))}
 	case m.Kind == KindStatus && len(body) >= statusBytes:
 		m.ClockMapping = rtcppacket.ClockMapping{NTPTime: order.Uint64(body), Timestamp: order.Uint32(body[8:])}
-		if m.NextSequence = 0; len(body) >= statusBytes+4 {
-			m.NextSequence = order.Uint32(body[statusBytes:])
-		}
-		if m.NextSequenceAge = 0; len(body) >= statusBytes+12 {
-			m.NextSequenceAge = time.Duration(order.Uint64(body[statusBytes+4:]))
-		}
+		m.NextSequence, m.NextSequenceAge = order.Uint32(body[12:]), time.Duration(order.Uint64(body[16:]))
 	case m.Kind == KindRepair && len(body) <= 4*MaxRepairCount:
 		for m.Sequences = m.Sequences[:0]; len(body) >= 4; body = body[4:] {
 			m.Sequences = append(m.Sequences, order.Uint32(body))
