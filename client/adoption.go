@@ -13,7 +13,7 @@ func (m *mediaConnection) applyAdopt(now time.Duration, adopt *signaling.Adopt) 
 	if previous == nil || m.lastAdoptableID != m.lastTransportID || int(adopt.TransportID) != int(m.lastTransportID)+1 || !m.meeting.isAssigned(adopt.Forwarder) {
 		return
 	}
-	description := remoteDescription{extensionIDs: previous.description.extensionIDs}
+	description := remoteDescription{extensionIDs: previous.description.extensionIDs, payloadTypes: adopt.PayloadTypes}
 	description.credentials.UsernameFragment, description.credentials.Password = adopt.ICEUfrag, adopt.ICEPassword
 	for _, candidate := range adopt.Candidates {
 		if address, err := netip.ParseAddr(candidate.Address); err == nil && candidate.Protocol == "udp" {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"time"
 
 	"github.com/pion/rtcp"
 	"github.com/stretchr/testify/require"
@@ -100,4 +101,31 @@ func TestPublishToPreviousForwarderUntilPlannedSuccessorAnswers(t *testing.T) {
 	h.publishKeyframeAndAudio()
 	require.NotEmpty(t, successor.uplinkPackets)
 	require.Len(t, old.uplinkPackets, oldPacketCount)
+}
+
+func TestAdoptedUplinkUsesNewPayloadTypesAndAnswersReferenceTime(t *testing.T) {
+	h, first := startConnected(t)
+	successor, adopt := h.addSuccessor(first, 2, 2)
+	adopt.PayloadTypes = map[uint32]uint32{vp9PayloadType: 127, rtxPayloadType: 126, opusPayloadType: 125}
+	h.receive(&signaling.ServerMessage{Assignment: buildAssignment(2, 2), Adopt: adopt})
+	h.advanceTime(testRoundTripTime)
+	h.publishKeyframeAndAudio()
+	forwarderSSRC := signaling.GetAdoptedSSRCBase(2) + 1
+	successor.sendRTCP(&rtcp.ExtendedReport{SenderSSRC: forwarderSSRC, Reports: []rtcp.ReportBlock{&rtcp.ReceiverReferenceTimeReportBlock{NTPTimestamp: 7 << 16}}})
+	for range 10 {
+		h.publishKeyframeAndAudio()
+		h.advanceTime(50 * time.Millisecond)
+	}
+	cameraSSRC := getUplinkSSRC(signaling.SourceCamera)
+	expectedTypes := map[uint32]uint8{cameraSSRC: 127, cameraSSRC + 1: 126, getUplinkSSRC(signaling.SourceMicrophone): 125}
+	require.NotEmpty(t, successor.uplinkPackets)
+	for _, packet := range successor.uplinkPackets {
+		require.Equal(t, expectedTypes[packet.SSRC], packet.PayloadType)
+	}
+	replies := takeRTCP[*rtcp.ExtendedReport](successor)
+	require.Len(t, replies, 2, "the microphone and the camera answer once each")
+	for _, reply := range replies {
+		report := reply.Reports[0].(*rtcp.DLRRReportBlock).Reports[0]
+		require.Equal(t, []uint32{forwarderSSRC, 7}, []uint32{report.SSRC, report.LastRR})
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/pion/rtcp"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
 	"github.com/galewood-learning/galemeet/internal/media/twcc"
 	"github.com/galewood-learning/galemeet/internal/transport/srtp"
 )
@@ -90,6 +91,13 @@ func (r *receiver) acceptRTCPIndex(ssrc, index uint32) bool {
 func (s *sender) handleRTCPPacket(now time.Duration, packet []byte) {
 	if twcc.IsFeedback(packet) {
 		s.handleTransportFeedback(now, packet)
+		return
+	}
+	if report, _, _ := rtcppacket.SplitCompound(packet); report.Kind == rtcppacket.KindReferenceTime {
+		s.audio.referenceTime = &referenceTime{report.MediaSSRC, report.GetReferenceTime(), now}
+		for index := range s.video {
+			s.video[index].referenceTime = s.audio.referenceTime
+		}
 		return
 	}
 	parsed, err := rtcp.Unmarshal(packet)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -101,6 +102,12 @@ type remoteDescription struct {
 	fingerprint  dtls.Fingerprint
 	candidates   []netip.AddrPort
 	extensionIDs rtpheader.ExtensionIDs
+	// payloadTypes is signaling.Adopt.PayloadTypes, or nil.
+	payloadTypes map[uint32]uint32
+}
+
+func (r *remoteDescription) getUplinkPayloadType(offered uint32) uint8 {
+	return uint8(cmp.Or(r.payloadTypes[offered], offered))
 }
 
 func parseAnswerSDP(text string) (remoteDescription, error) {

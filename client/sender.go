@@ -4,11 +4,10 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/pion/rtcp"
-
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/media/allocation"
 	"github.com/galewood-learning/galemeet/internal/media/congestion"
+	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 	"github.com/galewood-learning/galemeet/internal/transport/srtp"
 )
@@ -36,10 +35,19 @@ type rtpStream struct {
 	packetCount, octetCount uint32
 	// lastTimestampTime is when the frame with lastTimestamp was published.
 	lastTimestampTime time.Duration
+	// referenceTime is answered by the next sender report, unless it is nil.
+	referenceTime *referenceTime
 }
 
-func (m *mediaConnection) newRTPStream(ssrc uint32, payloadType uint8) rtpStream {
-	return rtpStream{ssrc: ssrc, payloadType: payloadType, nextIndex: 1 + m.random.Uint64N(1<<14)}
+// referenceTime is a forwarder's receiver reference time (RFC 3611 section 4.4).
+type referenceTime struct {
+	ssrc        uint32
+	ntpTime     uint64
+	arrivalTime time.Duration
+}
+
+func (t *transport) newRTPStream(ssrc, offeredType uint32) rtpStream {
+	return rtpStream{ssrc: ssrc, payloadType: t.description.getUplinkPayloadType(offeredType), nextIndex: 1 + t.media.random.Uint64N(1<<14)}
 }
 
 func (r *rtpStream) isActive(now time.Duration) bool {
@@ -69,10 +77,10 @@ func (t *transport) getSender(now time.Duration) *sender {
 		return t.sender
 	}
 	s := &sender{transport: t, pacingDeadline: never, reportDeadline: never}
-	s.audio = t.media.newRTPStream(getUplinkSSRC(signaling.SourceMicrophone), opusPayloadType)
+	s.audio = t.newRTPStream(getUplinkSSRC(signaling.SourceMicrophone), opusPayloadType)
 	for index := range s.video {
 		stream, ssrc := &s.video[index], getUplinkSSRC(signaling.SourceCamera+signaling.SourceKind(index))
-		stream.rtpStream, stream.rtx = t.media.newRTPStream(ssrc, vp9PayloadType), t.media.newRTPStream(ssrc+1, rtxPayloadType)
+		stream.rtpStream, stream.rtx = t.newRTPStream(ssrc, vp9PayloadType), t.newRTPStream(ssrc+1, rtxPayloadType)
 		stream.firstIndex, stream.pictureID = stream.nextIndex, uint16(t.media.random.Uint32())
 	}
 	publisher := t.media.getPublisher()
@@ -257,12 +265,17 @@ func (s *sender) sendSenderReport(now time.Duration, stream *rtpStream, clockRat
 	if !stream.isActive(now) {
 		return false
 	}
-	s.transport.sendRTCPPacket(&rtcp.SenderReport{
-		SSRC:        stream.ssrc,
-		NTPTime:     uint64(now/time.Second)<<32 | uint64(now%time.Second)<<32/uint64(time.Second),
-		RTPTime:     stream.lastTimestamp + uint32((now-stream.lastTimestampTime).Microseconds()*clockRate/1e6),
-		PacketCount: stream.packetCount,
-		OctetCount:  stream.octetCount,
-	})
+	mapping := rtcppacket.ClockMapping{
+		NTPTime:   rtcppacket.ConvertToNTP(now),
+		Timestamp: stream.lastTimestamp + uint32((now-stream.lastTimestampTime).Microseconds()*clockRate/1e6),
+	}
+	buffer := datagramBuffers.Get().(*datagramBuffer)
+	compound := rtcppacket.AppendSenderReport(buffer[:0], stream.ssrc, mapping, stream.packetCount, stream.octetCount)
+	if reference := stream.referenceTime; reference != nil {
+		compound = rtcppacket.AppendReferenceTimeReply(compound, stream.ssrc, reference.ssrc, reference.ntpTime, now-reference.arrivalTime)
+		stream.referenceTime = nil
+	}
+	s.transport.sendRTCP(compound)
+	datagramBuffers.Put(buffer)
 	return true
 }

@@ -906,16 +906,10 @@ type Association struct {
 	// A recent transport-wide sequence number of the downlink.
 	TransportSequence uint32               `protobuf:"varint,2,opt,name=transport_sequence,json=transportSequence,proto3" json:"transport_sequence,omitempty"`
 	Parameters        *TransportParameters `protobuf:"bytes,3,opt,name=parameters,proto3" json:"parameters,omitempty"`
-	// For each uplink SSRC, one more than a recently accepted SRTP index. A successor rejects all lower indexes.
-	NextUplinkIndexes map[uint32]uint64 `protobuf:"bytes,4,rep,name=next_uplink_indexes,json=nextUplinkIndexes,proto3" json:"next_uplink_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The clock of each uplink SSRC that is being sent. A successor also rejects what was captured before the adoption began.
-	UplinkClocks map[uint32]*UplinkClock `protobuf:"bytes,5,rep,name=uplink_clocks,json=uplinkClocks,proto3" json:"uplink_clocks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Only in Admit: the time since the gateway received the association.
-	AgeMs uint64 `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	// Only in Admit: the assignment still has the previous forwarder, which may therefore still request repairs.
-	IsPredecessorAssigned bool `protobuf:"varint,7,opt,name=is_predecessor_assigned,json=isPredecessorAssigned,proto3" json:"is_predecessor_assigned,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// signaling.Adopt.PayloadTypes. It is empty for the transport that made the handshake.
+	UplinkPayloadTypes map[uint32]uint32 `protobuf:"bytes,8,rep,name=uplink_payload_types,json=uplinkPayloadTypes,proto3" json:"uplink_payload_types,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Association) Reset() {
@@ -969,86 +963,11 @@ func (x *Association) GetParameters() *TransportParameters {
 	return nil
 }
 
-func (x *Association) GetNextUplinkIndexes() map[uint32]uint64 {
+func (x *Association) GetUplinkPayloadTypes() map[uint32]uint32 {
 	if x != nil {
-		return x.NextUplinkIndexes
+		return x.UplinkPayloadTypes
 	}
 	return nil
-}
-
-func (x *Association) GetUplinkClocks() map[uint32]*UplinkClock {
-	if x != nil {
-		return x.UplinkClocks
-	}
-	return nil
-}
-
-func (x *Association) GetAgeMs() uint64 {
-	if x != nil {
-		return x.AgeMs
-	}
-	return 0
-}
-
-func (x *Association) GetIsPredecessorAssigned() bool {
-	if x != nil {
-		return x.IsPredecessorAssigned
-	}
-	return false
-}
-
-type UplinkClock struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The RTP timestamp of the newest packet.
-	Timestamp uint32 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// The time since that packet would have arrived without queueing.
-	AgeMs         uint32 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *UplinkClock) Reset() {
-	*x = UplinkClock{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *UplinkClock) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*UplinkClock) ProtoMessage() {}
-
-func (x *UplinkClock) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use UplinkClock.ProtoReflect.Descriptor instead.
-func (*UplinkClock) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *UplinkClock) GetTimestamp() uint32 {
-	if x != nil {
-		return x.Timestamp
-	}
-	return 0
-}
-
-func (x *UplinkClock) GetAgeMs() uint32 {
-	if x != nil {
-		return x.AgeMs
-	}
-	return 0
 }
 
 type UplinkStream struct {
@@ -1065,7 +984,7 @@ type UplinkStream struct {
 
 func (x *UplinkStream) Reset() {
 	*x = UplinkStream{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[11]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +996,7 @@ func (x *UplinkStream) String() string {
 func (*UplinkStream) ProtoMessage() {}
 
 func (x *UplinkStream) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[11]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1009,7 @@ func (x *UplinkStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UplinkStream.ProtoReflect.Descriptor instead.
 func (*UplinkStream) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{11}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UplinkStream) GetKind() uint32 {
@@ -1132,7 +1051,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[12]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1063,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[12]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1076,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{12}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Subscribe) GetTransport() *TransportKey {
@@ -1186,7 +1105,7 @@ type Tile struct {
 
 func (x *Tile) Reset() {
 	*x = Tile{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[13]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1117,7 @@ func (x *Tile) String() string {
 func (*Tile) ProtoMessage() {}
 
 func (x *Tile) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[13]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1130,7 @@ func (x *Tile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tile.ProtoReflect.Descriptor instead.
 func (*Tile) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{13}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Tile) GetSlot() uint32 {
@@ -1250,7 +1169,7 @@ type HandOver struct {
 
 func (x *HandOver) Reset() {
 	*x = HandOver{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[14]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1181,7 @@ func (x *HandOver) String() string {
 func (*HandOver) ProtoMessage() {}
 
 func (x *HandOver) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[14]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1194,7 @@ func (x *HandOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOver.ProtoReflect.Descriptor instead.
 func (*HandOver) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{14}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HandOver) GetTransport() *TransportKey {
@@ -1312,7 +1231,7 @@ type HandedOver struct {
 
 func (x *HandedOver) Reset() {
 	*x = HandedOver{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[15]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1243,7 @@ func (x *HandedOver) String() string {
 func (*HandedOver) ProtoMessage() {}
 
 func (x *HandedOver) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[15]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1256,7 @@ func (x *HandedOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandedOver.ProtoReflect.Descriptor instead.
 func (*HandedOver) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{15}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HandedOver) GetTransport() *TransportKey {
@@ -1375,7 +1294,7 @@ type TakeOver struct {
 
 func (x *TakeOver) Reset() {
 	*x = TakeOver{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[16]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1306,7 @@ func (x *TakeOver) String() string {
 func (*TakeOver) ProtoMessage() {}
 
 func (x *TakeOver) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[16]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1319,7 @@ func (x *TakeOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOver.ProtoReflect.Descriptor instead.
 func (*TakeOver) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{16}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TakeOver) GetTransport() *TransportKey {
@@ -1435,7 +1354,7 @@ type SourcePosition struct {
 
 func (x *SourcePosition) Reset() {
 	*x = SourcePosition{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[17]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1366,7 @@ func (x *SourcePosition) String() string {
 func (*SourcePosition) ProtoMessage() {}
 
 func (x *SourcePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[17]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1379,7 @@ func (x *SourcePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourcePosition.ProtoReflect.Descriptor instead.
 func (*SourcePosition) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{17}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SourcePosition) GetSourceId() uint32 {
@@ -1487,7 +1406,7 @@ type CloseMeeting struct {
 
 func (x *CloseMeeting) Reset() {
 	*x = CloseMeeting{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[18]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1418,7 @@ func (x *CloseMeeting) String() string {
 func (*CloseMeeting) ProtoMessage() {}
 
 func (x *CloseMeeting) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[18]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1431,7 @@ func (x *CloseMeeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseMeeting.ProtoReflect.Descriptor instead.
 func (*CloseMeeting) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{18}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{17}
 }
 
 type Event struct {
@@ -1538,7 +1457,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[19]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1469,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[19]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1482,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{19}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Event) GetMeetingId() string {
@@ -1736,7 +1655,7 @@ type MeetingSynced struct {
 
 func (x *MeetingSynced) Reset() {
 	*x = MeetingSynced{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[20]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1667,7 @@ func (x *MeetingSynced) String() string {
 func (*MeetingSynced) ProtoMessage() {}
 
 func (x *MeetingSynced) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[20]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1680,7 @@ func (x *MeetingSynced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeetingSynced.ProtoReflect.Descriptor instead.
 func (*MeetingSynced) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{20}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MeetingSynced) GetTransports() []*TransportKey {
@@ -1785,7 +1704,7 @@ type Admitted struct {
 
 func (x *Admitted) Reset() {
 	*x = Admitted{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[21]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1716,7 @@ func (x *Admitted) String() string {
 func (*Admitted) ProtoMessage() {}
 
 func (x *Admitted) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[21]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1729,7 @@ func (x *Admitted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admitted.ProtoReflect.Descriptor instead.
 func (*Admitted) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{21}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Admitted) GetIceUfrag() string {
@@ -1853,7 +1772,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[22]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +1784,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[22]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +1797,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{22}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Candidate) GetProtocol() string {
@@ -1911,7 +1830,7 @@ type TransportState struct {
 
 func (x *TransportState) Reset() {
 	*x = TransportState{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[23]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +1842,7 @@ func (x *TransportState) String() string {
 func (*TransportState) ProtoMessage() {}
 
 func (x *TransportState) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[23]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +1855,7 @@ func (x *TransportState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransportState.ProtoReflect.Descriptor instead.
 func (*TransportState) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{23}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TransportState) GetTransport() *TransportKey {
@@ -1985,7 +1904,7 @@ type ViewerStatus struct {
 
 func (x *ViewerStatus) Reset() {
 	*x = ViewerStatus{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[24]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +1916,7 @@ func (x *ViewerStatus) String() string {
 func (*ViewerStatus) ProtoMessage() {}
 
 func (x *ViewerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[24]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +1929,7 @@ func (x *ViewerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewerStatus.ProtoReflect.Descriptor instead.
 func (*ViewerStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{24}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ViewerStatus) GetTransport() *TransportKey {
@@ -2060,7 +1979,7 @@ type LayoutState struct {
 
 func (x *LayoutState) Reset() {
 	*x = LayoutState{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[25]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +1991,7 @@ func (x *LayoutState) String() string {
 func (*LayoutState) ProtoMessage() {}
 
 func (x *LayoutState) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[25]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2004,7 @@ func (x *LayoutState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayoutState.ProtoReflect.Descriptor instead.
 func (*LayoutState) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{25}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LayoutState) GetTransport() *TransportKey {
@@ -2118,7 +2037,7 @@ type LayerDemand struct {
 
 func (x *LayerDemand) Reset() {
 	*x = LayerDemand{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[26]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2049,7 @@ func (x *LayerDemand) String() string {
 func (*LayerDemand) ProtoMessage() {}
 
 func (x *LayerDemand) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[26]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2062,7 @@ func (x *LayerDemand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerDemand.ProtoReflect.Descriptor instead.
 func (*LayerDemand) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{26}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LayerDemand) GetTransport() *TransportKey {
@@ -2185,7 +2104,7 @@ type Speaker struct {
 
 func (x *Speaker) Reset() {
 	*x = Speaker{}
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[27]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2116,7 @@ func (x *Speaker) String() string {
 func (*Speaker) ProtoMessage() {}
 
 func (x *Speaker) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[27]
+	mi := &file_galemeet_cluster_v1_forwarder_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2129,7 @@ func (x *Speaker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Speaker.ProtoReflect.Descriptor instead.
 func (*Speaker) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{27}
+	return file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Speaker) GetMemberIndex() uint32 {
@@ -2305,26 +2224,17 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x1aplayout_delay_extension_id\x18\f \x01(\rR\x17playoutDelayExtensionId\x12(\n" +
 	"\x10red_payload_type\x18\r \x01(\rR\x0eredPayloadType\x12(\n" +
 	"\x10sends_audio_nack\x18\x0e \x01(\bR\x0esendsAudioNack\x120\n" +
-	"\x14omits_audio_feedback\x18\x0f \x01(\bR\x12omitsAudioFeedback\"\xd9\x04\n" +
+	"\x14omits_audio_feedback\x18\x0f \x01(\bR\x12omitsAudioFeedback\"\xd8\x02\n" +
 	"\vAssociation\x12\x17\n" +
 	"\x04keys\x18\x01 \x01(\fB\x03\x80\x01\x01R\x04keys\x12-\n" +
 	"\x12transport_sequence\x18\x02 \x01(\rR\x11transportSequence\x12H\n" +
 	"\n" +
 	"parameters\x18\x03 \x01(\v2(.galemeet.cluster.v1.TransportParametersR\n" +
-	"parameters\x12g\n" +
-	"\x13next_uplink_indexes\x18\x04 \x03(\v27.galemeet.cluster.v1.Association.NextUplinkIndexesEntryR\x11nextUplinkIndexes\x12W\n" +
-	"\ruplink_clocks\x18\x05 \x03(\v22.galemeet.cluster.v1.Association.UplinkClocksEntryR\fuplinkClocks\x12\x15\n" +
-	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\x126\n" +
-	"\x17is_predecessor_assigned\x18\a \x01(\bR\x15isPredecessorAssigned\x1aD\n" +
-	"\x16NextUplinkIndexesEntry\x12\x10\n" +
+	"parameters\x12j\n" +
+	"\x14uplink_payload_types\x18\b \x03(\v28.galemeet.cluster.v1.Association.UplinkPayloadTypesEntryR\x12uplinkPayloadTypes\x1aE\n" +
+	"\x17UplinkPayloadTypesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aa\n" +
-	"\x11UplinkClocksEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x126\n" +
-	"\x05value\x18\x02 \x01(\v2 .galemeet.cluster.v1.UplinkClockR\x05value:\x028\x01\"B\n" +
-	"\vUplinkClock\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\rR\ttimestamp\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\x9d\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x04\x10\b\"\x9d\x01\n" +
 	"\fUplinkStream\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04ssrc\x18\x02 \x01(\rR\x04ssrc\x12\x19\n" +
@@ -2424,7 +2334,7 @@ func file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_forwarder_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_forwarder_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_galemeet_cluster_v1_forwarder_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_galemeet_cluster_v1_forwarder_proto_goTypes = []any{
 	(*CommandBatch)(nil),        // 0: galemeet.cluster.v1.CommandBatch
 	(*EventBatch)(nil),          // 1: galemeet.cluster.v1.EventBatch
@@ -2436,87 +2346,83 @@ var file_galemeet_cluster_v1_forwarder_proto_goTypes = []any{
 	(*Admit)(nil),               // 7: galemeet.cluster.v1.Admit
 	(*TransportParameters)(nil), // 8: galemeet.cluster.v1.TransportParameters
 	(*Association)(nil),         // 9: galemeet.cluster.v1.Association
-	(*UplinkClock)(nil),         // 10: galemeet.cluster.v1.UplinkClock
-	(*UplinkStream)(nil),        // 11: galemeet.cluster.v1.UplinkStream
-	(*Subscribe)(nil),           // 12: galemeet.cluster.v1.Subscribe
-	(*Tile)(nil),                // 13: galemeet.cluster.v1.Tile
-	(*HandOver)(nil),            // 14: galemeet.cluster.v1.HandOver
-	(*HandedOver)(nil),          // 15: galemeet.cluster.v1.HandedOver
-	(*TakeOver)(nil),            // 16: galemeet.cluster.v1.TakeOver
-	(*SourcePosition)(nil),      // 17: galemeet.cluster.v1.SourcePosition
-	(*CloseMeeting)(nil),        // 18: galemeet.cluster.v1.CloseMeeting
-	(*Event)(nil),               // 19: galemeet.cluster.v1.Event
-	(*MeetingSynced)(nil),       // 20: galemeet.cluster.v1.MeetingSynced
-	(*Admitted)(nil),            // 21: galemeet.cluster.v1.Admitted
-	(*Candidate)(nil),           // 22: galemeet.cluster.v1.Candidate
-	(*TransportState)(nil),      // 23: galemeet.cluster.v1.TransportState
-	(*ViewerStatus)(nil),        // 24: galemeet.cluster.v1.ViewerStatus
-	(*LayoutState)(nil),         // 25: galemeet.cluster.v1.LayoutState
-	(*LayerDemand)(nil),         // 26: galemeet.cluster.v1.LayerDemand
-	(*Speaker)(nil),             // 27: galemeet.cluster.v1.Speaker
-	nil,                         // 28: galemeet.cluster.v1.Association.NextUplinkIndexesEntry
-	nil,                         // 29: galemeet.cluster.v1.Association.UplinkClocksEntry
-	(*Assignment)(nil),          // 30: galemeet.cluster.v1.Assignment
-	(AdmissionClass)(0),         // 31: galemeet.cluster.v1.AdmissionClass
-	(*Refusal)(nil),             // 32: galemeet.cluster.v1.Refusal
+	(*UplinkStream)(nil),        // 10: galemeet.cluster.v1.UplinkStream
+	(*Subscribe)(nil),           // 11: galemeet.cluster.v1.Subscribe
+	(*Tile)(nil),                // 12: galemeet.cluster.v1.Tile
+	(*HandOver)(nil),            // 13: galemeet.cluster.v1.HandOver
+	(*HandedOver)(nil),          // 14: galemeet.cluster.v1.HandedOver
+	(*TakeOver)(nil),            // 15: galemeet.cluster.v1.TakeOver
+	(*SourcePosition)(nil),      // 16: galemeet.cluster.v1.SourcePosition
+	(*CloseMeeting)(nil),        // 17: galemeet.cluster.v1.CloseMeeting
+	(*Event)(nil),               // 18: galemeet.cluster.v1.Event
+	(*MeetingSynced)(nil),       // 19: galemeet.cluster.v1.MeetingSynced
+	(*Admitted)(nil),            // 20: galemeet.cluster.v1.Admitted
+	(*Candidate)(nil),           // 21: galemeet.cluster.v1.Candidate
+	(*TransportState)(nil),      // 22: galemeet.cluster.v1.TransportState
+	(*ViewerStatus)(nil),        // 23: galemeet.cluster.v1.ViewerStatus
+	(*LayoutState)(nil),         // 24: galemeet.cluster.v1.LayoutState
+	(*LayerDemand)(nil),         // 25: galemeet.cluster.v1.LayerDemand
+	(*Speaker)(nil),             // 26: galemeet.cluster.v1.Speaker
+	nil,                         // 27: galemeet.cluster.v1.Association.UplinkPayloadTypesEntry
+	(*Assignment)(nil),          // 28: galemeet.cluster.v1.Assignment
+	(AdmissionClass)(0),         // 29: galemeet.cluster.v1.AdmissionClass
+	(*Refusal)(nil),             // 30: galemeet.cluster.v1.Refusal
 }
 var file_galemeet_cluster_v1_forwarder_proto_depIdxs = []int32{
 	2,  // 0: galemeet.cluster.v1.CommandBatch.commands:type_name -> galemeet.cluster.v1.Command
-	19, // 1: galemeet.cluster.v1.EventBatch.events:type_name -> galemeet.cluster.v1.Event
+	18, // 1: galemeet.cluster.v1.EventBatch.events:type_name -> galemeet.cluster.v1.Event
 	4,  // 2: galemeet.cluster.v1.Command.sync_meeting:type_name -> galemeet.cluster.v1.SyncMeeting
 	7,  // 3: galemeet.cluster.v1.Command.admit:type_name -> galemeet.cluster.v1.Admit
 	3,  // 4: galemeet.cluster.v1.Command.commit:type_name -> galemeet.cluster.v1.TransportKey
 	3,  // 5: galemeet.cluster.v1.Command.release:type_name -> galemeet.cluster.v1.TransportKey
-	12, // 6: galemeet.cluster.v1.Command.subscribe:type_name -> galemeet.cluster.v1.Subscribe
-	18, // 7: galemeet.cluster.v1.Command.close_meeting:type_name -> galemeet.cluster.v1.CloseMeeting
-	14, // 8: galemeet.cluster.v1.Command.hand_over:type_name -> galemeet.cluster.v1.HandOver
-	16, // 9: galemeet.cluster.v1.Command.take_over:type_name -> galemeet.cluster.v1.TakeOver
-	30, // 10: galemeet.cluster.v1.SyncMeeting.assignment:type_name -> galemeet.cluster.v1.Assignment
+	11, // 6: galemeet.cluster.v1.Command.subscribe:type_name -> galemeet.cluster.v1.Subscribe
+	17, // 7: galemeet.cluster.v1.Command.close_meeting:type_name -> galemeet.cluster.v1.CloseMeeting
+	13, // 8: galemeet.cluster.v1.Command.hand_over:type_name -> galemeet.cluster.v1.HandOver
+	15, // 9: galemeet.cluster.v1.Command.take_over:type_name -> galemeet.cluster.v1.TakeOver
+	28, // 10: galemeet.cluster.v1.SyncMeeting.assignment:type_name -> galemeet.cluster.v1.Assignment
 	6,  // 11: galemeet.cluster.v1.SyncMeeting.publishers:type_name -> galemeet.cluster.v1.Publisher
 	5,  // 12: galemeet.cluster.v1.SyncMeeting.roster:type_name -> galemeet.cluster.v1.RosterIndexes
 	3,  // 13: galemeet.cluster.v1.Publisher.transport:type_name -> galemeet.cluster.v1.TransportKey
 	3,  // 14: galemeet.cluster.v1.Admit.transport:type_name -> galemeet.cluster.v1.TransportKey
-	31, // 15: galemeet.cluster.v1.Admit.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
+	29, // 15: galemeet.cluster.v1.Admit.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
 	8,  // 16: galemeet.cluster.v1.Admit.parameters:type_name -> galemeet.cluster.v1.TransportParameters
-	13, // 17: galemeet.cluster.v1.Admit.tiles:type_name -> galemeet.cluster.v1.Tile
+	12, // 17: galemeet.cluster.v1.Admit.tiles:type_name -> galemeet.cluster.v1.Tile
 	9,  // 18: galemeet.cluster.v1.Admit.adopted:type_name -> galemeet.cluster.v1.Association
-	11, // 19: galemeet.cluster.v1.TransportParameters.uplink_streams:type_name -> galemeet.cluster.v1.UplinkStream
+	10, // 19: galemeet.cluster.v1.TransportParameters.uplink_streams:type_name -> galemeet.cluster.v1.UplinkStream
 	8,  // 20: galemeet.cluster.v1.Association.parameters:type_name -> galemeet.cluster.v1.TransportParameters
-	28, // 21: galemeet.cluster.v1.Association.next_uplink_indexes:type_name -> galemeet.cluster.v1.Association.NextUplinkIndexesEntry
-	29, // 22: galemeet.cluster.v1.Association.uplink_clocks:type_name -> galemeet.cluster.v1.Association.UplinkClocksEntry
-	11, // 23: galemeet.cluster.v1.UplinkStream.upper_encodings:type_name -> galemeet.cluster.v1.UplinkStream
-	3,  // 24: galemeet.cluster.v1.Subscribe.transport:type_name -> galemeet.cluster.v1.TransportKey
-	13, // 25: galemeet.cluster.v1.Subscribe.tiles:type_name -> galemeet.cluster.v1.Tile
-	3,  // 26: galemeet.cluster.v1.HandOver.transport:type_name -> galemeet.cluster.v1.TransportKey
-	3,  // 27: galemeet.cluster.v1.HandedOver.transport:type_name -> galemeet.cluster.v1.TransportKey
-	17, // 28: galemeet.cluster.v1.HandedOver.positions:type_name -> galemeet.cluster.v1.SourcePosition
-	3,  // 29: galemeet.cluster.v1.TakeOver.transport:type_name -> galemeet.cluster.v1.TransportKey
-	17, // 30: galemeet.cluster.v1.TakeOver.positions:type_name -> galemeet.cluster.v1.SourcePosition
-	32, // 31: galemeet.cluster.v1.Event.refusal:type_name -> galemeet.cluster.v1.Refusal
-	20, // 32: galemeet.cluster.v1.Event.meeting_synced:type_name -> galemeet.cluster.v1.MeetingSynced
-	21, // 33: galemeet.cluster.v1.Event.admitted:type_name -> galemeet.cluster.v1.Admitted
-	23, // 34: galemeet.cluster.v1.Event.transport_state:type_name -> galemeet.cluster.v1.TransportState
-	24, // 35: galemeet.cluster.v1.Event.viewer_status:type_name -> galemeet.cluster.v1.ViewerStatus
-	26, // 36: galemeet.cluster.v1.Event.layer_demand:type_name -> galemeet.cluster.v1.LayerDemand
-	27, // 37: galemeet.cluster.v1.Event.speaker:type_name -> galemeet.cluster.v1.Speaker
-	15, // 38: galemeet.cluster.v1.Event.handed_over:type_name -> galemeet.cluster.v1.HandedOver
-	25, // 39: galemeet.cluster.v1.Event.layout_state:type_name -> galemeet.cluster.v1.LayoutState
-	3,  // 40: galemeet.cluster.v1.MeetingSynced.transports:type_name -> galemeet.cluster.v1.TransportKey
-	22, // 41: galemeet.cluster.v1.Admitted.candidates:type_name -> galemeet.cluster.v1.Candidate
-	3,  // 42: galemeet.cluster.v1.TransportState.transport:type_name -> galemeet.cluster.v1.TransportKey
-	9,  // 43: galemeet.cluster.v1.TransportState.association:type_name -> galemeet.cluster.v1.Association
-	3,  // 44: galemeet.cluster.v1.ViewerStatus.transport:type_name -> galemeet.cluster.v1.TransportKey
-	13, // 45: galemeet.cluster.v1.ViewerStatus.tiles:type_name -> galemeet.cluster.v1.Tile
-	3,  // 46: galemeet.cluster.v1.LayoutState.transport:type_name -> galemeet.cluster.v1.TransportKey
-	3,  // 47: galemeet.cluster.v1.LayerDemand.transport:type_name -> galemeet.cluster.v1.TransportKey
-	10, // 48: galemeet.cluster.v1.Association.UplinkClocksEntry.value:type_name -> galemeet.cluster.v1.UplinkClock
-	0,  // 49: galemeet.cluster.v1.Forwarder.Control:input_type -> galemeet.cluster.v1.CommandBatch
-	1,  // 50: galemeet.cluster.v1.Forwarder.Control:output_type -> galemeet.cluster.v1.EventBatch
-	50, // [50:51] is the sub-list for method output_type
-	49, // [49:50] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	27, // 21: galemeet.cluster.v1.Association.uplink_payload_types:type_name -> galemeet.cluster.v1.Association.UplinkPayloadTypesEntry
+	10, // 22: galemeet.cluster.v1.UplinkStream.upper_encodings:type_name -> galemeet.cluster.v1.UplinkStream
+	3,  // 23: galemeet.cluster.v1.Subscribe.transport:type_name -> galemeet.cluster.v1.TransportKey
+	12, // 24: galemeet.cluster.v1.Subscribe.tiles:type_name -> galemeet.cluster.v1.Tile
+	3,  // 25: galemeet.cluster.v1.HandOver.transport:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 26: galemeet.cluster.v1.HandedOver.transport:type_name -> galemeet.cluster.v1.TransportKey
+	16, // 27: galemeet.cluster.v1.HandedOver.positions:type_name -> galemeet.cluster.v1.SourcePosition
+	3,  // 28: galemeet.cluster.v1.TakeOver.transport:type_name -> galemeet.cluster.v1.TransportKey
+	16, // 29: galemeet.cluster.v1.TakeOver.positions:type_name -> galemeet.cluster.v1.SourcePosition
+	30, // 30: galemeet.cluster.v1.Event.refusal:type_name -> galemeet.cluster.v1.Refusal
+	19, // 31: galemeet.cluster.v1.Event.meeting_synced:type_name -> galemeet.cluster.v1.MeetingSynced
+	20, // 32: galemeet.cluster.v1.Event.admitted:type_name -> galemeet.cluster.v1.Admitted
+	22, // 33: galemeet.cluster.v1.Event.transport_state:type_name -> galemeet.cluster.v1.TransportState
+	23, // 34: galemeet.cluster.v1.Event.viewer_status:type_name -> galemeet.cluster.v1.ViewerStatus
+	25, // 35: galemeet.cluster.v1.Event.layer_demand:type_name -> galemeet.cluster.v1.LayerDemand
+	26, // 36: galemeet.cluster.v1.Event.speaker:type_name -> galemeet.cluster.v1.Speaker
+	14, // 37: galemeet.cluster.v1.Event.handed_over:type_name -> galemeet.cluster.v1.HandedOver
+	24, // 38: galemeet.cluster.v1.Event.layout_state:type_name -> galemeet.cluster.v1.LayoutState
+	3,  // 39: galemeet.cluster.v1.MeetingSynced.transports:type_name -> galemeet.cluster.v1.TransportKey
+	21, // 40: galemeet.cluster.v1.Admitted.candidates:type_name -> galemeet.cluster.v1.Candidate
+	3,  // 41: galemeet.cluster.v1.TransportState.transport:type_name -> galemeet.cluster.v1.TransportKey
+	9,  // 42: galemeet.cluster.v1.TransportState.association:type_name -> galemeet.cluster.v1.Association
+	3,  // 43: galemeet.cluster.v1.ViewerStatus.transport:type_name -> galemeet.cluster.v1.TransportKey
+	12, // 44: galemeet.cluster.v1.ViewerStatus.tiles:type_name -> galemeet.cluster.v1.Tile
+	3,  // 45: galemeet.cluster.v1.LayoutState.transport:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 46: galemeet.cluster.v1.LayerDemand.transport:type_name -> galemeet.cluster.v1.TransportKey
+	0,  // 47: galemeet.cluster.v1.Forwarder.Control:input_type -> galemeet.cluster.v1.CommandBatch
+	1,  // 48: galemeet.cluster.v1.Forwarder.Control:output_type -> galemeet.cluster.v1.EventBatch
+	48, // [48:49] is the sub-list for method output_type
+	47, // [47:48] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_forwarder_proto_init() }
@@ -2535,7 +2441,7 @@ func file_galemeet_cluster_v1_forwarder_proto_init() {
 		(*Command_HandOver)(nil),
 		(*Command_TakeOver)(nil),
 	}
-	file_galemeet_cluster_v1_forwarder_proto_msgTypes[19].OneofWrappers = []any{
+	file_galemeet_cluster_v1_forwarder_proto_msgTypes[18].OneofWrappers = []any{
 		(*Event_Refusal)(nil),
 		(*Event_MeetingSynced)(nil),
 		(*Event_Admitted)(nil),
@@ -2552,7 +2458,7 @@ func file_galemeet_cluster_v1_forwarder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_forwarder_proto_rawDesc), len(file_galemeet_cluster_v1_forwarder_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -12,6 +12,9 @@ type Adopt struct {
 	ICEUfrag    string      `json:"ice_ufrag"`
 	ICEPassword string      `json:"ice_password"`
 	Candidates  []Candidate `json:"candidates"`
+	// PayloadTypes maps each payload type of the uplink in the first answer to the one that the successor accepts.
+	// No two transports with the same keys share one, so no forwarder accepts a packet that was sent to another.
+	PayloadTypes map[uint32]uint32 `json:"payload_types,omitempty"`
 	// Planned means that the previous forwarder still receives. The client publishes to it until the successor answers a check.
 	Planned bool `json:"planned,omitempty"`
 }

@@ -206,7 +206,7 @@ type Offer struct {
 	// EstimateKbps is the last ViewerStatus.EstimateKbps of the session.
 	EstimateKbps uint32 `json:"estimate_kbps,omitempty"`
 	// Adoptable declares that the client handles Adopt. Otherwise it always gets Rehome.
-	Adoptable bool `json:"adoptable,omitempty"`
+	Adoptable bool `json:"supports_adoption,omitempty"`
 }
 
 // Answer completes an Offer.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -22,10 +23,15 @@ func (c *testClient) waitForAssociation() (association *clusterpb.Association) {
 	return association
 }
 
+func makeAdoptedPayloadTypes(transportID uint32) map[uint32]uint32 {
+	return map[uint32]uint32{vp9Type: 3 * transportID, rtxType: 3*transportID + 1, opusType: 3*transportID + 2}
+}
+
 // admitAdoption makes f a committed successor of c's transport. The client does not know it yet.
 func (c *testClient) admitAdoption(f *testForwarder, tiles ...*clusterpb.Tile) (*clusterpb.TransportKey, *clusterpb.Admitted) {
-	association := c.waitForAssociation()
+	association := proto.CloneOf(c.waitForAssociation())
 	key := &clusterpb.TransportKey{MemberIndex: c.key.MemberIndex, TransportId: c.key.TransportId + 1}
+	association.UplinkPayloadTypes = makeAdoptedPayloadTypes(key.TransportId)
 	admitted := f.executeAdmit(&clusterpb.Admit{Transport: key, Tiles: tiles, Parameters: association.Parameters, IsAdoptable: true, Adopted: association}).GetAdmitted()
 	require.NotNil(c.t, admitted)
 	require.Nil(c.t, f.executeCommit(key).GetRefusal())
@@ -36,6 +42,7 @@ func (c *testClient) moveByAdoption(f *testForwarder, tiles ...*clusterpb.Tile) 
 	key, admitted := c.admitAdoption(f, tiles...)
 	c.update(func() {
 		c.forwarder, c.key, c.remote = f, key, netip.MustParseAddrPort(admitted.Candidates[0].Address)
+		c.payloadTypes = makeAdoptedPayloadTypes(key.TransportId)
 		c.remoteICE = ice.Credentials{UsernameFragment: admitted.IceUfrag, Password: admitted.IcePassword}
 		c.sendDatagram(new(ice.Codec).AppendRequest(nil, ice.TransactionID{2}, "client", c.remoteICE))
 	})
@@ -106,9 +113,10 @@ func TestNoNonceRepeatsWhenReplacedForwardersResume(t *testing.T) {
 	for _, f := range forwarders {
 		f.isUnleased.Store(false)
 	}
+	payloadTypes := []map[uint32]uint32{nil, makeAdoptedPayloadTypes(2), makeAdoptedPayloadTypes(3)}
 	for index, ssrcBase := range ssrcBases {
 		// Uplink packets make a forwarder send RTCP.
-		viewer.update(func() { viewer.remote = addresses[index] })
+		viewer.update(func() { viewer.remote, viewer.payloadTypes = addresses[index], payloadTypes[index] })
 		waitForMorePackets(ssrcBase)
 	}
 	require.Nil(t, rival.findLastEvent(func(event *clusterpb.Event) bool {

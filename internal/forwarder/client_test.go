@@ -58,6 +58,10 @@ type testClient struct {
 	recorder       twcc.Recorder
 	received       []receivedPacket
 	origins        []netip.AddrPort
+	// payloadTypes is signaling.Adopt.PayloadTypes.
+	payloadTypes map[uint32]uint32
+	// lastReceivedSSRC is the media SSRC of transport-wide feedback, as in a browser.
+	lastReceivedSSRC uint32
 	// rtcpNonces has the sender's SSRC and the index of each received SRTCP packet.
 	rtcpNonces [][2]uint32
 
@@ -208,13 +212,16 @@ func (c *testClient) sendRTP(header rtpheader.Header, payload []byte) {
 			return
 		}
 	}
+	if adoptedType, isAdopted := c.payloadTypes[uint32(header.PayloadType)]; isAdopted {
+		header.PayloadType = uint8(adoptedType)
+	}
 	c.sendDatagram(c.sender.SealRTP(append(header.AppendUplink(nil, testExtensionIDs), payload...), rtpheader.UplinkBytes, index))
 }
 
 // sendMedia sends feedback, audio and one picture whose layer n has n+1 packets. A payload ends with its sequence number.
 func (c *testClient) sendMedia() {
 	if c.recorder.HasPending() && !c.withholdsFeedback {
-		c.sendRTCP(c.recorder.AppendFeedback(nil, 7, 0))
+		c.sendRTCP(c.recorder.AppendFeedback(nil, 7, c.lastReceivedSSRC))
 	}
 	timestamp := uint32(time.Since(c.startTime).Milliseconds() * 90)
 	if c.isSpeaking {
@@ -290,6 +297,7 @@ func (c *testClient) handleRTP(datagram []byte) {
 		return
 	}
 	c.receivedRTPCount++
+	c.lastReceivedSSRC = packet.SSRC
 	c.highestTransportSequence = max(c.highestTransportSequence, packet.TransportSequence)
 	c.recorder.RecordPacket(time.Since(c.startTime), packet.TransportSequence)
 	var err error

@@ -17,6 +17,17 @@ export function replaceSSRCs(answerSDP, transportID) {
 }
 
 /**
+ * Renumbers the payload types that the browser sends. Those of the slots stay.
+ * @param {string} answerSDP Has the payload types of the first answer.
+ * @param {Record<string, number>} payloadTypes
+ */
+export function replaceUplinkPayloadTypes(answerSDP, payloadTypes) {
+  const payloadTypePattern = /(?<=^m=.*SAVPF(?: \d+)* |^a=(?:rtpmap|fmtp|rtcp-fb):| apt=)\d+/gm;
+  const replaceInSection = (/** @type {string} */ section) => section.replaceAll(payloadTypePattern, (type) => String(payloadTypes[type] ?? type));
+  return answerSDP.split(/^(?=m=)/m).map((section) => (section.includes('a=recvonly') ? replaceInSection(section) : section)).join('');
+}
+
+/**
  * Names the successor's credentials and candidates. The fingerprint stays, so the browser keeps its SRTP keys.
  * @param {string} answerSDP
  * @param {Adopt} adopt

@@ -157,7 +157,7 @@ export class MediaConnection {
     transport.peerConnection.onconnectionstatechange = () => this.#handleConnectionState(transport);
     await Promise.all([...this.#localTracks].map(([kind, track]) => transport.setTrack(kind, track)));
     const sdp = await transport.offerSDP;
-    return { transport_id: transport.id, sdp, subscribe: { tiles: this.tiles }, estimate_kbps: this.estimateKbps, adoptable: true };
+    return { transport_id: transport.id, sdp, subscribe: { tiles: this.tiles }, estimate_kbps: this.estimateKbps, supports_adoption: true };
   }
 
   /** @param {ServerMessage} message */

@@ -34,10 +34,10 @@
 /** @typedef {{version: number, members: Member[] | null, settings?: Settings}} RosterSnapshot */
 /** @typedef {{from_version: number, version: number, removed?: string[], updated?: Member[], hands?: [number, number][], settings?: Settings}} RosterDelta */
 /** @typedef {{slot: number, source_id: number, max_layer: number}} Tile */
-/** @typedef {{transport_id: number, sdp: string, subscribe: {tiles: Tile[]}, estimate_kbps: number, adoptable: boolean}} Offer */
+/** @typedef {{transport_id: number, sdp: string, subscribe: {tiles: Tile[]}, estimate_kbps: number, supports_adoption: boolean}} Offer */
 /** @typedef {{transport_id: number, sdp: string, forwarder: number}} Answer */
 /** @typedef {{protocol: string, address: string, port: number}} Candidate */
-/** @typedef {{transport_id: number, forwarder: number, ice_ufrag: string, ice_password: string, candidates: Candidate[]}} Adopt */
+/** @typedef {{transport_id: number, forwarder: number, ice_ufrag: string, ice_password: string, payload_types?: Record<string, number>, candidates: Candidate[]}} Adopt */
 /** @typedef {{transport_id: number, forwarder: number}} TransportReference */
 /** @typedef {{epoch: number, zone: string, forwarders: {incarnation: number, name: string, zone: string}[] | null}} Assignment */
 /** @typedef {{code: string, message: string, retry_after_ms?: number, same_gateway?: boolean, last_request?: {request_id: number}}} ErrorBody */

@@ -2,7 +2,7 @@
 /** @import { NetworkFrame } from './network_frame.js' */
 /** @import { SourceKind } from './sources.js' */
 
-import { allowMixedExtensions, listPendingCandidates, replaceForwarder, replaceSSRCs } from './adoption.js';
+import { allowMixedExtensions, listPendingCandidates, replaceForwarder, replaceSSRCs, replaceUplinkPayloadTypes } from './adoption.js';
 import { CameraEncoder, createCameraEncodings } from './camera.js';
 import { FrameGate } from './frame_gate.js';
 import { startScreenRepetition } from './screen.js';
@@ -58,6 +58,8 @@ export class Transport {
   #uplinkProbeTimer;
   /** The answer that the peer connection has, or gets when #negotiation ends. */
   #answerSDP = '';
+  /** @type {Record<string, number>} Those of the last adoption, which replace the ones in #answerSDP. */
+  #payloadTypes = {};
   #appliedAnswerSDP = '';
   #negotiation = Promise.resolve();
   #reportClosure = () => {};
@@ -146,8 +148,14 @@ export class Transport {
     this.isFenced = false;
     // The successor asks for a keyframe too, but Chromium ignores a request within 300 ms of the previous one.
     const iceTransport = this.#audioReceivers[0].transport?.iceTransport;
-    iceTransport?.addEventListener('selectedcandidatepairchange', () => this.#camera.updateEncoding(true), { once: true });
+    if (globalThis.VARIANT !== 3) iceTransport?.addEventListener('selectedcandidatepairchange', () => this.#camera.updateEncoding(true), { once: true });
+    const V = globalThis.VARIANT ?? 1;
+    const changed = new Promise((r) => iceTransport?.addEventListener('selectedcandidatepairchange', r, { once: true }));
+    if (V === 1) this.#payloadTypes = adopt.payload_types ?? {};
     await this.#renegotiate(replaceForwarder(replaceSSRCs(this.#answerSDP, this.id), adopt));
+    if (V === 3) await changed;
+    this.#payloadTypes = adopt.payload_types ?? {};
+    await this.#renegotiate(this.#answerSDP);
   }
 
   /** Checks the same forwarder from the current local addresses. It needs no signaling, because the forwarder is ICE-lite. */
@@ -163,16 +171,20 @@ export class Transport {
   #renegotiate(answerSDP, isRestart = false) {
     this.#answerSDP = answerSDP;
     this.#negotiation = this.#negotiation.then(async () => {
-      if (this.#answerSDP === this.#appliedAnswerSDP && !isRestart) return;
+      if (this.#buildAnswer() === this.#appliedAnswerSDP && !isRestart) return;
       await this.peerConnection.setLocalDescription(await this.peerConnection.createOffer({ iceRestart: isRestart || IS_FIREFOX }));
       await this.#setAnswer();
     });
     return this.#negotiation;
   }
 
+  #buildAnswer() {
+    return replaceUplinkPayloadTypes(this.#answerSDP, this.#payloadTypes);
+  }
+
   async #setAnswer() {
-    this.#appliedAnswerSDP = this.#answerSDP;
-    await this.peerConnection.setRemoteDescription({ type: 'answer', sdp: this.#answerSDP });
+    this.#appliedAnswerSDP = this.#buildAnswer();
+    await this.peerConnection.setRemoteDescription({ type: 'answer', sdp: this.#appliedAnswerSDP });
     if (IS_FIREFOX) return;
     for (const candidate of listPendingCandidates(this.peerConnection.remoteDescription?.sdp ?? '')) {
       // It fails only if the connection has closed.

@@ -2,8 +2,6 @@ package engine
 
 import (
 	"encoding/binary"
-	"maps"
-	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -14,6 +12,9 @@ import (
 // An adopted session encrypts with a key that other forwarders hold too. Its nonces are its own because
 // (1) every SSRC that it seals starts with its transport ID, and (2) it has no key installed before an
 // authenticated connectivity check. docs/guarantees.md has the whole argument.
+//
+// It has no replay window of its predecessors either. It accepts only RTP with its own payload types
+// (uplinkPayloadTypes), and only RTCP from the first packet on that names one of its SSRCs (findRTCPSender).
 
 const (
 	// AssociationKeyBytes is the length of clusterpb.Association.Keys.
@@ -24,8 +25,6 @@ const (
 	// adoptedSequenceStep puts a successor's transport-wide sequence numbers ahead of all that its
 	// client has received. A browser's feedback cannot follow a step backwards.
 	adoptedSequenceStep = 2 * sequenceReportInterval
-	// indexReportInterval is the longest time between two reports of the indexes and clocks of an active uplink.
-	indexReportInterval = 3 * time.Second
 )
 
 // getSSRCBase returns what the session adds to each SSRC that it sends.
@@ -54,9 +53,6 @@ func (s *session) installKeys(localKey, remoteKey srtp.MasterKey) {
 	s.startBandwidthEstimation()
 	if adopted := s.config.Adopted; adopted != nil {
 		s.receiveContext.AdoptStreams()
-		for ssrc, window := range s.listUplinkWindows {
-			window.RejectBelow(adopted.NextUplinkIndexes[ssrc])
-		}
 		s.bandwidth.controller.StartSequenceAt(uint16(adopted.TransportSequence + adoptedSequenceStep))
 	}
 	s.viewing.holdEndTime = s.loop.now + holdTimeout
@@ -68,12 +64,6 @@ func (s *session) installKeys(localKey, remoteKey srtp.MasterKey) {
 func (s *session) completeAdoption() {
 	keys := s.config.Adopted.Keys
 	s.loop.counters.Adoptions++
-	s.connection.pathSwitch.checkTime = s.loop.now
-	if s.publishing != nil {
-		for _, uplink := range s.publishing.uplinks {
-			uplink.adopted.earlierTimestamps = uplink.extrapolateClock(s.config.Adopted)
-		}
-	}
 	s.installKeys(srtp.ParseMasterKey(keys), srtp.ParseMasterKey(keys[srtp.MasterKeyBytes:]))
 	// The client changes its path when the check's response arrives, so this request saves a round trip.
 	for _, uplink := range s.getUplinks() {
@@ -91,47 +81,16 @@ func (s *session) describeAssociation() *clusterpb.Association {
 		return nil
 	}
 	s.connection.reportedSequence = s.bandwidth.controller.GetNextSequence()
-	s.connection.reportedIndexes, s.connection.indexReportTime = s.collectUplinkIndexes(), s.loop.now
 	return &clusterpb.Association{
 		Keys: s.connection.keys, TransportSequence: uint32(s.connection.reportedSequence), Parameters: s.config.Parameters,
-		NextUplinkIndexes: s.connection.reportedIndexes, UplinkClocks: s.collectUplinkClocks(),
+		UplinkPayloadTypes: s.config.Adopted.GetUplinkPayloadTypes(),
 	}
 }
 
-// listUplinkWindows yields the replay window of each SSRC that carries the client's media.
-func (s *session) listUplinkWindows(yield func(uint32, *srtp.ReplayWindow) bool) {
-	if s.publishing == nil {
-		return
-	}
-	for _, u := range s.publishing.uplinks {
-		if !yield(u.ssrc, &u.mediaWindow) || !yield(u.rtxSSRC, &u.rtxWindow) {
-			return
-		}
-	}
-}
-
-func (s *session) collectUplinkIndexes() map[uint32]uint64 {
-	indexes := map[uint32]uint64{}
-	for ssrc, window := range s.listUplinkWindows {
-		if index := window.GetNextIndex(); index > 0 {
-			indexes[ssrc] = index
-		}
-	}
-	return indexes
-}
-
-// refreshAssociation keeps the gateway's copy of the transport-wide sequence number within
-// adoptedSequenceStep, and its copy of the uplink's indexes within indexReportInterval.
+// refreshAssociation keeps the gateway's copy of the transport-wide sequence number within adoptedSequenceStep.
 func (s *session) refreshAssociation() {
 	c := &s.connection
-	if c.keys == nil || !s.isConnected() {
-		return
-	}
-	isStale := s.bandwidth.controller.GetNextSequence()-c.reportedSequence >= sequenceReportInterval || s.needsClockReport()
-	if !isStale && s.loop.now-c.indexReportTime >= indexReportInterval {
-		isStale, c.indexReportTime = !maps.Equal(s.collectUplinkIndexes(), c.reportedIndexes), s.loop.now
-	}
-	if isStale {
+	if c.keys != nil && s.isConnected() && s.bandwidth.controller.GetNextSequence()-c.reportedSequence >= sequenceReportInterval {
 		s.reportTransportState()
 	}
 }

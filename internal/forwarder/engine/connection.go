@@ -42,10 +42,6 @@ type connection struct {
 	keys []byte
 	// reportedSequence is the last reported clusterpb.Association.TransportSequence.
 	reportedSequence uint16
-	// reportedIndexes is the last reported clusterpb.Association.NextUplinkIndexes. It was current at indexReportTime.
-	reportedIndexes map[uint32]uint64
-	indexReportTime time.Duration
-	pathSwitch      pathSwitch
 }
 
 type earlyDatagram struct {
@@ -69,9 +65,6 @@ func (l *Loop) handleDatagram(datagram []byte, origin netip.AddrPort, arrivalTim
 
 func (s *session) handleDatagram(protocol ice.Protocol, datagram []byte, origin netip.AddrPort, arrivalTime time.Duration) bool {
 	connection := &s.connection
-	if connection.pathSwitch.datagramTime == 0 && (protocol == ice.ProtocolRTP || protocol == ice.ProtocolRTCP) {
-		connection.pathSwitch.datagramTime = s.loop.now
-	}
 	switch {
 	case protocol == ice.ProtocolRTP && s.receiveContext != nil:
 		return s.handleRTP(datagram, arrivalTime)

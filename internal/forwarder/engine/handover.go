@@ -150,9 +150,6 @@ func (s *session) takeOver(command *clusterpb.TakeOver) {
 		return
 	}
 	s.viewing.isHeld, s.viewing.successionTime = false, max(s.loop.now-time.Duration(command.GetMaxReplayAgeMs())*time.Millisecond, 0)
-	if command.GetMaxReplayAgeMs() > 0 {
-		s.connection.pathSwitch.confirmationTime = s.loop.now
-	}
 	s.viewing.resumptionEndTime = s.loop.now + maxMainReplayAge
 	for _, reported := range command.GetPositions() {
 		s.storePosition(reported.SourceId, rtpheader.Position(reported.Position))

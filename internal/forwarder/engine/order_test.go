@@ -87,14 +87,21 @@ func TestSuccessorDoesNotRepeatStartOfSplitKeyframe(t *testing.T) {
 	require.NotEmpty(t, viewer.listStampsSince(camera, m.now-time.Second))
 }
 
-func TestRequestNoAudioRepairAfterHandOver(t *testing.T) {
+func TestSuccessorRejectsAudioRepairRequestedAfterHandOver(t *testing.T) {
 	m := newWireMeeting(t, 1)
 	microphone := m.addPublisher(signaling.SourceMicrophone, 1)
 	m.advanceTime(time.Second)
 	microphone.client.getSession().startHandOver(true)
-	microphone.encodings[0].nextIndex++
+	microphone.client.downlinkDelay = 100 * time.Millisecond
+	microphone.computeDelay = func(wireStamp, bool) time.Duration { return lostDelay }
+	m.advanceTime(audioFrameDuration)
+	microphone.computeDelay = nil
+	m.advanceTime(2 * audioFrameDuration)
+	microphone.isPaused = true
+	microphone.client.connectTo(1)
 	m.advanceTime(time.Second)
-	require.Zero(t, m.loops[0].counters.RepairRequests)
+	require.Positive(t, m.loops[1].counters.RejectedDatagrams)
+	require.True(t, microphone.client.getSession().getUplinks()[0].getLog().IsEmpty())
 }
 
 // The successor starts at the report, so a packet that is still in the batch could arrive after newer ones.

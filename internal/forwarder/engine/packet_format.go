@@ -27,3 +27,21 @@ func newPacketFormat(parameters *clusterpb.TransportParameters) packetFormat {
 		omitsAudioFeedback: parameters.OmitsAudioFeedback,
 	}
 }
+
+// uplinkPayloadTypes are the payload types that a session accepts. No other session with its keys has one of them.
+type uplinkPayloadTypes struct{ vp9, rtx, opus uint8 }
+
+func newUplinkPayloadTypes(config *SessionConfig) uplinkPayloadTypes {
+	mapPayloadType := func(negotiated uint32) uint8 {
+		if config.Adopted == nil {
+			return uint8(negotiated)
+		}
+		return uint8(config.Adopted.UplinkPayloadTypes[negotiated])
+	}
+	p := config.Parameters
+	return uplinkPayloadTypes{mapPayloadType(p.Vp9PayloadType), mapPayloadType(p.RtxPayloadType), mapPayloadType(p.OpusPayloadType)}
+}
+
+func (t uplinkPayloadTypes) containsType(payloadType uint8) bool {
+	return payloadType != 0 && (payloadType == t.vp9 || payloadType == t.rtx || payloadType == t.opus)
+}

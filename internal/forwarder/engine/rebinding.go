@@ -56,7 +56,7 @@ func (s *session) retransmitPacketsInFlight(silence time.Duration) {
 // isContinuedBy reports whether index closely follows the newest one from ssrc.
 func (r *rtcpState) isContinuedBy(ssrc, index uint32) bool {
 	for _, sender := range r.senders {
-		if sender.ssrc == ssrc && sender.isCurrent {
+		if sender.ssrc == ssrc {
 			return sender.window.IsNewest(uint64(index)) && (index < maxRebindingIndexStep || !sender.window.IsNewest(uint64(index-maxRebindingIndexStep)))
 		}
 	}

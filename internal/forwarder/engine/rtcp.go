@@ -39,9 +39,6 @@ type rtcpState struct {
 type rtcpSender struct {
 	ssrc   uint32
 	window srtp.ReplayWindow
-	// isCurrent means that no index above those of window was sent to an earlier forwarder.
-	// In an adopted session, only feedback that names one of the session's own SSRCs proves that.
-	isCurrent bool
 }
 
 // retransmission is a viewer's request for one packet.
@@ -50,16 +47,30 @@ type retransmission struct {
 	sequence uint16
 }
 
-func (r *rtcpState) findSender(ssrc uint32) *rtcpSender {
-	for index := range r.senders {
-		if r.senders[index].ssrc == ssrc {
-			return &r.senders[index]
+// findRTCPSender returns the state of the sender of compound, or nil if compound must have no effect.
+// In an adopted session, a sender's replay window starts at its first packet that names one of the session's
+// SSRCs. The client has sent that packet, and all with a higher index, after the adoption began.
+func (s *session) findRTCPSender(compound []byte, index uint32) *rtcpSender {
+	r, ssrc := &s.rtcp, binary.BigEndian.Uint32(compound[4:])
+	for senderIndex := range r.senders {
+		if r.senders[senderIndex].ssrc == ssrc {
+			return &r.senders[senderIndex]
 		}
 	}
 	if len(r.senders) == maxRTCPSenderCount {
 		return nil
 	}
-	r.senders = append(r.senders, rtcpSender{ssrc: ssrc})
+	sender := rtcpSender{ssrc: ssrc}
+	if s.config.Adopted != nil {
+		if !s.isReferencedBy(compound) {
+			if slices.ContainsFunc(s.getUplinks(), func(u *uplink) bool { return u.ssrc == ssrc && !u.getLog().IsEmpty() }) {
+				s.scheduleReferenceTime()
+			}
+			return nil
+		}
+		sender.window.RejectBelow(uint64(index))
+	}
+	r.senders = append(r.senders, sender)
 	return &r.senders[len(r.senders)-1]
 }
 
@@ -68,7 +79,7 @@ func (s *session) handleRTCP(datagram []byte, origin netip.AddrPort) bool {
 	if err != nil {
 		return false
 	}
-	sender := s.rtcp.findSender(binary.BigEndian.Uint32(compound[4:]))
+	sender := s.findRTCPSender(compound, index)
 	if sender == nil {
 		return false
 	}
@@ -77,7 +88,7 @@ func (s *session) handleRTCP(datagram []byte, origin netip.AddrPort) bool {
 		return false
 	}
 	// Only the newest packet moves the session, so a delayed or replayed one cannot restore an old path.
-	if sender.isCurrent = sender.isCurrent || s.config.Adopted == nil || s.containsOwnFeedback(compound); sender.isCurrent && isNewest {
+	if isNewest {
 		s.selectAddress(origin)
 	}
 	s.noteActivity()
@@ -91,10 +102,10 @@ func (s *session) handleRTCP(datagram []byte, origin netip.AddrPort) bool {
 	return true
 }
 
-// containsOwnFeedback reports whether compound has feedback on an SSRC that the session sends.
-func (s *session) containsOwnFeedback(compound []byte) bool {
+// isReferencedBy reports whether compound names an SSRC that the session sends.
+func (s *session) isReferencedBy(compound []byte) bool {
 	for packet, remainder, ok := rtcppacket.SplitCompound(compound); ok; packet, remainder, ok = rtcppacket.SplitCompound(remainder) {
-		if packet.Kind != rtcppacket.KindSenderReport && packet.MediaSSRC>>16 == s.getSSRCBase()>>16 {
+		if ssrc, isFound := packet.FindRemoteSSRC(); isFound && ssrc>>16 == s.getSSRCBase()>>16 {
 			return true
 		}
 	}

@@ -84,9 +84,6 @@ func (s *stream) updateForwarding() {
 		s.isForwarded, s.links = isForwarded, nil
 		if isForwarded && s.uplink != nil {
 			s.uplink.discardPackets()
-		} else if s.uplink != nil {
-			// The publisher's clock may have stood still since before the adoption.
-			s.uplink.adopted.earlierTimestamps = timestampRange{}
 		}
 		if isForwarded {
 			s.source.addStream(s)

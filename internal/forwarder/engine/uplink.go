@@ -34,8 +34,12 @@ const (
 // publishing is the receiving side of a session.
 type publishing struct {
 	// uplinks has one entry for each of sourceCount sources, then the upper encodings of simulcast.
-	uplinks     []*uplink
-	sourceCount int
+	uplinks      []*uplink
+	sourceCount  int
+	payloadTypes uplinkPayloadTypes
+	// needsReferenceTime adds a receiver reference time to the next RTCP packet. Each of the client's senders
+	// answers it beside its next sender report, and thereby names one of the session's SSRCs.
+	needsReferenceTime bool
 	// feedbackTime is when RTCP for the publisher is due, or zero if there is none.
 	feedbackTime time.Duration
 	// probeWindow serves SSRC 0, on which Chromium probes before it sends media.
@@ -66,8 +70,6 @@ type uplink struct {
 
 	workBucket     overload.Bucket
 	earlyKeyframes earlyKeyframeBudget
-	adopted        adoptedUplink
-	clock          uplinkClock
 	audio          audioReception
 }
 
@@ -75,7 +77,7 @@ func (s *session) createUplinks(streams []*clusterpb.UplinkStream) {
 	if len(streams) == 0 {
 		return
 	}
-	s.publishing = &publishing{sourceCount: len(streams)}
+	s.publishing = &publishing{sourceCount: len(streams), payloadTypes: newUplinkPayloadTypes(&s.config)}
 	s.publishing.uplinks = s.publishing.uplinkPointers[:0]
 	for index, description := range streams {
 		sourceID := signaling.MakeSourceID(s.config.Key.MemberIndex, signaling.SourceKind(description.Kind))
@@ -124,14 +126,21 @@ func (s *session) handleRTP(datagram []byte, arrivalTime time.Duration) bool {
 		return false
 	}
 	uplink, window := s.publishing.findUplink(header.SSRC)
-	if window == nil {
+	isAdopted := s.config.Adopted != nil
+	// The probes on SSRC 0 have no negotiated payload type, so they count only for the first session with the keys.
+	isAddressedToSession := s.publishing.payloadTypes.containsType(header.PayloadType) || header.SSRC == 0 && !isAdopted
+	if window == nil || !isAddressedToSession {
 		return false
 	}
+	isFirstPacket := window.IsNewest(0)
 	plaintext, ok := s.receiveContext.OpenNextRTP(datagram, header.Size, window)
 	if !ok {
 		return false
 	}
 	s.noteActivity()
+	if isFirstPacket && isAdopted {
+		s.scheduleReferenceTime()
+	}
 	if header.HasTransportSequence {
 		s.publishing.recorder.RecordPacket(arrivalTime, header.TransportSequence)
 		if s.publishing.recorder.IsFull() {
@@ -144,24 +153,22 @@ func (s *session) handleRTP(datagram []byte, arrivalTime time.Duration) bool {
 }
 
 func (u *uplink) ingestPayload(header *rtpheader.Header, payload []byte, arrivalTime time.Duration) bool {
-	sequence, expectedType := header.SequenceNumber, u.session.vp9PayloadType
+	payloadTypes := u.session.publishing.payloadTypes
+	sequence, expectedType := header.SequenceNumber, payloadTypes.vp9
 	if header.SSRC != u.ssrc {
 		if len(payload) <= rtxHeaderBytes {
 			return true // A bandwidth probe.
 		}
-		sequence, payload, expectedType = binary.BigEndian.Uint16(payload), payload[rtxHeaderBytes:], u.session.rtxPayloadType
+		sequence, payload, expectedType = binary.BigEndian.Uint16(payload), payload[rtxHeaderBytes:], payloadTypes.rtx
 	} else if u.stream.source.audio {
-		expectedType = u.session.opusPayloadType
+		expectedType = payloadTypes.opus
 	}
 	extendedSequence, isValid := u.getLog().ExtendSequence(sequence)
 	if header.PayloadType != expectedType || !u.allowPacket(extendedSequence) {
 		return false
 	}
-	if !isValid || u.session.config.Adopted != nil && !u.followsAdoption(header, extendedSequence, arrivalTime) {
+	if !isValid {
 		return true
-	}
-	if header.SSRC == u.ssrc && len(payload) > 0 && extendedSequence >= u.getLog().GetNextSequence() {
-		u.observeTimestamp(header.Timestamp, arrivalTime)
 	}
 	if !u.stream.source.audio {
 		payload = vp9.AddLayerIndexes(payload)
@@ -192,7 +199,6 @@ func (u *uplink) ingestPayload(header *rtpheader.Header, payload []byte, arrival
 
 // discardPackets removes what the publisher has sent while its source was not forwarded.
 func (u *uplink) discardPackets() {
-	u.resetClock()
 	u.stream.log.DiscardPackets()
 	if u.merger != nil {
 		u.merger.DiscardPackets()
@@ -218,16 +224,21 @@ func (s *session) scheduleFeedback(feedbackTime time.Duration) {
 	}
 }
 
+func (s *session) scheduleReferenceTime() {
+	s.publishing.needsReferenceTime = true
+	s.scheduleFeedback(s.loop.now + twcc.FeedbackInterval)
+}
+
 // sendRequests sends the stream's due repair and keyframe requests to the publisher, and reports whether repairs remain.
 func (u *uplink) sendRequests() (hasPendingRepairs bool) {
 	now := u.session.loop.now
-	// A publisher starts with a keyframe unasked.
-	if (!u.getLog().IsEmpty() || u.adopted.hasRejectedPacket) && u.pollKeyframeRequest(now) {
+	// A publisher starts with a keyframe unasked, but in an adoption it may have sent that on the previous path.
+	if (!u.getLog().IsEmpty() || u.session.config.Adopted != nil && u.session.isConnected()) && u.pollKeyframeRequest(now) {
 		u.needsKeyframe = true
 	}
 	hasRequests := u.needsKeyframe
 	for _, encoding := range u.session.publishing.uplinks {
-		if encoding.stream == u.stream && encoding.allowsRepairRequests() {
+		if encoding.stream == u.stream {
 			lost := encoding.getLog().AppendRepairRequests(encoding.lostSequences, now)
 			encoding.lostSequences = lost[:min(len(lost), maxNACKCount)]
 			hasRequests, hasPendingRepairs = hasRequests || len(lost) > 0, hasPendingRepairs || encoding.getLog().HasPendingRepairs()
@@ -250,6 +261,10 @@ func (p *publishing) appendFeedback(compound []byte, loop *Loop) []byte {
 	compound = p.recorder.AppendFeedback(compound, forwarderSSRC, p.uplinks[0].ssrc)
 	if p.recorder.HasPending() {
 		p.feedbackTime = loop.now + tickDuration
+	}
+	if p.needsReferenceTime {
+		compound = rtcppacket.AppendReferenceTime(compound, p.uplinks[0].session.getSSRCBase()+forwarderSSRC, loop.now)
+		p.needsReferenceTime = false
 	}
 	for _, upper := range p.uplinks[p.sourceCount:] {
 		// The layers of simulcast change together, at keyframes of all encodings.

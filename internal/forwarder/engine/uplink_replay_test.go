@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pion/rtcp"
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
 )
 
@@ -30,19 +30,17 @@ func replayKeyframeAfterAdoptions(t *testing.T, keyframeAge time.Duration, adopt
 }
 
 func TestSuccessorRejectsReplayedUplinkPackets(t *testing.T) {
-	t.Run("reported index", func(t *testing.T) { replayKeyframeAfterAdoptions(t, 5*time.Second, 1) })
+	t.Run("old keyframe", func(t *testing.T) { replayKeyframeAfterAdoptions(t, 5*time.Second, 1) })
 	t.Run("second adoption", func(t *testing.T) { replayKeyframeAfterAdoptions(t, 5*time.Second, 2) })
 	t.Run("start of the stream", func(t *testing.T) { replayKeyframeAfterAdoptions(t, time.Second, 1) })
 	for _, encodingCount := range []int{1, 3} {
-		t.Run(fmt.Sprint("index after the last report, encodings: ", encodingCount), func(t *testing.T) {
+		t.Run(fmt.Sprint("failed predecessor, encodings: ", encodingCount), func(t *testing.T) {
 			replayLastKeyframeOfPredecessor(t, encodingCount, true)
 		})
-	}
-	t.Run("running predecessor", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "uplink-replay-after-adoption", `source 5: packet .* follows`, func(t *testing.T) {
-			replayLastKeyframeOfPredecessor(t, 1, false)
+		t.Run(fmt.Sprint("running predecessor, encodings: ", encodingCount), func(t *testing.T) {
+			replayLastKeyframeOfPredecessor(t, encodingCount, false)
 		})
-	})
+	}
 }
 
 // replayLastKeyframeOfPredecessor suppresses the live packets for 1 s, and then repeats the predecessor's last picture.
@@ -148,7 +146,6 @@ func TestSuccessorIgnoresAudioRepairsForRunningPredecessor(t *testing.T) {
 			microphone := m.addPublisher(signaling.SourceMicrophone, 1)
 			client, viewer := microphone.client, m.addViewer(0, 0)
 			m.advanceTime(time.Second)
-			client.association.IsPredecessorAssigned = true
 			client.connectTo(1)
 			sessions, successor := client.sessions, client.getSession()
 			client.sessions, successor.viewing.isHeld = sessions[:1], true
@@ -214,4 +211,85 @@ func TestSuccessorAcceptsAudioAfterMutesBelowClockIdleTimeout(t *testing.T) {
 		m.advanceTime(20 * audioFrameDuration)
 		require.Greater(t, len(viewer.listStampsSince(microphone, m.now-20*audioFrameDuration)), 15)
 	}
+}
+
+func TestSuccessorRejectsReplayedAudioAfterMute(t *testing.T) {
+	m := newWireMeeting(t, 1)
+	microphone := m.addPublisher(signaling.SourceMicrophone, 1)
+	viewer, encoding := m.addViewer(0, 0), microphone.encodings[0]
+	m.advanceTime(time.Second)
+	microphone.isPaused = true
+	m.advanceTime(100 * time.Millisecond)
+	microphone.setEnabled(false)
+	microphone.client.connectTo(1)
+	microphone.setEnabled(true)
+	deliveredCount, receiveTime := len(viewer.listStampsSince(microphone, 0)), microphone.client.getSession().lastReceiveTime
+	for index := encoding.nextIndex - 20; index < encoding.nextIndex; index++ {
+		microphone.sendPacket(encoding.history[uint16(index)], false)
+		m.advanceTime(audioFrameDuration)
+	}
+	require.Len(t, viewer.listStampsSince(microphone, 0), deliveredCount)
+	require.Equal(t, receiveTime, microphone.client.getSession().lastReceiveTime)
+}
+
+// A browser changes its payload types and its path at different times.
+func TestPredecessorRejectsPacketsForItsSuccessor(t *testing.T) {
+	m := newWireMeeting(t, 1)
+	camera := m.addPublisher(signaling.SourceCamera, 1)
+	viewer := m.addViewer(0, 0, camera)
+	m.advanceTime(time.Second)
+	camera.client.connectTo(1)
+	camera.client.path = m.loops[0]
+	m.advanceTime(time.Second)
+	require.Empty(t, viewer.listStampsSince(camera, m.now-time.Second+wireStepDuration))
+
+	camera.client.path = nil
+	m.advanceTime(2 * time.Second)
+	require.Greater(t, len(viewer.listStampsSince(camera, m.now-time.Second)), 25)
+}
+
+func TestSuccessorRepeatsKeyframeRequestToStaticScreen(t *testing.T) {
+	m := newWireMeeting(t, 1)
+	screen := m.addPublisher(signaling.SourceScreen, 1)
+	screen.isPaused = true
+	m.advanceTime(time.Second)
+	screen.client.getSession().close()
+	screen.client.connectTo(1)
+	screen.client.path = m.loops[0]
+	viewer := m.addViewer(1, 0, screen)
+	m.advanceTime(300 * time.Millisecond)
+	screen.client.path = nil
+	m.advanceTime(3 * time.Second)
+	require.NotEmpty(t, viewer.listStampsSince(screen, m.now-3*time.Second))
+}
+
+func TestReplayedRTCPHasNoEffectOnAdoptedTransport(t *testing.T) {
+	m := newWireMeeting(t, 1)
+	camera := m.addPublisher(signaling.SourceCamera, 1)
+	client, ssrc := camera.client, camera.encodings[0].ssrc
+	client.connectTo(1)
+	camera.nextTime = m.now + time.Hour
+	m.advanceTime(time.Second)
+	s := client.getSession()
+	receiveTime, stream := s.lastReceiveTime, s.getUplinks()[0].stream
+	sendCompound := func(compound []byte, index uint32) {
+		s.loop.handleDatagram(client.cipher.SealRTCP(compound, index), s.address, m.now)
+	}
+	sendReport := func(ssrcBase, index uint32) {
+		report := rtcppacket.AppendSenderReport(nil, ssrc, rtcppacket.ClockMapping{NTPTime: uint64(index)}, 0, 0)
+		sendCompound(rtcppacket.AppendReferenceTimeReply(report, ssrc, ssrcBase+forwarderSSRC, 0, 0), index)
+	}
+	bye, err := (&rtcp.Goodbye{Sources: []uint32{s.getSSRCBase()}}).Marshal()
+	require.NoError(t, err)
+	sendReport(0, 1)
+	sendCompound(bye, 2)
+	require.Zero(t, stream.clockMapping.NTPTime)
+	require.Zero(t, s.contact.closeTime)
+	require.Equal(t, receiveTime, s.lastReceiveTime)
+
+	sendReport(s.getSSRCBase(), 4)
+	sendReport(0, 3)
+	require.EqualValues(t, 4, stream.clockMapping.NTPTime, "the replay window starts at index 4")
+	sendCompound(rtcppacket.AppendSenderReport(nil, ssrc, rtcppacket.ClockMapping{NTPTime: 5}, 0, 0), 5)
+	require.EqualValues(t, 5, stream.clockMapping.NTPTime)
 }

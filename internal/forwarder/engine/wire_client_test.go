@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -39,6 +40,8 @@ type wireClient struct {
 	cipher        *srtp.Context
 	rtcpIndex     uint32
 	downlinkDelay time.Duration
+	// path, if set, gets the uplink instead of the loop of the newest session.
+	path *Loop
 	// isCheckBeforeRoutes makes a successor learn of the client's sources only after its connectivity check.
 	isCheckBeforeRoutes bool
 	// dropsPacket, if set, selects the downlink packets that are lost.
@@ -55,9 +58,8 @@ type wireClient struct {
 	suspendedSourceIDs []uint32
 	isConnected        bool
 	repairedStamps     []wireStamp
-	// association is the gateway's copy: that of the latest TransportState, at associationTime.
-	association     *clusterpb.Association
-	associationTime time.Duration
+	// association is the gateway's copy: that of the latest TransportState.
+	association *clusterpb.Association
 }
 
 func (m *wireMeeting) addClient() *wireClient {
@@ -91,6 +93,10 @@ func (m *wireMeeting) addViewer(loopIndex int, maxLayer uint32, sources ...*wire
 
 func (c *wireClient) getSession() *session { return c.sessions[len(c.sessions)-1] }
 
+func (c *wireClient) getUplinkPayloadType(negotiated uint32) uint8 {
+	return uint8(cmp.Or(c.getSession().config.Adopted.GetUplinkPayloadTypes()[negotiated], negotiated))
+}
+
 // connectTo opens the client's first transport on a loop, or has the loop adopt its newest one.
 func (c *wireClient) connectTo(loopIndex int) {
 	key := SessionKey{MemberIndex: uint32(c.index + 1), TransportID: uint16(len(c.sessions) + 1)}
@@ -98,15 +104,10 @@ func (c *wireClient) connectTo(loopIndex int) {
 		Key: key, Credentials: ice.Credentials{UsernameFragment: fmt.Sprint(key)}, Parameters: c.parameters, InitialEstimateKbps: 20_000, IsAdoptable: true,
 	}
 	if len(c.sessions) > 0 {
-		config.IsSuccessor, config.Adopted = true, c.association
-		c.association.AgeMs = uint64((c.meeting.now - c.associationTime).Milliseconds())
-		// A gateway omits the clocks of sources that are off.
-		for _, source := range c.sources {
-			for _, encoding := range source.encodings {
-				if !source.isOn {
-					delete(c.association.UplinkClocks, encoding.ssrc)
-				}
-			}
+		firstType := 3 * uint32(key.TransportID)
+		config.IsSuccessor, config.Adopted = true, &clusterpb.Association{
+			Keys: c.association.Keys, TransportSequence: c.association.TransportSequence,
+			UplinkPayloadTypes: map[uint32]uint32{wireVP9Type: firstType, wireRTXType: firstType + 1, wireOpusType: firstType + 2},
 		}
 	}
 	owner := c.meeting.loops[loopIndex].meetings[wireMeetingKey]
@@ -138,7 +139,7 @@ func (c *wireClient) subscribeTo(maxLayer uint32, sources ...*wireSource) {
 }
 
 func (c *wireClient) sendDatagram(datagram []byte, delay time.Duration) {
-	socket, message := c.getSession().loop.socket.(*wireSocket), udp.Message{Payload: bytes.Clone(datagram), Remote: getWireAddress(c.index)}
+	socket, message := cmp.Or(c.path, c.getSession().loop).socket.(*wireSocket), udp.Message{Payload: bytes.Clone(datagram), Remote: getWireAddress(c.index)}
 	c.meeting.scheduleTask(delay, func() { socket.received = append(socket.received, message) })
 }
 
@@ -152,7 +153,7 @@ func (c *wireClient) sendDuePackets() {
 		source.sendDueFrame()
 	}
 	for c.meeting.now%twcc.FeedbackInterval == 0 && c.link.recorder.HasPending() {
-		c.sendRTCP(c.link.recorder.AppendFeedback(nil, wireFeedbackSSRC, 0))
+		c.sendRTCP(c.link.recorder.AppendFeedback(nil, wireFeedbackSSRC, c.getSession().getSSRCBase()))
 	}
 }
 

@@ -139,7 +139,7 @@ func (m *wireMeeting) handleEvent(event *clusterpb.Event) {
 	} else if state := event.GetTransportState(); state != nil {
 		client := m.clients[state.Transport.MemberIndex-1]
 		if client.isConnected = state.Connected; int(state.Transport.TransportId) == len(client.sessions) {
-			client.association, client.associationTime = state.Association, m.now
+			client.association = state.Association
 		}
 	}
 }

@@ -126,12 +126,12 @@ func (s *wireSource) sendFrame() {
 				descriptor.SpatialLayerCount = uint8(len(s.frameBytes))
 			}
 			header := rtpheader.Header{
-				SSRC: encoding.ssrc, PayloadType: wireVP9Type, Timestamp: uint32(now.Milliseconds()*90) + uint32(encodingIndex)<<30,
+				SSRC: encoding.ssrc, PayloadType: s.client.getUplinkPayloadType(wireVP9Type), Timestamp: uint32(now.Milliseconds()*90) + uint32(encodingIndex)<<30,
 				Marker: stamp.IsLast && (len(s.encodings) > 1 || layer == len(s.frameBytes)-1),
 			}
 			payload := descriptor.Append(nil)
 			if s.isAudio {
-				header = rtpheader.Header{SSRC: encoding.ssrc, PayloadType: wireOpusType, Timestamp: uint32((now - s.clockDelay).Milliseconds() * 48), AudioLevel: s.audioLevel}
+				header = rtpheader.Header{SSRC: encoding.ssrc, PayloadType: s.client.getUplinkPayloadType(wireOpusType), Timestamp: uint32((now - s.clockDelay).Milliseconds() * 48), AudioLevel: s.audioLevel}
 				payload = []byte{opus.SpeechTOC | unjoinableCode}
 			}
 			payload = append(payload, make([]byte, max(frameBytes/partCount-len(payload)-wireStampBytes, 0))...)
@@ -160,7 +160,7 @@ func (s *wireSource) retransmitPacket(encoding *wireEncoding, sequence uint16) {
 	}
 	if !s.isAudio {
 		encoding.rtxIndex++
-		packet.header.SSRC, packet.header.PayloadType, packet.index = encoding.ssrc+1, wireRTXType, encoding.rtxIndex
+		packet.header.SSRC, packet.header.PayloadType, packet.index = encoding.ssrc+1, packet.header.PayloadType+1, encoding.rtxIndex
 		packet.payload = append(binary.BigEndian.AppendUint16(nil, sequence), packet.payload...)
 	}
 	s.sendPacket(packet, true)

@@ -90,7 +90,7 @@ func (c *Coordinator) Acquire(now time.Duration, index uint32, request Request) 
 	}
 	remoteUfrag := request.Parameters.GetRemoteIceUfrag()
 	t := m.findTransport(func(t *transport) bool {
-		return t.id == request.TransportID && t.remoteUfrag == remoteUfrag && !t.isAdopted
+		return t.id == request.TransportID && t.remoteUfrag == remoteUfrag && !t.isAdopted()
 	})
 	if t == nil {
 		c.releaseTransports(m, func(t *transport) bool { return t.id == request.TransportID || t.state != stateActive })
@@ -119,15 +119,9 @@ func (c *Coordinator) activateTransport(now time.Duration, t *transport) {
 	// The newest transport that may have sent media stays until its hand-over.
 	var previous *transport
 	for _, other := range m.transports {
-		if other.state == stateActive && !other.isHeld && (previous == nil || other.id >= previous.id) {
+		if other.state == stateActive && !other.isHeld() && (previous == nil || other.id >= previous.id) {
 			previous = other
 		}
-	}
-	// A forwarder of the first version cannot hold a successor, so the predecessor must stop before the handshake.
-	if slices.ContainsFunc(c.assignment.GetForwarders(), func(assigned *clusterpb.AssignedForwarder) bool {
-		return assigned.Node.Incarnation == t.forwarder.incarnation && assigned.Node.IsFirstVersion()
-	}) {
-		previous = nil
 	}
 	t.followsPredecessor = previous != nil && previous.id == m.lastTransportID
 	c.releaseTransports(m, func(other *transport) bool { return other != t && (other != previous || other.id == 0) })
@@ -301,7 +295,7 @@ func (c *Coordinator) sendAdmit(t *transport, f *forwarder) {
 	if t.findPredecessor() != nil {
 		c.holdSuccessor(t)
 	}
-	admit.IsHeld, admit.IsSuccessor = t.isHeld, t.isHeld || t.id > 1 && c.mayHaveSeenPublisher(t.member)
+	admit.IsHeld, admit.IsSuccessor = t.isHeld(), t.isHeld() || t.id > 1 && c.mayHaveSeenPublisher(t.member)
 	f.attachTransport(t)
 	t.state = stateAdmitting
 	t.requestID = c.sendRequest(f, &clusterpb.Command{Kind: &clusterpb.Command_Admit{Admit: admit}})
@@ -314,7 +308,7 @@ func (c *Coordinator) handleAdmitAnswer(now time.Duration, t *transport, event *
 	case "":
 		delete(c.requests, t.requestID)
 		t.state, t.grant = stateAdmitted, event.GetAdmitted()
-		if t.isAdopted {
+		if t.isAdopted() {
 			c.activateAdoption(now, t)
 		} else if t.isMove {
 			c.activateTransport(now, t)
@@ -352,7 +346,7 @@ func (c *Coordinator) failAdmission(t *transport, err *signaling.Error) {
 	if err.Code != signaling.CodeInvalidRequest {
 		t.member.countReplacement(-1)
 	}
-	if t.isAdopted {
+	if t.isAdopted() {
 		// An offer gets the refusal and its retry interval to the client.
 		t.member.discardAssociation()
 		c.queueMove(t.member)

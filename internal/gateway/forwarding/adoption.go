@@ -1,7 +1,6 @@
 package forwarding
 
 import (
-	"maps"
 	"math"
 	"net/netip"
 	"time"
@@ -13,14 +12,33 @@ import (
 // adoptionTimeout is how long a client may take to reach its successor. It is then told to open a new connection.
 const adoptionTimeout = 2 * time.Second
 
+// adoptionPhase is the progress of a transport that continues the previous one.
+type adoptionPhase uint8
+
+const (
+	// adoptionNone is a transport with a handshake of its own, or one that an earlier owner has admitted.
+	adoptionNone adoptionPhase = iota
+	// adoptionAdmitting waits for a forwarder.
+	adoptionAdmitting
+	// adoptionUnannounced is active, and waits for the hand-over of its predecessor.
+	adoptionUnannounced
+	// adoptionAnnounced waits for the connectivity check of a client that was given the credentials.
+	adoptionAnnounced
+	adoptionComplete
+)
+
+func (t *transport) isAdopted() bool { return t.adoptionPhase != adoptionNone }
+
+// isAwaitingCheck reports whether t is an active adoption whose client has not reached the forwarder.
+func (t *transport) isAwaitingCheck() bool {
+	return t.adoptionPhase == adoptionUnannounced || t.adoptionPhase == adoptionAnnounced
+}
+
 // adoptionState is what a successor needs to continue a member's newest transport. It outlives
 // that transport's forwarder, exists only in memory, and is zero if the member needs a new connection.
 type adoptionState struct {
-	transportID uint16
-	association *clusterpb.Association
-	// The forwarder with incarnation has reported association at reportTime.
-	incarnation  uint64
-	reportTime   time.Duration
+	transportID  uint16
+	association  *clusterpb.Association
 	estimateKbps uint32
 	// roundTripTime is the last one that a forwarder has measured, or zero.
 	roundTripTime time.Duration
@@ -30,8 +48,8 @@ type adoptionState struct {
 
 // recordAssociation follows each report of t's state. It keeps association, which may be nil, if t is its member's newest transport.
 func (c *Coordinator) recordAssociation(now time.Duration, t *transport, association *clusterpb.Association) {
-	if t.isAwaitingCheck && t.hasKeys {
-		t.isAwaitingCheck, t.releaseTime, t.switchTime = false, 0, now
+	if t.isAwaitingCheck() && t.hasKeys {
+		t.adoptionPhase, t.releaseTime, t.switchTime = adoptionComplete, 0, now
 		delete(c.expiring, t)
 		c.queueMove(t.member)
 		if old := t.findPredecessor(); old != nil {
@@ -40,7 +58,6 @@ func (c *Coordinator) recordAssociation(now time.Duration, t *transport, associa
 	}
 	if m := t.member; t.id >= m.lastTransportID {
 		m.adoption.transportID, m.adoption.association = t.id, association
-		m.adoption.incarnation, m.adoption.reportTime = t.forwarder.incarnation, now
 	}
 }
 
@@ -57,69 +74,63 @@ func (m *member) discardAssociation() {
 
 // IsAwaitingAdoption reports whether the member with index is about to get an adopt, or a rehome if that fails.
 func (c *Coordinator) IsAwaitingAdoption(index uint32) bool {
-	return c.members[index].findTransport(func(t *transport) bool { return t.isAdopted && !t.isAnnounced }) != nil
+	return c.members[index].findTransport(func(t *transport) bool {
+		return t.adoptionPhase == adoptionAdmitting || t.adoptionPhase == adoptionUnannounced
+	}) != nil
 }
 
 // startAdoption admits the transport that continues m's newest one. The client is told when a forwarder has accepted it.
-func (c *Coordinator) startAdoption(now time.Duration, m *member) {
+// It returns false if the association has no unused payload types, so that m needs new keys.
+func (c *Coordinator) startAdoption(now time.Duration, m *member) bool {
 	association := m.adoption.association
+	payloadTypes, isAllocated := allocatePayloadTypes(association)
+	if !isAllocated {
+		return false
+	}
 	t := c.startAdmission(now, m, Request{
 		TransportID:  m.lastTransportID + 1,
 		Parameters:   association.Parameters,
 		EstimateKbps: m.adoption.estimateKbps,
 		IsAdoptable:  true,
 		adopted: &clusterpb.Association{
-			Keys:                  association.Keys,
-			TransportSequence:     association.TransportSequence,
-			NextUplinkIndexes:     association.NextUplinkIndexes,
-			UplinkClocks:          selectEnabledClocks(association, m.Sources),
-			AgeMs:                 uint64((now - m.adoption.reportTime).Milliseconds()),
-			IsPredecessorAssigned: c.findForwarder(m.adoption.incarnation) != nil,
+			Keys:               association.Keys,
+			TransportSequence:  association.TransportSequence,
+			UplinkPayloadTypes: payloadTypes,
 		},
 	})
-	t.isAdopted = true
-}
-
-// selectEnabledClocks omits the clocks of sources that are off. They may have stopped after the last report of a failed forwarder.
-func selectEnabledClocks(association *clusterpb.Association, sources signaling.MemberState) map[uint32]*clusterpb.UplinkClock {
-	isEnabled := map[signaling.SourceKind]bool{signaling.SourceMicrophone: sources.Microphone, signaling.SourceCamera: sources.Camera, signaling.SourceScreen: sources.Screen}
-	clocks := maps.Clone(association.UplinkClocks)
-	for _, stream := range association.Parameters.GetUplinkStreams() {
-		if !isEnabled[signaling.SourceKind(stream.Kind)] {
-			delete(clocks, stream.Ssrc)
-			for _, encoding := range stream.UpperEncodings {
-				delete(clocks, encoding.Ssrc)
-			}
-		}
-	}
-	return clocks
+	t.adoptionPhase, t.payloadTypes = adoptionAdmitting, payloadTypes
+	return true
 }
 
 // isMoveCancelled reports whether t would adopt a transport that may stay, as when the target of its move has refused it.
 func (t *transport) isMoveCancelled() bool {
 	old := t.findPredecessor()
-	return t.isAdopted && old != nil && !old.forwarder.isLeaving && old.releaseTime == 0
+	return t.isAdopted() && old != nil && !old.forwarder.isLeaving && old.releaseTime == 0
 }
 
 // activateAdoption starts t. That raises lastTransportID, so this owner announces no other forwarder for the same transport ID.
 func (c *Coordinator) activateAdoption(now time.Duration, t *transport) {
-	t.isAwaitingCheck = true
+	t.adoptionPhase = adoptionUnannounced
 	c.activateTransport(now, t)
-	if !t.isHeld {
+	if !t.isHeld() {
 		c.announceAdoption(now, t)
 	}
 }
 
-// announceAdoption gives the client the credentials of t.
+// announceAdoption gives the client the credentials of t, if t is an adoption that waits for that.
 func (c *Coordinator) announceAdoption(now time.Duration, t *transport) {
-	t.isAnnounced = true
+	if t.adoptionPhase != adoptionUnannounced {
+		return
+	}
+	t.adoptionPhase = adoptionAnnounced
 	t.releaseTime, c.expiring[t] = now+adoptionTimeout, struct{}{}
 	adopt := &signaling.Adopt{
-		TransportID: t.id,
-		Forwarder:   t.forwarder.incarnation,
-		ICEUfrag:    t.grant.IceUfrag,
-		ICEPassword: t.grant.IcePassword,
-		Planned:     t.findPredecessor() != nil,
+		TransportID:  t.id,
+		Forwarder:    t.forwarder.incarnation,
+		ICEUfrag:     t.grant.IceUfrag,
+		ICEPassword:  t.grant.IcePassword,
+		PayloadTypes: t.payloadTypes,
+		Planned:      t.findPredecessor() != nil,
 	}
 	for _, candidate := range t.grant.Candidates {
 		if address, err := netip.ParseAddrPort(candidate.Address); err == nil {

@@ -56,8 +56,7 @@ func (f *moveFixture) openTransport(index uint32, transportID uint16, subscripti
 func (f *moveFixture) reportConnected(incarnation uint64, index, transportID uint32, isAdoptable bool) {
 	state := &clusterpb.TransportState{Transport: &clusterpb.TransportKey{MemberIndex: index, TransportId: transportID}, Connected: true}
 	if isAdoptable {
-		state.Association = &clusterpb.Association{Keys: []byte{byte(index)}, Parameters: &clusterpb.TransportParameters{}, NextUplinkIndexes: map[uint32]uint64{100: 7}}
-		state.Association.UplinkClocks = map[uint32]*clusterpb.UplinkClock{100: {Timestamp: 9000}}
+		state.Association = &clusterpb.Association{Keys: []byte{byte(index)}, Parameters: &clusterpb.TransportParameters{}}
 	}
 	f.HandleEvent(f.now, incarnation, &clusterpb.Event{Kind: &clusterpb.Event_TransportState{TransportState: state}})
 }
@@ -114,7 +113,6 @@ func TestFailoverAdoptsEachTimeUnderTheNextTransportID(t *testing.T) {
 	for id := uint16(2); id < 5; id++ {
 		f.setAssignment(assignForwarders(0, uint64(id)))
 		require.Equal(t, []byte{viewerIndex}, findCommand(f, viewerIndex, (*clusterpb.Command).GetAdmit).Adopted.Keys)
-		require.Equal(t, map[uint32]uint64{100: 7}, findCommand(f, viewerIndex, (*clusterpb.Command).GetAdmit).Adopted.NextUplinkIndexes)
 		f.expectMessage(t, viewerIndex, signaling.ServerMessage{Adopt: &signaling.Adopt{TransportID: id, Forwarder: uint64(id), ICEPassword: "password"}})
 		f.reportConnected(uint64(id), viewerIndex, uint32(id), true)
 		f.advanceTime(2 * adoptionTimeout)
@@ -122,15 +120,30 @@ func TestFailoverAdoptsEachTimeUnderTheNextTransportID(t *testing.T) {
 	}
 }
 
-func TestSuccessorLearnsWhatItsPredecessorMayHaveReceived(t *testing.T) {
-	for isAssigned, assignment := range map[bool]*clusterpb.Assignment{false: assignForwarders(0, 2), true: assignAbandonedForwarder()} {
-		f := newMoveFixture(true)
-		f.setAssignment(assignment)
-		adopted := findCommand(f, speakerIndex, (*clusterpb.Command).GetAdmit).Adopted
-		require.Equal(t, isAssigned, adopted.IsPredecessorAssigned)
-		require.EqualValues(t, 9000, adopted.UplinkClocks[100].GetTimestamp())
-		require.EqualValues(t, (time.Second + moveStepInterval).Milliseconds(), adopted.AgeMs)
+func TestNoUplinkPayloadTypeRepeatsUnderOneKey(t *testing.T) {
+	const adoptionCount = 19
+	f := newMoveFixture(true)
+	parameters := &clusterpb.TransportParameters{
+		Vp9PayloadType: 98, RtxPayloadType: 99, OpusPayloadType: 111, RedPayloadType: 63, UplinkStreams: []*clusterpb.UplinkStream{{Ssrc: 100}},
 	}
+	f.members[speakerIndex].adoption.association.Parameters = parameters
+	usedTypes := []uint32{98, 99, 111, 63}
+	for id := uint32(2); id < 2+adoptionCount; id++ {
+		f.setAssignment(assignForwarders(0, uint64(id)))
+		payloadTypes := findCommand(f, speakerIndex, (*clusterpb.Command).GetAdmit).Adopted.UplinkPayloadTypes
+		require.Equal(t, payloadTypes, f.messages[speakerIndex][0].Adopt.PayloadTypes)
+		for _, negotiated := range usedTypes[:3] {
+			payloadType := payloadTypes[negotiated]
+			require.True(t, payloadType >= 35 && payloadType <= 63 || payloadType >= 96 && payloadType <= 127, "payload type %d", payloadType)
+			require.NotContains(t, usedTypes, payloadType)
+			usedTypes = append(usedTypes, payloadType)
+		}
+		f.reportConnected(uint64(id), speakerIndex, id, true)
+		association := f.members[speakerIndex].adoption.association
+		association.Parameters, association.UplinkPayloadTypes = parameters, payloadTypes
+	}
+	f.setAssignment(assignForwarders(0, 2+adoptionCount))
+	f.expectMessage(t, speakerIndex, signaling.ServerMessage{Rehome: &signaling.Rehome{TransportID: 1 + adoptionCount}})
 }
 
 func TestFailoverFallsBackToNewConnection(t *testing.T) {

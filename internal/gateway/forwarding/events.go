@@ -101,7 +101,7 @@ func (c *Coordinator) relayLayerDemand(t *transport, report *clusterpb.LayerDema
 	others := slices.DeleteFunc(t.layerDemands, func(other signaling.LayerDemand) bool { return other.SourceID == demand.SourceID })
 	t.layerDemands = append(others, demand)
 	// A successor reports the demand of every camera, also of one that is off.
-	isRepeated := t.isAdopted && *isKnown && demand.LayerCount == *lastLayerCount
+	isRepeated := t.isAdopted() && *isKnown && demand.LayerCount == *lastLayerCount
 	if t == t.member.findNewestTransport() && !isRepeated {
 		*lastLayerCount, *isKnown = demand.LayerCount, true
 		c.notifyMember(t.member, &signaling.ServerMessage{LayerDemand: &demand})

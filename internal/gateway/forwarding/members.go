@@ -65,10 +65,10 @@ type transport struct {
 	grant       *clusterpb.Admitted
 	remoteUfrag string
 	// hasKeys is true while the forwarder reports the transport as connected.
-	hasKeys bool
-	// isAdopted means that the transport continues the previous one. isAwaitingCheck is set from its activation
-	// until its client has reached the forwarder, and isAnnounced once the client was given its credentials.
-	isAdopted, isAwaitingCheck, isAnnounced bool
+	hasKeys       bool
+	adoptionPhase adoptionPhase
+	// payloadTypes is signaling.Adopt.PayloadTypes.
+	payloadTypes map[uint32]uint32
 	succession
 	// silenceTime is when the client last reported that it receives nothing, or zero.
 	silenceTime time.Duration

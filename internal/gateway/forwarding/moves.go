@@ -31,7 +31,7 @@ type moveState struct {
 // needsMove reports whether m has no transport, and is getting none, on a forwarder that stays.
 func (m *member) needsMove() bool {
 	isStaying := func(t *transport) bool { return t.state != stateActive || !t.forwarder.isLeaving }
-	if newest := m.findNewestTransport(); newest != nil && (newest.isAwaitingCheck || newest.releaseTime == 0 && isStaying(newest)) {
+	if newest := m.findNewestTransport(); newest != nil && (newest.isAwaitingCheck() || newest.releaseTime == 0 && isStaying(newest)) {
 		return false
 	}
 	return m.isCommitted && m.findTransport(func(t *transport) bool { return t.state != stateActive }) == nil
@@ -58,7 +58,7 @@ func (c *Coordinator) setLeaving(f *forwarder, isLeaving bool) {
 	}
 	f.isLeaving = isLeaving
 	for _, t := range f.listTransports() {
-		if !isLeaving && !t.isAwaitingCheck && t == t.member.findNewestTransport() {
+		if !isLeaving && !t.isAwaitingCheck() && t == t.member.findNewestTransport() {
 			t.releaseTime = 0
 			delete(c.expiring, t)
 		}
@@ -93,9 +93,8 @@ func (c *Coordinator) startMoveStep(now time.Duration, queue *[]*member, limit i
 		m.isMoveQueued = false
 		switch {
 		case !m.needsMove():
-		case m.isConnected && m.isAdoptable():
+		case m.isConnected && m.isAdoptable() && c.startAdoption(now, m):
 			// Without a handshake, a move needs no pacing.
-			c.startAdoption(now, m)
 		default:
 			c.startMove(now, m)
 			limit--

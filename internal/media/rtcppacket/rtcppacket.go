@@ -1,5 +1,5 @@
 // Package rtcppacket reads and writes, without allocation, the RTCP packets that a
-// forwarder uses besides transport-wide feedback (RFC 3550, RFC 4585, RFC 5104).
+// forwarder uses besides transport-wide feedback (RFC 3550, RFC 3611, RFC 4585, RFC 5104).
 package rtcppacket
 
 import (
@@ -19,6 +19,10 @@ const (
 	// KindKeyframeRequest is a picture loss indication or a full intra request.
 	KindKeyframeRequest
 	KindBye
+	// KindReferenceTime is an extended report that starts with a receiver reference time block.
+	KindReferenceTime
+	// KindReferenceTimeReply is an extended report that starts with a DLRR block, which answers KindReferenceTime.
+	KindReferenceTimeReply
 )
 
 const (
@@ -27,6 +31,11 @@ const (
 	typeBye               = 203
 	typeTransportFeedback = 205
 	typePayloadFeedback   = 206
+	typeExtendedReport    = 207
+
+	blockReferenceTime     = 4
+	blockDLRR              = 5
+	minExtendedReportBytes = 20
 
 	formatNACK          = 1
 	formatTransportWide = 15
@@ -75,11 +84,20 @@ func SplitCompound(compound []byte) (packet Packet, remainder []byte, ok bool) {
 		packet.Kind, ssrcOffset = KindKeyframeRequest, feedbackHeaderBytes
 	case packetType == typeSenderReport && length >= SenderReportBytes:
 		packet.Kind, ssrcOffset = KindSenderReport, 4
+	case packetType == typeExtendedReport && length >= minExtendedReportBytes && compound[8] == blockReferenceTime:
+		packet.Kind, ssrcOffset = KindReferenceTime, 4
+	case packetType == typeExtendedReport && length >= minExtendedReportBytes && compound[8] == blockDLRR:
+		packet.Kind, ssrcOffset = KindReferenceTimeReply, feedbackHeaderBytes
 	}
 	if packet.Kind != KindOther {
 		packet.MediaSSRC = binary.BigEndian.Uint32(compound[ssrcOffset:])
 	}
 	return packet, compound[length:], true
+}
+
+// FindRemoteSSRC returns MediaSSRC if that belongs to the packet's receiver.
+func (p Packet) FindRemoteSSRC() (ssrc uint32, isFound bool) {
+	return p.MediaSSRC, p.Kind == KindNACK || p.Kind == KindTransportFeedback || p.Kind == KindKeyframeRequest || p.Kind == KindReferenceTimeReply
 }
 
 // IterateLostSequences yields the sequence numbers that a KindNACK packet requests.
@@ -126,6 +144,25 @@ func AppendSenderReport(buffer []byte, ssrc uint32, mapping ClockMapping, packet
 func AppendReceiverReport(buffer []byte, senderSSRC, mediaSSRC uint32, fractionLost uint8, highestSequence uint32, ntpTime uint64, delay time.Duration) []byte {
 	return appendPacket(buffer, 1, typeReceiverReport,
 		senderSSRC, mediaSSRC, uint32(fractionLost)<<24, highestSequence, 0, uint32(ntpTime>>16), uint32(delay*65536/time.Second))
+}
+
+// ConvertToNTP returns clockTime in the 64-bit NTP format.
+func ConvertToNTP(clockTime time.Duration) uint64 {
+	return uint64(clockTime/time.Second)<<32 | uint64(clockTime%time.Second)<<32/uint64(time.Second)
+}
+
+// AppendReferenceTime appends a KindReferenceTime packet.
+func AppendReferenceTime(buffer []byte, senderSSRC uint32, now time.Duration) []byte {
+	ntpTime := ConvertToNTP(now)
+	return appendPacket(buffer, 0, typeExtendedReport, senderSSRC, blockReferenceTime<<24|2, uint32(ntpTime>>32), uint32(ntpTime))
+}
+
+// GetReferenceTime returns the NTP time in a KindReferenceTime packet.
+func (p Packet) GetReferenceTime() uint64 { return binary.BigEndian.Uint64(p.Bytes[12:]) }
+
+// AppendReferenceTimeReply appends the answer, after delay, to the KindReferenceTime packet of remoteSSRC with ntpTime.
+func AppendReferenceTimeReply(buffer []byte, senderSSRC, remoteSSRC uint32, ntpTime uint64, delay time.Duration) []byte {
+	return appendPacket(buffer, 0, typeExtendedReport, senderSSRC, blockDLRR<<24|3, remoteSSRC, uint32(ntpTime>>16), uint32(ConvertToNTP(delay)>>16))
 }
 
 // AppendPictureLoss appends a request for a keyframe.

@@ -27,11 +27,8 @@ func (w *ReplayWindow) EstimateIndex(sequenceNumber uint16) uint64 {
 	return uint64(index)
 }
 
-// RejectBelow makes AcceptIndex fail below minIndex, which is the GetNextIndex of an earlier receiver.
+// RejectBelow makes AcceptIndex fail below minIndex.
 func (w *ReplayWindow) RejectBelow(minIndex uint64) { w.minIndex = minIndex }
-
-// GetNextIndex returns one more than the highest index that is known to be used, or zero.
-func (w *ReplayWindow) GetNextIndex() uint64 { return max(w.nextIndex, w.minIndex) }
 
 // IsNewest reports whether index is above every accepted index.
 func (w *ReplayWindow) IsNewest(index uint64) bool { return index >= w.nextIndex }
