@@ -125,6 +125,7 @@ func (m *meeting) runMaintenance() {
 		session.checkSilence()
 		session.checkHandOver()
 		session.refreshAssociation()
+		session.scheduleDeferredStatus()
 		if session.rtcp.nextIndex > srtp.MaxRTCPIndex {
 			session.abortTransport()
 		}

@@ -25,32 +25,53 @@ const (
 type reportedStatus struct {
 	suspendedSourceIDs []uint32
 	estimateKbps       int
-	layerSum           int
+	tiles              []tileStatus
 	roundTripTime      time.Duration
 	reportTime         time.Duration
 	// isStale forces the next report.
 	isStale bool
+	// isDeferred means that a change waits for the end of statusInterval.
+	isDeferred bool
+}
+
+type tileStatus struct {
+	slotIndex, layer int
+	sourceID         uint32
+}
+
+func (s *slot) getTileStatus() tileStatus {
+	return tileStatus{int(s.index), s.cursor.GetTargetLayer(), s.source.id}
+}
+
+// scheduleDeferredStatus causes the allocation that reports a deferred change. A session without media has no other.
+func (s *session) scheduleDeferredStatus() {
+	if last := &s.viewing.status; last.isDeferred && s.loop.now-last.reportTime >= statusInterval {
+		s.scheduleService(s.loop.now)
+	}
 }
 
 // reportStatus runs after each allocation, and emits a ViewerStatus if one is due.
 func (s *session) reportStatus(estimateKbps, allocatedKbps int) {
-	suspended, layerSum := make([]uint32, 0, 8), 0
+	suspended := make([]uint32, 0, 8)
 	for _, slot := range s.viewing.tileSlots {
-		layerSum += slot.cursor.GetTargetLayer() + 1
 		if slot.cursor.GetTargetLayer() == packetlog.NoLayer {
 			suspended = append(suspended, slot.source.id)
 		}
 	}
 	last, roundTripTime := &s.viewing.status, s.bandwidth.controller.GetPathRoundTripTime()
-	hasChanged := layerSum != last.layerSum || (roundTripTime-last.roundTripTime).Abs() > statusRoundTripStep ||
+	hasSameTiles := slices.EqualFunc(s.viewing.tileSlots, last.tiles, func(slot *slot, tile tileStatus) bool { return slot.getTileStatus() == tile })
+	hasChanged := !hasSameTiles || (roundTripTime-last.roundTripTime).Abs() > statusRoundTripStep ||
 		float64(max(estimateKbps, last.estimateKbps)) > statusEstimateRatio*float64(min(estimateKbps, last.estimateKbps))
 	// The next transport starts from the reported estimate, so a fall that costs layers, or soon may, is urgent.
 	hasFallen := s.bandwidth.controller.IsRecovering(s.loop.now) && float64(estimateKbps) < statusFallRatio*float64(last.estimateKbps) ||
 		estimateKbps < statusHeadroom*allocatedKbps && statusEstimateRatio*float64(estimateKbps) < float64(last.estimateKbps)
 	if !last.isStale && !hasFallen && slices.Equal(suspended, last.suspendedSourceIDs) && (!hasChanged || s.loop.now-last.reportTime < statusInterval) {
+		last.isDeferred = hasChanged
 		return
 	}
-	*last = reportedStatus{append([]uint32(nil), suspended...), estimateKbps, layerSum, roundTripTime, s.loop.now, false}
+	*last = reportedStatus{
+		suspendedSourceIDs: append([]uint32(nil), suspended...), estimateKbps: estimateKbps, tiles: last.tiles[:0], roundTripTime: roundTripTime, reportTime: s.loop.now,
+	}
 	status := &clusterpb.ViewerStatus{
 		Transport:          s.config.Key.ConvertToProto(),
 		EstimateKbps:       uint32(estimateKbps),
@@ -58,6 +79,7 @@ func (s *session) reportStatus(estimateKbps, allocatedKbps int) {
 		SuspendedSourceIds: last.suspendedSourceIDs,
 	}
 	for _, slot := range s.viewing.tileSlots {
+		last.tiles = append(last.tiles, slot.getTileStatus())
 		if layer := slot.cursor.GetTargetLayer(); layer != packetlog.NoLayer {
 			status.Tiles = append(status.Tiles, &clusterpb.Tile{Slot: uint32(slot.index), SourceId: slot.source.id, MaxLayer: uint32(layer)})
 		}

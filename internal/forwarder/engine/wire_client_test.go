@@ -44,6 +44,8 @@ type wireClient struct {
 	path *Loop
 	// isCheckBeforeRoutes makes a successor learn of the client's sources only after its connectivity check.
 	isCheckBeforeRoutes bool
+	// onDatagram, if set, gets the downlink instead of the client.
+	onDatagram func([]byte)
 	// dropsPacket, if set, selects the downlink packets that are lost.
 	dropsPacket func(rtpheader.Header) bool
 	// omitsFeedback, if set, selects the received packets that transport-wide feedback does not report.
@@ -56,6 +58,7 @@ type wireClient struct {
 	audioDatagrams     map[[2]uint64][]byte
 	stampsBySource     map[uint32][]wireStamp
 	suspendedSourceIDs []uint32
+	reportedTiles      []*clusterpb.Tile
 	isConnected        bool
 	repairedStamps     []wireStamp
 	// association is the gateway's copy: that of the latest TransportState.
@@ -158,6 +161,10 @@ func (c *wireClient) sendDuePackets() {
 }
 
 func (c *wireClient) handleDatagram(datagram []byte) {
+	if c.onDatagram != nil {
+		c.onDatagram(datagram)
+		return
+	}
 	if ice.ClassifyDatagram(datagram) == ice.ProtocolRTP {
 		c.handleRTP(datagram)
 		return

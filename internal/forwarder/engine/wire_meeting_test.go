@@ -135,7 +135,8 @@ func (m *wireMeeting) syncRoutes() {
 
 func (m *wireMeeting) handleEvent(event *clusterpb.Event) {
 	if status := event.GetViewerStatus(); status != nil {
-		m.clients[status.Transport.MemberIndex-1].suspendedSourceIDs = status.SuspendedSourceIds
+		client := m.clients[status.Transport.MemberIndex-1]
+		client.suspendedSourceIDs, client.reportedTiles = status.SuspendedSourceIds, status.Tiles
 	} else if state := event.GetTransportState(); state != nil {
 		client := m.clients[state.Transport.MemberIndex-1]
 		if client.isConnected = state.Connected; int(state.Transport.TransportId) == len(client.sessions) {
