@@ -30,10 +30,11 @@ func newForwarderCommand() *cobra.Command {
 			return forwarder.Run(ctx, environment, options)
 		})
 	flags := command.Flags()
+	command.PreRun = func(*cobra.Command, []string) { options.UsesDefaultTCPPort = !flags.Changed("tcp-port") }
 	flags.Uint16Var(&options.ControlPort, "control-port", 7300, "TCP port for gateways; 0 selects a free port")
 	flags.Uint16Var(&options.RelayPort, "relay-port", 7300, "UDP port for other forwarders; 0 selects a free port")
 	flags.Uint16Var(&options.MediaPort, "media-port", 10000, "UDP port of the first event loop, followed by one per further loop; 0 selects free ports")
-	flags.Uint16Var(&options.TCPPort, "tcp-port", 443, "TCP port for clients whose network blocks UDP; 0 selects a free port")
+	flags.Uint16Var(&options.TCPPort, "tcp-port", 0, "TCP port for clients whose network blocks UDP; 0 selects a free port (default: 443, or 8443 with only private addresses)")
 	flags.TextVar(&options.MediaAddress, "media-address", netip.Addr{}, "local IP address of the media ports (default: --address)")
 	flags.StringSliceVar(&publicAddresses, "public-address", nil, "IP addresses that clients send media to (default: --media-address)")
 	flags.IntVar(&options.LoopCount, "loops", 0, "number of event loops (default: one per core)")

@@ -39,7 +39,9 @@ type Options struct {
 	RelayPort   uint16
 	// TCPPort serves clients whose network blocks UDP.
 	TCPPort uint16
-	// MediaPort is the UDP port of the first event loop. Each further loop takes the next one.
+	// UsesDefaultTCPPort replaces TCPPort by one that suits PublicAddresses.
+	UsesDefaultTCPPort bool
+	// MediaPort is the UDP port of the first event loop. Each further loop takes the next one that browsers accept.
 	MediaPort uint16
 	// MediaAddress is the local address of the media sockets. The default is the node's address.
 	MediaAddress netip.Addr
@@ -160,7 +162,7 @@ func (o *Options) applyDefaults(nodeAddress netip.Addr) error {
 	if o.LoopCount == 0 {
 		o.LoopCount = runtime.GOMAXPROCS(0)
 	}
-	if o.LoopCount < 0 || int(o.MediaPort)+o.LoopCount-1 > math.MaxUint16 {
+	if o.LoopCount < 0 || o.LoopCount > math.MaxUint16 || len(o.listMediaPorts()) < o.LoopCount {
 		return fmt.Errorf("%d event loops do not fit the ports from media port %d", o.LoopCount, o.MediaPort)
 	}
 	if !o.MediaAddress.IsValid() {
@@ -172,5 +174,5 @@ func (o *Options) applyDefaults(nodeAddress netip.Addr) error {
 	if len(o.PublicAddresses) == 0 {
 		o.PublicAddresses = []netip.Addr{o.MediaAddress}
 	}
-	return nil
+	return o.selectTCPPort()
 }

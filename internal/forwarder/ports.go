@@ -2,9 +2,11 @@ package forwarder
 
 import (
 	"fmt"
+	"math"
 	"net"
 	"net/netip"
 	"runtime"
+	"slices"
 
 	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/node"
@@ -14,6 +16,48 @@ import (
 
 // socketBufferBytes holds a burst of keyframes from every publisher of a loop.
 const socketBufferBytes = 4 << 20
+
+// The default TCP ports. Chromium ignores a candidate with a private address and a port below firstUnprivilegedPort.
+const (
+	publicTCPPort, privateTCPPort = 443, 8443
+	firstUnprivilegedPort         = 1024
+)
+
+// blockedPorts are the unprivileged "bad ports" of the Fetch Standard. Firefox sends no media to them.
+var blockedPorts = []int{1719, 1720, 1723, 2049, 3659, 4045, 4190, 5060, 5061, 6000, 6566, 6665, 6666, 6667, 6668, 6669, 6679, 6697, 10080}
+
+// sharedAddressSpace (RFC 6598) is private for Chromium.
+var sharedAddressSpace = netip.MustParsePrefix("100.64.0.0/10")
+
+// listMediaPorts returns the UDP port of each event loop. It has fewer than LoopCount if they exceed the last port.
+func (o *Options) listMediaPorts() (mediaPorts []uint16) {
+	if o.MediaPort == 0 {
+		return make([]uint16, o.LoopCount)
+	}
+	for port := int(o.MediaPort); len(mediaPorts) < o.LoopCount && port <= math.MaxUint16; port++ {
+		if !slices.Contains(blockedPorts, port) {
+			mediaPorts = append(mediaPorts, uint16(port))
+		}
+	}
+	return mediaPorts
+}
+
+// selectTCPPort applies UsesDefaultTCPPort, and refuses a TCPPort that Chromium can use at none of PublicAddresses.
+func (o *Options) selectTCPPort() error {
+	hasPublicAddress := slices.ContainsFunc(o.PublicAddresses, func(address netip.Addr) bool {
+		return !address.IsPrivate() && !sharedAddressSpace.Contains(address)
+	})
+	switch {
+	case o.UsesDefaultTCPPort && hasPublicAddress:
+		o.TCPPort = publicTCPPort
+	case o.UsesDefaultTCPPort:
+		o.TCPPort = privateTCPPort
+	case !hasPublicAddress && o.TCPPort != 0 && o.TCPPort < firstUnprivilegedPort:
+		return fmt.Errorf("TCP port is %d; expected at least %d, because Chromium ignores lower ports at the private addresses %v",
+			o.TCPPort, firstUnprivilegedPort, o.PublicAddresses)
+	}
+	return nil
+}
 
 // ports holds the sockets of a forwarder.
 type ports struct {
@@ -64,11 +108,7 @@ func (p *ports) close() {
 
 // openMediaSockets returns the sockets that it opened, also after an error.
 func openMediaSockets(options Options, disableSegmentation bool) (sockets []udp.Socket, err error) {
-	for index := range options.LoopCount {
-		port := options.MediaPort
-		if port != 0 {
-			port += uint16(index)
-		}
+	for index, port := range options.listMediaPorts() {
 		socket, err := udp.Listen(udp.Options{
 			Address:             netip.AddrPortFrom(options.MediaAddress, port),
 			PacketInfo:          options.MediaAddress.IsUnspecified() && runtime.GOOS == "linux",
