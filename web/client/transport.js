@@ -148,14 +148,9 @@ export class Transport {
     this.isFenced = false;
     // The successor asks for a keyframe too, but Chromium ignores a request within 300 ms of the previous one.
     const iceTransport = this.#audioReceivers[0].transport?.iceTransport;
-    if (globalThis.VARIANT !== 3) iceTransport?.addEventListener('selectedcandidatepairchange', () => this.#camera.updateEncoding(true), { once: true });
-    const V = globalThis.VARIANT ?? 1;
-    const changed = new Promise((r) => iceTransport?.addEventListener('selectedcandidatepairchange', r, { once: true }));
-    if (V === 1) this.#payloadTypes = adopt.payload_types ?? {};
+    iceTransport?.addEventListener('selectedcandidatepairchange', () => this.#camera.updateEncoding(true), { once: true });
+    this.#payloadTypes = adopt.payload_types ?? this.#payloadTypes;
     await this.#renegotiate(replaceForwarder(replaceSSRCs(this.#answerSDP, this.id), adopt));
-    if (V === 3) await changed;
-    this.#payloadTypes = adopt.payload_types ?? {};
-    await this.#renegotiate(this.#answerSDP);
   }
 
   /** Checks the same forwarder from the current local addresses. It needs no signaling, because the forwarder is ICE-lite. */

@@ -39,7 +39,6 @@ function dropExistingFlows(mark) {
 
 async function preparePage(page) {
   await recordConnections(page);
-  await page.evaluateOnNewDocument((v) => { if (!navigator.userAgent.includes("Firefox")) globalThis.VARIANT = v; }, Number(process.env.VARIANT ?? 1));
   if (options.path !== 'tcp') return;
   await page.evaluateOnNewDocument(() => {
     const { setRemoteDescription } = RTCPeerConnection.prototype;

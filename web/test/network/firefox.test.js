@@ -24,6 +24,11 @@ test('Firefox and Chromium exchange audio and video over IPv6, before and after 
     await waitForVideo(page, otherID);
     await waitForAudio(page);
     assert.equal(await getConnectionCount(page), 1, 'the successor has adopted the connection');
+    // The successor accepts a publisher's sender reports only after an answer to its receiver reference time.
+    await waitUntil('the successor passes on sender reports of audio and video', async () => {
+      const reports = (await getStatistics(page, 'remote-outbound-rtp')).filter(({ ssrc, packetsSent }) => ssrc >= 2 ** 16 && packetsSent > 0);
+      return new Set(reports.map(({ kind }) => kind)).size === 2;
+    });
   }
 
   // Chromium would play an unsignaled audio stream, which has statistics like any other.
