@@ -123,6 +123,18 @@ func (t *transport) sendCheck(now time.Duration) {
 	datagramBuffers.Put(buffer)
 }
 
+// answerConsentCheck reports whether datagram is an authentic binding request of the forwarder.
+func (t *transport) answerConsentCheck(remote netip.AddrPort, datagram []byte) bool {
+	codec := stunCodecs.Get().(*ice.Codec)
+	defer stunCodecs.Put(codec)
+	request, err := codec.ParseRequest(datagram)
+	if err != nil || codec.VerifyIntegrity(t.localCredentials.Password) != nil {
+		return false
+	}
+	t.media.host.SendDatagram(remote, codec.AppendResponse(nil, request.TransactionID, remote, t.localCredentials.Password))
+	return true
+}
+
 func (t *transport) handleCheckResponse(now time.Duration, remote netip.AddrPort, datagram []byte) {
 	codec := stunCodecs.Get().(*ice.Codec)
 	id, err := codec.ParseResponse(datagram, t.description.credentials.Password)

@@ -759,8 +759,10 @@ type TransportParameters struct {
 	SendsAudioNack bool `protobuf:"varint,14,opt,name=sends_audio_nack,json=sendsAudioNack,proto3" json:"sends_audio_nack,omitempty"`
 	// An audio slot lacks the transport-wide sequence number, so feedback covers only video.
 	OmitsAudioFeedback bool `protobuf:"varint,15,opt,name=omits_audio_feedback,json=omitsAudioFeedback,proto3" json:"omits_audio_feedback,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Signs the forwarder's consent checks.
+	RemoteIcePassword string `protobuf:"bytes,16,opt,name=remote_ice_password,json=remoteIcePassword,proto3" json:"remote_ice_password,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TransportParameters) Reset() {
@@ -896,6 +898,13 @@ func (x *TransportParameters) GetOmitsAudioFeedback() bool {
 		return x.OmitsAudioFeedback
 	}
 	return false
+}
+
+func (x *TransportParameters) GetRemoteIcePassword() string {
+	if x != nil {
+		return x.RemoteIcePassword
+	}
+	return ""
 }
 
 // Association is what a successor needs to adopt a transport. It holds secrets: never log or store it.
@@ -2207,7 +2216,7 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\fis_adoptable\x18\x14 \x01(\bR\visAdoptable\x12:\n" +
 	"\aadopted\x18\x15 \x01(\v2 .galemeet.cluster.v1.AssociationR\aadopted\x12%\n" +
 	"\x0eis_preemptible\x18\x17 \x01(\bR\risPreemptible\x12\"\n" +
-	"\rhas_no_source\x18\x18 \x01(\bR\vhasNoSourceJ\x04\b\x06\x10\a\"\x90\x06\n" +
+	"\rhas_no_source\x18\x18 \x01(\bR\vhasNoSourceJ\x04\b\x06\x10\a\"\xc5\x06\n" +
 	"\x13TransportParameters\x12(\n" +
 	"\x10remote_ice_ufrag\x18\x01 \x01(\tR\x0eremoteIceUfrag\x12-\n" +
 	"\x12remote_fingerprint\x18\x02 \x01(\fR\x11remoteFingerprint\x12(\n" +
@@ -2224,7 +2233,8 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x1aplayout_delay_extension_id\x18\f \x01(\rR\x17playoutDelayExtensionId\x12(\n" +
 	"\x10red_payload_type\x18\r \x01(\rR\x0eredPayloadType\x12(\n" +
 	"\x10sends_audio_nack\x18\x0e \x01(\bR\x0esendsAudioNack\x120\n" +
-	"\x14omits_audio_feedback\x18\x0f \x01(\bR\x12omitsAudioFeedback\"\xd8\x02\n" +
+	"\x14omits_audio_feedback\x18\x0f \x01(\bR\x12omitsAudioFeedback\x123\n" +
+	"\x13remote_ice_password\x18\x10 \x01(\tB\x03\x80\x01\x01R\x11remoteIcePassword\"\xd8\x02\n" +
 	"\vAssociation\x12\x17\n" +
 	"\x04keys\x18\x01 \x01(\fB\x03\x80\x01\x01R\x04keys\x12-\n" +
 	"\x12transport_sequence\x18\x02 \x01(\rR\x11transportSequence\x12H\n" +

@@ -251,6 +251,10 @@ func (c *testClient) sendMedia() {
 func (c *testClient) handleDatagram(datagram []byte) {
 	c.largestDatagramBytes = max(c.largestDatagramBytes, len(datagram))
 	switch protocol := ice.ClassifyDatagram(datagram); {
+	case protocol == ice.ProtocolSTUN:
+		if request, err := new(ice.Codec).ParseRequest(datagram); err == nil {
+			c.sendDatagram(new(ice.Codec).AppendResponse(nil, request.TransactionID, c.remote, ""))
+		}
 	case protocol == ice.ProtocolDTLS && c.opener == nil:
 		c.handshake.DeliverDatagram(datagram)
 	case protocol == ice.ProtocolDTLS:

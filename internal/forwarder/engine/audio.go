@@ -127,7 +127,7 @@ func (s *slot) sendAudioRepair(sequence uint16) {
 	builder := &loop.builder
 	builder.startBurst(session, loop.now)
 	packet := &builder.packets[0]
-	if !session.isConnected() || session.bandwidth.controller.HasLongQueue() || !s.cursor.ReadAudioRepair(sequence, &packet.output, &packet.joinedAudio, session.opusPayloadType) {
+	if !session.canSend() || session.bandwidth.controller.HasLongQueue() || !s.cursor.ReadAudioRepair(sequence, &packet.output, &packet.joinedAudio, session.opusPayloadType) {
 		return
 	}
 	if loop.now-packet.output.Packet.ArrivalTime > lateAudioRepairAge && session.config.Parameters.RedPayloadType != 0 {

@@ -29,6 +29,7 @@ type connection struct {
 	addressChangeTime time.Duration
 	// addressChangeCount counts the new IP addresses that the client may not know of.
 	addressChangeCount uint32
+	consent            consentState
 
 	// isChecked is set by the first authenticated connectivity check.
 	isChecked bool
@@ -51,9 +52,10 @@ type earlyDatagram struct {
 
 func (l *Loop) handleDatagram(datagram []byte, origin netip.AddrPort, arrivalTime time.Duration) {
 	var isAccepted bool
+	session := l.sessions.byAddress[origin]
 	if protocol := ice.ClassifyDatagram(datagram); protocol == ice.ProtocolSTUN {
-		isAccepted = l.handleBindingRequest(datagram, origin)
-	} else if session := l.sessions.byAddress[origin]; session != nil {
+		isAccepted = l.handleBindingRequest(datagram, origin) || session != nil && session.handleConsentResponse(datagram)
+	} else if session != nil {
 		isAccepted = session.handleDatagram(protocol, datagram, origin, arrivalTime)
 	} else if protocol == ice.ProtocolRTCP {
 		isAccepted = l.handleRebinding(datagram, origin)
@@ -100,15 +102,23 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 		s.noteActivity()
 		return true
 	}
-	buffer := l.reserveMessage(maxSTUNResponseBytes)
-	l.commitMessage(l.stunCodec.AppendResponse(buffer, request.TransactionID, origin, s.config.Credentials.Password), origin, 0, 1)
-	// A client checks each of the forwarder's addresses, and accepts a response only from the one that it asked.
-	l.batch.messages[len(l.batch.messages)-1].Local = l.sessions.arrivalAddress
+	// Without a response, a client that answers no consent check opens a new connection.
+	if origin != s.address || !s.isConsentOverdue() {
+		buffer := l.reserveMessage(maxSTUNResponseBytes)
+		l.commitMessage(l.stunCodec.AppendResponse(buffer, request.TransactionID, origin, s.config.Credentials.Password), origin, 0, 1)
+		// A client checks each of the forwarder's addresses, and accepts a response only from the one that it asked.
+		l.batch.messages[len(l.batch.messages)-1].Local = l.sessions.arrivalAddress
+	}
+	if consent := &s.connection.consent; consent.remoteFragment != string(request.RemoteFragment) {
+		consent.remoteFragment = string(request.RemoteFragment)
+	}
 
 	s.registerAddress(origin)
 	isDelayed := origin == s.connection.previousAddress && l.now-s.connection.addressChangeTime < addressHoldTime
 	if !s.address.IsValid() || (request.Nominated && !isDelayed) {
-		s.selectAddress(origin)
+		s.followOrigin(origin)
+	} else if origin == s.address {
+		s.sendDueConsentCheck()
 	}
 	s.noteActivity()
 	if !s.connection.isChecked {

@@ -54,7 +54,9 @@ func (s *session) hasClientClosed() bool {
 	return s.contact.closeTime != 0 && s.lastReceiveTime-s.contact.closeTime < maintenanceInterval
 }
 
-func (s *session) canSend() bool { return s.isConnected() && !s.meeting.quorum.isLost }
+func (s *session) canSend() bool {
+	return s.isConnected() && !s.meeting.quorum.isLost && !s.isConsentOverdue()
+}
 
 // updateContact reports whether the client answers.
 func (s *session) updateContact(isZoneCutOff bool) bool {

@@ -89,7 +89,7 @@ func (s *session) handleRTCP(datagram []byte, origin netip.AddrPort) bool {
 	}
 	// Only the newest packet moves the session, so a delayed or replayed one cannot restore an old path.
 	if isNewest {
-		s.selectAddress(origin)
+		s.followOrigin(origin)
 	}
 	s.noteActivity()
 	for len(compound) > 0 {

@@ -38,6 +38,8 @@ type session struct {
 	// sendContext is nil until the handshake completes.
 	sendContext *srtp.Context
 	address     netip.AddrPort
+	// consentDeadline is when sending stops unless address consents, or zero if it has.
+	consentDeadline time.Duration
 
 	packetFormat
 	// isCommitted means that the member's roster entry is durable.

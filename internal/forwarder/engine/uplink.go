@@ -244,7 +244,7 @@ func (u *uplink) sendRequests() (hasPendingRepairs bool) {
 			hasRequests, hasPendingRepairs = hasRequests || len(lost) > 0, hasPendingRepairs || encoding.getLog().HasPendingRepairs()
 		}
 	}
-	if hasRequests && u.session.isConnected() {
+	if hasRequests && u.session.canSend() {
 		// Every viewer of the source waits for this, so it does not queue behind their services.
 		u.session.publishing.feedbackTime = now
 		builder := &u.session.loop.builder

@@ -30,9 +30,9 @@ const (
 
 // description has the attributes of an offer that the answer depends on.
 type description struct {
-	iceUfrag, fingerprint string
-	bundledMIDs           []string
-	sections              []section
+	iceUfrag, icePassword, fingerprint string
+	bundledMIDs                        []string
+	sections                           []section
 }
 
 // section is one media section. An absent number is zero.
@@ -102,6 +102,8 @@ func (d *description) addAttribute(name, value string, codecs *codecTable) error
 	switch {
 	case name == "ice-ufrag" && isTransportScope:
 		d.iceUfrag = strings.Clone(value)
+	case name == "ice-pwd" && isTransportScope:
+		d.icePassword = strings.Clone(value)
 	case name == "fingerprint" && isTransportScope && (d.fingerprint == "" || strings.HasPrefix(value, "sha-256 ")):
 		d.fingerprint = value
 	case name == "setup" && value == "active":

@@ -18,6 +18,7 @@ const (
 	maxExtensionID = 14
 	// The ICE username fragment has 4 to 256 characters (RFC 8839, section 5.4).
 	minUfragBytes, maxUfragBytes = 4, 256
+	maxPasswordBytes             = 256
 )
 
 // Offer is a valid offer. It holds no reference to the SDP text.
@@ -41,12 +42,15 @@ func ParseOffer(sdp string) (*Offer, error) {
 	if len(description.iceUfrag) < minUfragBytes || len(description.iceUfrag) > maxUfragBytes || !isToken(description.iceUfrag) {
 		return nil, fmt.Errorf("a=ice-ufrag must have %d to %d printable characters", minUfragBytes, maxUfragBytes)
 	}
+	if len(description.icePassword) > maxPasswordBytes {
+		return nil, fmt.Errorf("a=ice-pwd must have at most %d characters", maxPasswordBytes)
+	}
 	fingerprint, err := dtls.ParseFingerprint(description.fingerprint)
 	if err != nil {
 		return nil, fmt.Errorf("a=fingerprint: %w", err)
 	}
 	offer := &Offer{
-		Parameters: &clusterpb.TransportParameters{RemoteIceUfrag: description.iceUfrag, RemoteFingerprint: fingerprint[:]},
+		Parameters: &clusterpb.TransportParameters{RemoteIceUfrag: description.iceUfrag, RemoteIcePassword: description.icePassword, RemoteFingerprint: fingerprint[:]},
 		sections:   description.sections,
 	}
 	for index := range offer.sections {

@@ -75,12 +75,23 @@ type Codec struct {
 
 // AppendRequest appends a nominating binding request from a controlling agent.
 func (c *Codec) AppendRequest(buffer []byte, id TransactionID, localFragment string, remote Credentials) []byte {
-	c.startMessage(stun.BindingRequest, id)
-	c.outgoing.Add(stun.AttrUsername, []byte(remote.UsernameFragment+":"+localFragment))
+	c.startRequest(id, localFragment, remote)
 	c.outgoing.Add(stun.AttrICEControlling, id[:8])
 	c.outgoing.Add(stun.AttrUseCandidate, nil)
-	c.outgoing.Add(stun.AttrPriority, peerReflexivePriority)
 	return c.appendSigned(buffer, remote.Password)
+}
+
+// AppendConsentRequest appends a binding request from the controlled agent (RFC 7675).
+func (c *Codec) AppendConsentRequest(buffer []byte, id TransactionID, localFragment string, remote Credentials) []byte {
+	c.startRequest(id, localFragment, remote)
+	c.outgoing.Add(stun.AttrICEControlled, id[:8])
+	return c.appendSigned(buffer, remote.Password)
+}
+
+func (c *Codec) startRequest(id TransactionID, localFragment string, remote Credentials) {
+	c.startMessage(stun.BindingRequest, id)
+	c.outgoing.Add(stun.AttrUsername, []byte(remote.UsernameFragment+":"+localFragment))
+	c.outgoing.Add(stun.AttrPriority, peerReflexivePriority)
 }
 
 // AppendResponse appends the success response to a request from origin, signed with the responder's password.
@@ -121,6 +132,18 @@ func (c *Codec) ParseResponse(datagram []byte, remotePassword string) (Transacti
 		return TransactionID{}, err
 	}
 	return c.incoming.TransactionID, c.VerifyIntegrity(remotePassword)
+}
+
+// ParseUnauthorizedResponse decodes a binding error response with code 401, and returns its transaction ID.
+func (c *Codec) ParseUnauthorizedResponse(datagram []byte) (TransactionID, error) {
+	if err := c.decodeMessage(datagram, stun.BindingError); err != nil {
+		return TransactionID{}, err
+	}
+	var attribute stun.ErrorCodeAttribute
+	if attribute.GetFrom(&c.incoming) != nil || attribute.Code != stun.CodeUnauthorized {
+		return TransactionID{}, fmt.Errorf("ice: ERROR-CODE is %d, expected %d", attribute.Code, stun.CodeUnauthorized)
+	}
+	return c.incoming.TransactionID, nil
 }
 
 func (c *Codec) decodeMessage(datagram []byte, expected stun.MessageType) error {
