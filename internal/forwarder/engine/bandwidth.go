@@ -165,7 +165,7 @@ func (s *session) allocateLayers() {
 	s.bandwidth.hasSpareCapacity = result.NextKbps == 0 && !s.bandwidth.member.IsLimited() &&
 		float64(estimateKbps) > paddingHeadroom*float64(result.AllocatedKbps)
 	s.allowsPeriodicService = s.bandwidth.hasSpareCapacity && estimateKbps > periodicServiceHeadroom*result.AllocatedKbps
-	if len(tiles) > 0 || len(s.viewing.status.tiles) > 0 {
+	if len(tiles) > 0 {
 		s.reportStatus(estimateKbps, result.AllocatedKbps)
 	}
 }

@@ -125,7 +125,7 @@ func (m *meeting) runMaintenance() {
 		session.checkSilence()
 		session.checkHandOver()
 		session.refreshAssociation()
-		session.scheduleDeferredStatus()
+		session.reportTileChange()
 		if session.rtcp.nextIndex > srtp.MaxRTCPIndex {
 			session.abortTransport()
 		}

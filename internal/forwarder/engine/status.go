@@ -25,13 +25,14 @@ const (
 type reportedStatus struct {
 	suspendedSourceIDs []uint32
 	estimateKbps       int
-	tiles              []tileStatus
+	layerSum           int
 	roundTripTime      time.Duration
 	reportTime         time.Duration
 	// isStale forces the next report.
 	isStale bool
-	// isDeferred means that a change waits for the end of statusInterval.
-	isDeferred bool
+	// tiles was reported at tileReportTime, which reportTileChange advances without reportTime.
+	tiles          []tileStatus
+	tileReportTime time.Duration
 }
 
 type tileStatus struct {
@@ -43,39 +44,45 @@ func (s *slot) getTileStatus() tileStatus {
 	return tileStatus{int(s.index), s.cursor.GetTargetLayer(), s.source.id}
 }
 
-// scheduleDeferredStatus causes the allocation that reports a deferred change. A session without media has no other.
-func (s *session) scheduleDeferredStatus() {
-	if last := &s.viewing.status; last.isDeferred && s.loop.now-last.reportTime >= statusInterval {
-		s.scheduleService(s.loop.now)
-	}
-}
-
 // reportStatus runs after each allocation, and emits a ViewerStatus if one is due.
 func (s *session) reportStatus(estimateKbps, allocatedKbps int) {
-	suspended := make([]uint32, 0, 8)
+	suspended, layerSum := make([]uint32, 0, 8), 0
 	for _, slot := range s.viewing.tileSlots {
+		layerSum += slot.cursor.GetTargetLayer() + 1
 		if slot.cursor.GetTargetLayer() == packetlog.NoLayer {
 			suspended = append(suspended, slot.source.id)
 		}
 	}
 	last, roundTripTime := &s.viewing.status, s.bandwidth.controller.GetPathRoundTripTime()
-	hasSameTiles := slices.EqualFunc(s.viewing.tileSlots, last.tiles, func(slot *slot, tile tileStatus) bool { return slot.getTileStatus() == tile })
-	hasChanged := !hasSameTiles || (roundTripTime-last.roundTripTime).Abs() > statusRoundTripStep ||
+	hasChanged := layerSum != last.layerSum || (roundTripTime-last.roundTripTime).Abs() > statusRoundTripStep ||
 		float64(max(estimateKbps, last.estimateKbps)) > statusEstimateRatio*float64(min(estimateKbps, last.estimateKbps))
 	// The next transport starts from the reported estimate, so a fall that costs layers, or soon may, is urgent.
 	hasFallen := s.bandwidth.controller.IsRecovering(s.loop.now) && float64(estimateKbps) < statusFallRatio*float64(last.estimateKbps) ||
 		estimateKbps < statusHeadroom*allocatedKbps && statusEstimateRatio*float64(estimateKbps) < float64(last.estimateKbps)
 	if !last.isStale && !hasFallen && slices.Equal(suspended, last.suspendedSourceIDs) && (!hasChanged || s.loop.now-last.reportTime < statusInterval) {
-		last.isDeferred = hasChanged
 		return
 	}
-	*last = reportedStatus{
-		suspendedSourceIDs: append([]uint32(nil), suspended...), estimateKbps: estimateKbps, tiles: last.tiles[:0], roundTripTime: roundTripTime, reportTime: s.loop.now,
+	*last = reportedStatus{append([]uint32(nil), suspended...), estimateKbps, layerSum, roundTripTime, s.loop.now, false, last.tiles, last.tileReportTime}
+	s.emitStatus()
+}
+
+// reportTileChange runs at each maintenance, because a session without media has no allocation.
+// It repeats the last estimate, so that the gateway has nothing to tell the client.
+func (s *session) reportTileChange() {
+	last := &s.viewing.status
+	isReported := func(slot *slot, tile tileStatus) bool { return slot.getTileStatus() == tile }
+	if last.reportTime != 0 && s.loop.now-last.tileReportTime >= statusInterval && !slices.EqualFunc(s.viewing.tileSlots, last.tiles, isReported) {
+		s.emitStatus()
 	}
+}
+
+func (s *session) emitStatus() {
+	last := &s.viewing.status
+	last.tiles, last.tileReportTime = last.tiles[:0], s.loop.now
 	status := &clusterpb.ViewerStatus{
 		Transport:          s.config.Key.ConvertToProto(),
-		EstimateKbps:       uint32(estimateKbps),
-		RoundTripMs:        uint32(roundTripTime.Milliseconds()),
+		EstimateKbps:       uint32(last.estimateKbps),
+		RoundTripMs:        uint32(last.roundTripTime.Milliseconds()),
 		SuspendedSourceIds: last.suspendedSourceIDs,
 	}
 	for _, slot := range s.viewing.tileSlots {

@@ -37,7 +37,7 @@ func (c *Coordinator) HandleEvent(now time.Duration, incarnation uint64, event *
 		}
 	case *clusterpb.Event_ViewerStatus:
 		if t := c.findTransport(f, kind.ViewerStatus.Transport); t != nil && t.state == stateActive && !t.isSuperseded() {
-			c.relayViewerStatus(t, kind.ViewerStatus)
+			c.handleViewerStatus(t, kind.ViewerStatus)
 		}
 	case *clusterpb.Event_LayoutState:
 		if t := c.findTransport(f, kind.LayoutState.Transport); t != nil {
@@ -77,6 +77,16 @@ func (c *Coordinator) handleAnswer(now time.Duration, f *forwarder, event *clust
 		f.requestID = 0
 		c.reconcileTransports(now, f, event.RequestId, event.GetMeetingSynced().GetTransports())
 	}
+}
+
+// handleViewerStatus sends no message for a change of only the tiles, which a client is not told.
+func (c *Coordinator) handleViewerStatus(t *transport, status *clusterpb.ViewerStatus) {
+	if last := t.viewerStatus; last != nil && last.EstimateKbps == status.EstimateKbps && last.RoundTripMs == status.RoundTripMs &&
+		slices.Equal(last.SuspendedSourceIds, status.SuspendedSourceIds) {
+		t.viewerStatus = status
+		return
+	}
+	c.relayViewerStatus(t, status)
 }
 
 func (c *Coordinator) relayViewerStatus(t *transport, status *clusterpb.ViewerStatus) {
