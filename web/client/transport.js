@@ -58,8 +58,12 @@ export class Transport {
   #uplinkProbeTimer;
   /** The answer that the peer connection has, or gets when #negotiation ends. */
   #answerSDP = '';
-  /** @type {Record<string, number>} Those of the last adoption, which replace the ones in #answerSDP. */
+  /** @type {Record<string, number>} Those of the last adoption. */
+  #adoptedPayloadTypes = {};
+  /** @type {Record<string, number>} Replace those in #answerSDP. */
   #payloadTypes = {};
+  /** @type {Set<SourceKind>} */
+  #publishedKinds = new Set();
   #appliedAnswerSDP = '';
   #negotiation = Promise.resolve();
   #reportClosure = () => {};
@@ -149,7 +153,7 @@ export class Transport {
     // The successor asks for a keyframe too, but Chromium ignores a request within 300 ms of the previous one.
     const iceTransport = this.#audioReceivers[0].transport?.iceTransport;
     iceTransport?.addEventListener('selectedcandidatepairchange', () => this.#camera.updateEncoding(true), { once: true });
-    this.#payloadTypes = adopt.payload_types ?? this.#payloadTypes;
+    this.#adoptedPayloadTypes = adopt.payload_types ?? this.#adoptedPayloadTypes;
     await this.#renegotiate(replaceForwarder(replaceSSRCs(this.#answerSDP, this.id), adopt));
   }
 
@@ -174,6 +178,8 @@ export class Transport {
   }
 
   #buildAnswer() {
+    // New payload types make the browser replace its send streams, which would only delay a viewer's adoption.
+    if (this.#publishedKinds.size > 0) this.#payloadTypes = this.#adoptedPayloadTypes;
     return replaceUplinkPayloadTypes(this.#answerSDP, this.#payloadTypes);
   }
 
@@ -205,7 +211,10 @@ export class Transport {
   async setTrack(kind, track) {
     if (this.peerConnection.signalingState === 'closed') return;
     const update = this.#senders.get(kind)?.replaceTrack(track).then(() => (kind === 'camera' ? this.#camera.updateEncoding() : undefined));
-    await Promise.race([update, this.#closure]);
+    if (track) this.#publishedKinds.add(kind);
+    else this.#publishedKinds.delete(kind);
+    const negotiation = track && this.#payloadTypes !== this.#adoptedPayloadTypes ? this.#renegotiate(this.#answerSDP) : undefined;
+    await Promise.race([Promise.all([update, negotiation]), this.#closure]);
   }
 
   /** @param {number} layerCount */
