@@ -20,8 +20,8 @@ const (
 	DefaultMaxPayloadBytes = 1170
 	// minPayloadBytes leaves room for frame data after the longest VP9 payload descriptor.
 	minPayloadBytes = 200
-	// maxPayloadBytes keeps every forwarded packet within an IP MTU of 1,500 bytes.
-	maxPayloadBytes = 1380
+	// maxPayloadBytes is the most that a forwarder accepts.
+	maxPayloadBytes = 1200
 )
 
 // Config describes one session.

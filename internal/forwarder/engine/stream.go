@@ -15,8 +15,8 @@ const (
 	// announcementLifetime is how long a keyframe's number of layers overrides the
 	// measured one. Viewers select their layer before its upper layers arrive.
 	announcementLifetime = 300 * time.Millisecond
-	// maxPayloadBytes keeps a retransmission within an Ethernet MTU over IPv6.
-	maxPayloadBytes = 1400
+	// maxPayloadBytes admits the packets of browsers, and keeps a retransmission within an IP MTU of 1,300 bytes.
+	maxPayloadBytes = 1200
 )
 
 // stream is one loop's copy of a source on one transport of its publisher.
