@@ -58,10 +58,9 @@ export class Transport {
   #uplinkProbeTimer;
   /** The answer that the peer connection has, or gets when #negotiation ends. */
   #answerSDP = '';
-  /** @type {Record<string, number>} Those of the last adoption. */
-  #adoptedPayloadTypes = {};
-  /** @type {Record<string, number>} Replace those in #answerSDP. */
+  /** @type {Record<string, number>} Those of the last adoption, which replace the ones in #answerSDP. */
   #payloadTypes = {};
+  #appliedPayloadTypes = this.#payloadTypes;
   /** @type {Set<SourceKind>} */
   #publishedKinds = new Set();
   #appliedAnswerSDP = '';
@@ -153,7 +152,7 @@ export class Transport {
     // The successor asks for a keyframe too, but Chromium ignores a request within 300 ms of the previous one.
     const iceTransport = this.#audioReceivers[0].transport?.iceTransport;
     iceTransport?.addEventListener('selectedcandidatepairchange', () => this.#camera.updateEncoding(true), { once: true });
-    this.#adoptedPayloadTypes = adopt.payload_types ?? this.#adoptedPayloadTypes;
+    this.#payloadTypes = adopt.payload_types ?? this.#payloadTypes;
     await this.#renegotiate(replaceForwarder(replaceSSRCs(this.#answerSDP, this.id), adopt));
   }
 
@@ -170,22 +169,23 @@ export class Transport {
   #renegotiate(answerSDP, isRestart = false) {
     this.#answerSDP = answerSDP;
     this.#negotiation = this.#negotiation.then(async () => {
-      if (this.#buildAnswer() === this.#appliedAnswerSDP && !isRestart) return;
-      await this.peerConnection.setLocalDescription(await this.peerConnection.createOffer({ iceRestart: isRestart || IS_FIREFOX }));
+      const hasNewAnswer = this.#answerSDP !== this.#appliedAnswerSDP;
+      if (!hasNewAnswer && !isRestart && !this.#needsPayloadTypes()) return;
+      await this.peerConnection.setLocalDescription(await this.peerConnection.createOffer({ iceRestart: isRestart || (IS_FIREFOX && hasNewAnswer) }));
       await this.#setAnswer();
     });
     return this.#negotiation;
   }
 
-  #buildAnswer() {
-    // New payload types make the browser replace its send streams, which would only delay a viewer's adoption.
-    if (this.#publishedKinds.size > 0) this.#payloadTypes = this.#adoptedPayloadTypes;
-    return replaceUplinkPayloadTypes(this.#answerSDP, this.#payloadTypes);
+  /** New payload types make the browser replace its send streams, which would only delay a viewer's adoption. */
+  #needsPayloadTypes() {
+    return this.#publishedKinds.size > 0 && this.#appliedPayloadTypes !== this.#payloadTypes;
   }
 
   async #setAnswer() {
-    this.#appliedAnswerSDP = this.#buildAnswer();
-    await this.peerConnection.setRemoteDescription({ type: 'answer', sdp: this.#appliedAnswerSDP });
+    this.#appliedAnswerSDP = this.#answerSDP;
+    if (this.#needsPayloadTypes()) this.#appliedPayloadTypes = this.#payloadTypes;
+    await this.peerConnection.setRemoteDescription({ type: 'answer', sdp: replaceUplinkPayloadTypes(this.#answerSDP, this.#appliedPayloadTypes) });
     if (IS_FIREFOX) return;
     for (const candidate of listPendingCandidates(this.peerConnection.remoteDescription?.sdp ?? '')) {
       // It fails only if the connection has closed.
@@ -213,7 +213,7 @@ export class Transport {
     const update = this.#senders.get(kind)?.replaceTrack(track).then(() => (kind === 'camera' ? this.#camera.updateEncoding() : undefined));
     if (track) this.#publishedKinds.add(kind);
     else this.#publishedKinds.delete(kind);
-    const negotiation = track && this.#payloadTypes !== this.#adoptedPayloadTypes ? this.#renegotiate(this.#answerSDP) : undefined;
+    const negotiation = this.#needsPayloadTypes() ? this.#renegotiate(this.#answerSDP) : undefined;
     await Promise.race([Promise.all([update, negotiation]), this.#closure]);
   }
 
