@@ -9,3 +9,5 @@
 **Fix.** It forgets them when a route ends. For a source that is already off at the adoption, the gateway passes no clock on. Its cost was not measured.
 
 **Test.** `TestSuccessorRejectsReplayIfTheCheckPrecedesTheRoute` and `TestSuccessorGetsNoClockOfDisabledSource`. The engine's test client omits those clocks as a gateway does.
+
+**Since replaced** by [payload types per transport](uplink-freshness.md).

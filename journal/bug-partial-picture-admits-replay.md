@@ -9,3 +9,5 @@
 **Fix.** The range includes the reported timestamp. It costs nothing.
 
 **Test.** `TestSuccessorRejectsReplayFromTheRestOfTheReportedPicture`.
+
+**Since replaced** by [payload types per transport](uplink-freshness.md).

@@ -11,3 +11,5 @@
 **Cost.** Two control events per short mute, as for a long one.
 
 **Test.** `TestSuccessorAcceptsAudioAfterMutesBelowClockIdleTimeout`.
+
+**Since replaced** by [payload types per transport](uplink-freshness.md).

@@ -27,3 +27,31 @@ RTCP has no payload type that a page can select. But a packet that names one of 
 
 ## Cost
 
+A browser replaces its encoders when its payload types change. Real processes on an otherwise idle 32-vCPU AMD EPYC VM, 4 cores per lesson, no added delay, three alternating rounds of `web/tools/measure_rehoming.js`. The longest gap of a Chromium viewer in ms, as the median and the maximum of 12 to 45 faults:
+
+| The page changes the payload types | Teacher | Kill | Drain |
+|---|---|---|---|
+| Never (before) | Chromium | 483, 600 | 117, 167 |
+| | Firefox | 483, 533 | 117, 150 |
+| **In the adoption's negotiation** | Chromium | 550, 667 | 200, 250 |
+| | Firefox | 567, 617 | 217, 267 |
+| In a second negotiation, at once | Chromium | 600, 650 | 233, 267 |
+| In a second negotiation, when the path has changed | Chromium | 667, 750 | 217, 317 |
+| In the adoption's negotiation, but only if it publishes | Chromium | 567, 650 | 192, 217 |
+| | Firefox | 559, 600 | 217, 267 |
+
+So a browser's camera is interrupted for 70 to 100 ms longer. In return, its viewer stayed at 720p after every kill. Before, it fell to the base layer after more than half of them; the cause was not traced.
+
+The last rows were wrong guesses. A second negotiation was meant to overlap with the connectivity check, and a viewer's idle senders turned out to cost nothing. Their code is in the commits "Give each adopted transport its own uplink payload types" and "Start a late publisher without an ICE restart".
+
+**Synthetic publishers do not show this cost**, because they have no encoder to replace. `forwarder-crash.yaml`, shortened to 32 s, at scale 0.4 on 16 cores of the same VM:
+
+| Seed | Fault freeze p50, p99 before | After |
+|---|---|---|
+| 7101 | 394, 457 ms | 481, 481 ms |
+| 7102 | 460, 496 ms | 428, 464 ms |
+| 7103 | 424, 600 ms | 496, 538 ms |
+
+No run broke a promise. All six missed `max_publisher_keyframes_per_10s`, with 20 for a limit of 12.
+
+The next idea is to keep the payload types in a planned move, and hand the windows over there. That would save about 90 ms per drain, for a second mechanism.

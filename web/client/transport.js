@@ -60,9 +60,6 @@ export class Transport {
   #answerSDP = '';
   /** @type {Record<string, number>} Those of the last adoption, which replace the ones in #answerSDP. */
   #payloadTypes = {};
-  #appliedPayloadTypes = this.#payloadTypes;
-  /** @type {Set<SourceKind>} */
-  #publishedKinds = new Set();
   #appliedAnswerSDP = '';
   #negotiation = Promise.resolve();
   #reportClosure = () => {};
@@ -169,23 +166,20 @@ export class Transport {
   #renegotiate(answerSDP, isRestart = false) {
     this.#answerSDP = answerSDP;
     this.#negotiation = this.#negotiation.then(async () => {
-      const hasNewAnswer = this.#answerSDP !== this.#appliedAnswerSDP;
-      if (!hasNewAnswer && !isRestart && !this.#needsPayloadTypes()) return;
-      await this.peerConnection.setLocalDescription(await this.peerConnection.createOffer({ iceRestart: isRestart || (IS_FIREFOX && hasNewAnswer) }));
+      if (this.#buildAnswer() === this.#appliedAnswerSDP && !isRestart) return;
+      await this.peerConnection.setLocalDescription(await this.peerConnection.createOffer({ iceRestart: isRestart || IS_FIREFOX }));
       await this.#setAnswer();
     });
     return this.#negotiation;
   }
 
-  /** New payload types make the browser replace its send streams, which would only delay a viewer's adoption. */
-  #needsPayloadTypes() {
-    return this.#publishedKinds.size > 0 && this.#appliedPayloadTypes !== this.#payloadTypes;
+  #buildAnswer() {
+    return replaceUplinkPayloadTypes(this.#answerSDP, this.#payloadTypes);
   }
 
   async #setAnswer() {
-    this.#appliedAnswerSDP = this.#answerSDP;
-    if (this.#needsPayloadTypes()) this.#appliedPayloadTypes = this.#payloadTypes;
-    await this.peerConnection.setRemoteDescription({ type: 'answer', sdp: replaceUplinkPayloadTypes(this.#answerSDP, this.#appliedPayloadTypes) });
+    this.#appliedAnswerSDP = this.#buildAnswer();
+    await this.peerConnection.setRemoteDescription({ type: 'answer', sdp: this.#appliedAnswerSDP });
     if (IS_FIREFOX) return;
     for (const candidate of listPendingCandidates(this.peerConnection.remoteDescription?.sdp ?? '')) {
       // It fails only if the connection has closed.
@@ -211,10 +205,7 @@ export class Transport {
   async setTrack(kind, track) {
     if (this.peerConnection.signalingState === 'closed') return;
     const update = this.#senders.get(kind)?.replaceTrack(track).then(() => (kind === 'camera' ? this.#camera.updateEncoding() : undefined));
-    if (track) this.#publishedKinds.add(kind);
-    else this.#publishedKinds.delete(kind);
-    const negotiation = this.#needsPayloadTypes() ? this.#renegotiate(this.#answerSDP) : undefined;
-    await Promise.race([Promise.all([update, negotiation]), this.#closure]);
+    await Promise.race([update, this.#closure]);
   }
 
   /** @param {number} layerCount */
