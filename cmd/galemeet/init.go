@@ -49,6 +49,7 @@ func newInitCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Wrote %s and %s.\nReplace public.crt and public.key there with a certificate that browsers trust.\n"+
+				"On several hosts, set history.database_url_file to a file with a PostgreSQL URL.\n"+
 				"Then start the global controllers, and run galemeet bootstrap once.\n",
 				configPath, secretsDirectory)
 			return nil

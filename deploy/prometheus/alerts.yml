@@ -50,7 +50,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The store holds over 85% of its quota. Joins continue, but restarts and backups become slow.
-          action: Run galemeet prune --keep 7d, and lower gateway.event_retention.
+          action: Repair the history database, so that the outbox drains.
 
       - alert: GalemeetStoreDiskNearlyFull
         expr: galemeet_store_disk_free_bytes < galemeet_store_file_bytes + 2^30
@@ -58,7 +58,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The disk of {{ $labels.instance }} has under 1 GiB beyond the copy of the store that a restart needs. The controller restarts once on a full disk, and stops if it fills again.
-          action: Free or add disk space. galemeet prune stops the growth of the store.
+          action: Free or add disk space. The store grows while the history database is down.
 
       - alert: GalemeetWebhookEventsDropped
         expr: sum(increase(galemeet_gateway_webhook_dropped_events_total[1h])) > 0
@@ -66,6 +66,14 @@ groups:
         annotations:
           summary: Events expired before the webhook's receiver confirmed them.
           action: Save the others with galemeet webhook export, and repair the receiver.
+
+      - alert: GalemeetHistoryGap
+        # The second term covers a gateway that finds the gap before its first scrape.
+        expr: sum(increase(galemeet_gateway_history_gaps_total[1h]) > 0 or (galemeet_gateway_history_gaps_total unless galemeet_gateway_history_gaps_total offset 1h)) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The history database has gone back in time, and lacks events that the store has deleted.
+          action: Read the period with galemeet audit, and recover the database to a later time if you can.
 
       - alert: GalemeetJoinsRefused
         expr: sum by (code) (rate(galemeet_gateway_refusals_total{code=~"overloaded|unavailable|outcome_unknown"}[2m])) > 1
@@ -98,7 +106,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The store holds over 60% of its quota.
-          action: Lower gateway.event_retention, or repair the webhook's receiver if GalemeetWebhookBacklog fires too.
+          action: Repair the history database if GalemeetEventMaintenanceFails fires too.
 
       - alert: GalemeetStoreDiskLow
         expr: galemeet_store_disk_free_bytes + galemeet_store_file_bytes < 2 * galemeet_store_quota_bytes + 2^30
@@ -117,12 +125,20 @@ groups:
           summary: The webhook's receiver has not confirmed events that are over 15 minutes old.
           action: Search the gateways' logs for "webhook delivery failed".
 
-      - alert: GalemeetEventMaintenanceFails
-        expr: sum(increase(galemeet_gateway_event_maintenance_failures_total[5m])) > 0
+      - alert: GalemeetWebhookEventsRejected
+        expr: max(max_over_time(galemeet_gateway_webhook_rejected_events[1m])) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: Events are not archived, queued or deleted.
+          summary: The webhook's receiver keeps rejecting some events.
+          action: List them with galemeet webhook rejected. Repair the receiver, or discard them.
+
+      - alert: GalemeetEventMaintenanceFails
+        expr: sum(increase(galemeet_gateway_event_maintenance_failures_total[3m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The history database fails. Attendance and the webhook are late, and the store grows.
           action: Search the gateways' logs for "event maintenance failed".
 
       - alert: GalemeetNodeNotReady

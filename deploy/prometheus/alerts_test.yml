@@ -31,6 +31,8 @@ tests:
       - {series: 'galemeet_store_disk_free_bytes', values: 2e10x40}
       - {series: 'galemeet_gateway_webhook_backlog_age_seconds', values: 200x40}
       - {series: 'galemeet_gateway_webhook_dropped_events_total', values: 0x40}
+      - {series: 'galemeet_gateway_webhook_rejected_events', values: 0x40}
+      - {series: 'galemeet_gateway_history_gaps_total', values: 0x40}
       - {series: 'galemeet_ready{instance="a"}', values: 1x40}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 35m, exp_samples: []}
@@ -67,12 +69,14 @@ tests:
       - {series: 'galemeet_store_disk_free_bytes', values: 8e9x40}
       - {series: 'galemeet_gateway_webhook_backlog_age_seconds', values: 1000x40}
       - {series: 'galemeet_gateway_webhook_dropped_events_total', values: 0+1x40}
+      - {series: 'galemeet_gateway_webhook_rejected_events', values: 1x40}
+      - {series: 'galemeet_gateway_history_gaps_total', values: 1x40}
       - {series: 'galemeet_gateway_event_maintenance_failures_total', values: 0+1x40}
       - {series: 'galemeet_ready{instance="a"}', values: 0x40}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 35m
-        exp_samples: [{labels: '{}', value: 26}]
+        exp_samples: [{labels: '{}', value: 28}]
       - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical", alertname=~"GalemeetNoGateway|GalemeetZoneWithoutForwarder|GalemeetStoreDiskNearlyFull"})
         eval_time: 3m
         exp_samples:

@@ -104,7 +104,8 @@ func startCluster(t testing.TB, options localcluster.Options) *testCluster {
 	return c
 }
 
-func TestServeMeetingsOnRealCluster(t *testing.T) {
+// startWebhookCluster starts three gateways that post to the receiver of the result.
+func startWebhookCluster(t *testing.T, configure func(*config.Cluster)) *testCluster {
 	receiver := &webhookReceiver{events: map[string]events.Event{}}
 	receiverServer, secretPath := httptest.NewServer(receiver), filepath.Join(t.TempDir(), "webhook.secret")
 	t.Cleanup(receiverServer.Close)
@@ -114,10 +115,15 @@ func TestServeMeetingsOnRealCluster(t *testing.T) {
 		Configure: func(cluster *config.Cluster) {
 			cluster.Lease.NodeDuration = 1500 * time.Millisecond
 			cluster.Gateway.WebhookURL, cluster.Gateway.WebhookSecretFile = receiverServer.URL, secretPath
+			configure(cluster)
 		},
 	})
 	c.receiver = receiver
+	return c
+}
 
+func TestServeMeetingsOnRealCluster(t *testing.T) {
+	c := startWebhookCluster(t, func(*config.Cluster) {})
 	t.Run("ModerateAndExportAttendance", c.testModerateAndExportAttendance)
 	t.Run("ExportAndReplayEvents", c.testExportAndReplayEvents)
 	t.Run("ScheduleInBulkAndReadPages", c.testScheduleInBulkAndReadPages)

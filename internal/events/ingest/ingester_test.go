@@ -79,11 +79,9 @@ func (f fixture) requireHistory(expectedEventCount int, expectedSessions ...stri
 	require.EqualValues(f.t, expectedEventCount, eventCount)
 }
 
-func (f fixture) waitUntilOutboxIsEmpty() {
-	require.Eventually(f.t, func() bool {
-		records, err := f.outbox.ReadPage(f.t.Context(), "")
-		return err == nil && !slices.ContainsFunc(records, func(record events.Record) bool { return !record.IsBarrier() })
-	}, testTimeout, testInterval)
+func (f fixture) isOutboxEmpty() bool {
+	records, err := f.outbox.ReadPage(f.t.Context(), "")
+	return err == nil && !slices.ContainsFunc(records, func(record events.Record) bool { return !record.IsBarrier() })
 }
 
 func (f fixture) compactStore() {
@@ -112,7 +110,7 @@ func TestOutageOfDatabaseOnlyDelaysEvents(t *testing.T) {
 	f.compactStore()
 	server.Start()
 	f.requireHistory(4, "before left", "during left")
-	f.waitUntilOutboxIsEmpty()
+	require.Eventually(t, f.isOutboxEmpty, testTimeout, testInterval)
 	require.Zero(t, testutil.ToFloat64(f.gapCount))
 }
 
@@ -143,7 +141,7 @@ func TestDatabaseThatWentBackInTimeIsRefilledOrReportsGap(t *testing.T) {
 	stopWorker()
 	f.MaintenanceInterval = testInterval
 	stopWorker = eventstest.StartWorker(t, f.Run)
-	f.waitUntilOutboxIsEmpty()
+	require.Eventually(t, f.isOutboxEmpty, testTimeout, testInterval)
 	stopWorker()
 	f.commitSession("bo")
 	copyDatabase(backupDirectory, server.GetDataDirectory())

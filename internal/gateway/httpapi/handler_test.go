@@ -42,17 +42,22 @@ type testServer struct {
 }
 
 func startTestServer(t testing.TB) testServer {
+	return startTestServerOn(t, &config.Cluster{Directory: t.TempDir()})
+}
+
+// startTestServerOn uses the history database of cluster.
+func startTestServerOn(t testing.TB, cluster *config.Cluster) testServer {
 	path := filepath.Join(t.TempDir(), "token.keys")
 	require.NoError(t, os.WriteFile(path, []byte("key "+strings.Repeat("ab", 32)), 0o600))
 	keyring, err := auth.LoadKeyring(path)
 	require.NoError(t, err)
-	client, revocations, log := storetest.StartMember(t).GetClient(), &admin.Revocations{}, &strings.Builder{}
+	client, revocations, log := storetest.Connect(t, storetest.StartMember(t)), &admin.Revocations{}, &strings.Builder{}
 	require.Error(t, revocations.CheckToken(&auth.Caller{}), "no token is accepted before the revocations are known")
 	var follower sync.WaitGroup
 	t.Cleanup(follower.Wait)
 	follower.Go(func() { _ = revocations.Follow(t.Context(), client) })
 	require.Eventually(t, func() bool { return revocations.CheckToken(&auth.Caller{}) == nil }, time.Minute, time.Millisecond)
-	environment := &node.Environment{Config: &config.Cluster{Directory: t.TempDir()}}
+	environment := &node.Environment{Config: cluster}
 	eventstest.StartWorker(t, ingest.New(client, eventdb.New(databasetest.Open(t, environment.Config)), slog.Default(), nil).Run)
 	adminClient := admin.NewClient(environment, client)
 	t.Cleanup(adminClient.Close)
