@@ -84,6 +84,9 @@ func openPostgreSQL(cluster *config.Cluster) (*sql.DB, error) {
 		return nil, errors.New("history.database_url_file has no valid URL, or a certificate file that it names is unreadable; " +
 			"expected postgres://USER:PASSWORD@HOST/DATABASE with special characters percent-encoded")
 	}
+	if !config.IsLoopbackHost(options.Host) && !filepath.IsAbs(options.Host) && !strings.Contains(databaseURL, "sslmode") {
+		return nil, errors.New("the URL in history.database_url_file has a remote host and no sslmode, so the server would not be verified; add ?sslmode=verify-full")
+	}
 	if options.ConnectTimeout == 0 {
 		options.ConnectTimeout = connectTimeout
 	}

@@ -71,10 +71,15 @@ func TestClusterOfSeveralHostsNeedsPostgreSQL(t *testing.T) {
 
 func TestInvalidURLIsRefusedWithoutItsPassword(t *testing.T) {
 	cluster := &config.Cluster{Directory: t.TempDir(), History: config.History{DatabaseURLFile: "database.url"}}
-	for _, content := range []string{"\n", "postgres://galemeet:hunter%2@localhost/history"} {
+	// Open does not connect.
+	for content, expectedMessage := range map[string]string{
+		"\n": "expected postgres://",
+		"postgres://galemeet:hunter%2@localhost/history":      "expected postgres://",
+		"postgres://galemeet:hunter@database.invalid/history": "add ?sslmode=verify-full",
+	} {
 		require.NoError(t, os.WriteFile(cluster.ResolvePath("database.url"), []byte(content), 0o600))
 		_, err := database.Open(cluster)
-		require.ErrorContains(t, err, "expected postgres://")
+		require.ErrorContains(t, err, expectedMessage)
 		require.NotContains(t, err.Error(), "hunter")
 	}
 }

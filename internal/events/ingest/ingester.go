@@ -59,12 +59,14 @@ func New(client *store.Client, tables *eventdb.Tables, logger *slog.Logger, metr
 
 // Run works whenever this process is elected, until ctx ends. It resigns after a failure, which may be this process's alone.
 func (i *Ingester) Run(ctx context.Context) {
-	i.outbox.RunWhileElected(ctx, "ingest", func(ctx context.Context) {
-		if err := i.runTerm(ctx); ctx.Err() == nil && !errors.Is(err, events.ErrRestored) {
-			i.failureCount.Inc()
-			i.logger.Warn("event maintenance failed", "error", err)
-		}
-	})
+	i.outbox.RunWhileElected(ctx, "ingest", func(ctx context.Context) { i.reportFailure(ctx, i.runTerm(ctx)) })
+}
+
+func (i *Ingester) reportFailure(ctx context.Context, err error) {
+	if err != nil && ctx.Err() == nil && !errors.Is(err, events.ErrRestored) {
+		i.failureCount.Inc()
+		i.logger.Warn("event maintenance failed", "error", err)
+	}
 }
 
 func (i *Ingester) runTerm(ctx context.Context) error {

@@ -33,12 +33,11 @@ func (i *Ingester) runMaintenance(ctx context.Context, databaseID string) error 
 			}
 			watermarks = watermarks[1:]
 		}
-		if err == nil {
-			err = i.deleteExpiredRows(ctx)
-		}
 		if err != nil {
 			return err
 		}
+		// A resignation would discard the watermarks, so a failing expiry would keep the outbox from draining.
+		i.reportFailure(ctx, i.deleteExpiredRows(ctx))
 	}
 	return ctx.Err()
 }
