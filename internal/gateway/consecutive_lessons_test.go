@@ -61,28 +61,77 @@ func (p *protocolClient) sendRequest(message signaling.ClientMessage) *signaling
 }
 
 func (p *protocolClient) readAnswer() *signaling.ServerMessage {
+	return p.readUntil(func(message *signaling.ServerMessage) bool { return message.RequestID == p.requestID })
+}
+
+// readUntil returns the next message that matches or has an error.
+func (p *protocolClient) readUntil(matches func(*signaling.ServerMessage) bool) *signaling.ServerMessage {
 	ctx, cancel := context.WithTimeout(p.t.Context(), stepTimeout)
 	defer cancel()
 	for {
 		message := &signaling.ServerMessage{}
 		require.NoError(p.t, wsjson.Read(ctx, p.connection, message))
-		if message.RequestID == p.requestID || message.Error != nil {
+		if matches(message) || message.Error != nil {
 			return message
 		}
 	}
 }
 
-func TestConsecutiveLessonsShareNothing(t *testing.T) {
-	const gatewayCount = 3
-	c := startCluster(t, localcluster.Options{
-		Zones:     []localcluster.Zone{{Name: "north", ForwarderCount: 1, GatewayCount: gatewayCount}},
+const lessonGatewayCount = 3
+
+func startLessonCluster(t *testing.T) *testCluster {
+	return startCluster(t, localcluster.Options{
+		Zones:     []localcluster.Zone{{Name: "north", ForwarderCount: 1, GatewayCount: lessonGatewayCount}},
 		Configure: func(cluster *config.Cluster) { cluster.Lease.NodeDuration = 1500 * time.Millisecond },
 	})
-	addLesson := func(startTime time.Time) (lessonID int64) {
-		c.callAPI(t, http.StatusOK, http.MethodPut, "/v1/schedules/room", `{"start_time":"`+startTime.Format(time.RFC3339)+`","declared_size":5,"zone":"north"}`)
-		return startTime.Truncate(time.Second).UnixMilli()
+}
+
+// addRoomLesson schedules a lesson of the meeting "room" with the JSON object policy.
+func (c *testCluster) addRoomLesson(t *testing.T, startTime time.Time, policy string) (lessonID int64) {
+	c.callAPI(t, http.StatusOK, http.MethodPut, "/v1/schedules/room", `{"start_time":"`+startTime.Format(time.RFC3339)+`","declared_size":5,"zone":"north","policy":`+policy+`}`)
+	return startTime.Truncate(time.Second).UnixMilli()
+}
+
+func TestOpenLessonKeepsItsMembersThroughMoveAndNextStart(t *testing.T) {
+	const policy = `{"open_without_teacher":true}`
+	c := startLessonCluster(t)
+	firstID := c.addRoomLesson(t, time.Now().Add(-10*time.Minute), policy)
+	teacher, student := c.newProtocolClient(t, "teacher", signaling.RoleTeacher), c.newProtocolClient(t, "student", signaling.RoleStudent)
+	require.NotNil(t, teacher.sendJoin(0).Joined)
+	require.NotNil(t, student.sendJoin(1).Joined)
+	for _, message := range []signaling.ClientMessage{
+		{Moderate: &signaling.Moderate{Action: signaling.ActionBan, ParticipantID: "banned"}}, {Chat: &signaling.Chat{Text: "exercise 4"}}, {Leave: &signaling.Empty{}},
+	} {
+		require.Nil(t, teacher.sendRequest(message).Error)
 	}
-	firstID := addLesson(time.Now().Add(-5 * time.Minute))
+	movedTime := time.Now().Add(-2 * time.Minute).Truncate(time.Second)
+	c.callAPI(t, http.StatusOK, http.MethodPatch, fmt.Sprint("/v1/schedules/room/", firstID), `{"start_time":"`+movedTime.Format(time.RFC3339)+`"}`)
+	require.Nil(t, student.readUntil(func(message *signaling.ServerMessage) bool {
+		return message.Timetable != nil && message.Timetable.Lesson.StartUnixMs == movedTime.UnixMilli()
+	}).Error)
+	require.Equal(t, signaling.CodeBanned, c.newProtocolClient(t, "banned", signaling.RoleStudent).sendJoin(2).Error.Code)
+	newcomer := c.newProtocolClient(t, "newcomer", signaling.RoleStudent)
+	newcomer.join.ChatPosition = &signaling.ChatPosition{}
+	require.Equal(t, firstID, newcomer.sendJoin(2).Joined.LessonID)
+	require.Len(t, newcomer.readUntil(func(message *signaling.ServerMessage) bool { return message.Chat != nil }).Chat, 1)
+
+	startTime := time.Now().Add(3 * time.Second)
+	secondID := c.addRoomLesson(t, startTime, policy)
+	require.Nil(t, student.readUntil(func(message *signaling.ServerMessage) bool {
+		return message.Timetable != nil && message.Timetable.NextIsOpen
+	}).Error)
+	early := c.newProtocolClient(t, "early", signaling.RoleStudent)
+	early.join.RequestedLessonID = 1
+	require.Equal(t, secondID, early.sendJoin(1).Joined.LessonID, "a requested lesson that does not exist leads to the open one")
+	time.Sleep(time.Until(startTime.Add(time.Second)))
+	early.join.Resume, early.join.RequestedLessonID, student.join.Resume = true, 0, true
+	require.Equal(t, secondID, early.sendJoin(0).Joined.LessonID)
+	require.Equal(t, firstID, student.sendJoin(0).Joined.LessonID)
+}
+
+func TestConsecutiveLessonsShareNothing(t *testing.T) {
+	c := startLessonCluster(t)
+	firstID := c.addRoomLesson(t, time.Now().Add(-5*time.Minute), "{}")
 	teacher, student := c.newProtocolClient(t, "teacher", signaling.RoleTeacher), c.newProtocolClient(t, "student", signaling.RoleStudent)
 	require.Equal(t, firstID, teacher.sendJoin(0).Joined.LessonID)
 	require.Equal(t, firstID, student.sendJoin(1).Joined.LessonID)
@@ -90,13 +139,13 @@ func TestConsecutiveLessonsShareNothing(t *testing.T) {
 		require.Nil(t, teacher.sendRequest(signaling.ClientMessage{Moderate: &moderate}).Error)
 	}
 
-	secondID := addLesson(time.Now().Add(time.Minute))
+	secondID := c.addRoomLesson(t, time.Now().Add(time.Minute), "{}")
 	teacher.join.Resume, student.join.Resume = true, true
 	for !teacher.sendJoin(0).Timetable.NextIsOpen {
 		time.Sleep(pollInterval)
 	}
 	banned := c.newProtocolClient(t, "banned", signaling.RoleStudent)
-	for gatewayIndex := gatewayCount - 1; gatewayIndex >= 0; gatewayIndex-- {
+	for gatewayIndex := lessonGatewayCount - 1; gatewayIndex >= 0; gatewayIndex-- {
 		answer := banned.sendJoin(gatewayIndex)
 		require.NotNil(t, answer.Waiting, "%v", answer.Error)
 		require.Equal(t, secondID, answer.Timetable.Lesson.ID)
@@ -110,7 +159,7 @@ func TestConsecutiveLessonsShareNothing(t *testing.T) {
 	require.Len(t, admission.Roster.Members, 2)
 
 	nextTeacher.join.Resume = true
-	for gatewayIndex := range gatewayCount {
+	for gatewayIndex := range lessonGatewayCount {
 		require.Equal(t, firstID, student.sendJoin(gatewayIndex).Joined.LessonID, "a resume without lesson_id finds its session")
 		require.Equal(t, secondID, nextTeacher.sendJoin(gatewayIndex).Joined.LessonID)
 	}
@@ -121,7 +170,7 @@ func TestConsecutiveLessonsShareNothing(t *testing.T) {
 		controller.Kill()
 	}
 	student.join.LessonID, nextTeacher.join.LessonID = firstID, secondID
-	for gatewayIndex := range gatewayCount {
+	for gatewayIndex := range lessonGatewayCount {
 		require.Equal(t, firstID, student.sendJoin(gatewayIndex).Joined.LessonID, "a cached route needs no global leader")
 		require.Equal(t, secondID, nextTeacher.sendJoin(gatewayIndex).Joined.LessonID)
 	}

@@ -26,7 +26,7 @@ var (
 type timetableState struct {
 	// announced is what the clients were last told.
 	announced signaling.Timetable
-	// storedTime is when the assignment last had any lesson.
+	// storedTime is the last tick at which the own lesson was not deleted.
 	storedTime time.Duration
 }
 
@@ -104,17 +104,15 @@ func (m *Meeting) announceTimetable() {
 	}
 }
 
-// redirectLobby sends those who wait without a teacher to the lesson that has opened, or refuses them if the meeting has none left.
+// redirectLobby sends those who wait without a teacher to the lesson that has opened, and refuses the others if theirs was deleted.
 func (m *Meeting) redirectLobby() {
-	lessons := *m.lessons.Load()
-	if len(lessons) > 0 {
+	if m.scheduledID == 0 || lesson.Find(*m.lessons.Load(), m.scheduledID) != nil {
 		m.timetable.storedTime = m.now
 	}
 	if len(m.lobby.sessions) == 0 || m.roster.HasTeacher() || m.isOpen() {
 		return
 	}
 	open := m.findOpenLesson()
-	isDeleted := m.scheduledID != 0 && lesson.Find(lessons, m.scheduledID) == nil
 	for _, s := range slices.Clone(m.lobby.sessions) {
 		switch client := s.client; {
 		case m.now-client.source.OpenTime < minRedirectAge:
@@ -122,7 +120,7 @@ func (m *Meeting) redirectLobby() {
 			m.submitDeparture(client)
 			client.send(&signaling.ServerMessage{Timetable: &signaling.Timetable{Lesson: describeLesson(open)}})
 			m.closeClient(client, errRedirected)
-		case isDeleted && (open != nil || m.now-m.timetable.storedTime >= cancellationTimeout):
+		case m.now-m.timetable.storedTime >= cancellationTimeout:
 			m.refuseJoin(client, ErrNoSuchLesson)
 		}
 	}
