@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
@@ -76,6 +77,9 @@ func (c *Client) Moderate(ctx context.Context, moderate signaling.Moderate) erro
 
 // SendChat returns once the gateway has relayed text.
 func (c *Client) SendChat(ctx context.Context, text string) error {
+	if !utf8.ValidString(text) {
+		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: "chat.text is not valid UTF-8"}
+	}
 	return c.awaitRequest(ctx, func(now time.Duration) uint64 { return c.host.engine.SendChat(now, text) })
 }
 

@@ -140,6 +140,7 @@ func (c testCluster) testRevokeTokensBySecondRotation(t *testing.T) {
 	}
 	requireErrorCode(t, signaling.CodeInvalidToken, err)
 	require.NoError(t, teacher.SendChat(createStepContext(t), "an open connection continues"))
+	requireErrorCode(t, signaling.CodeInvalidRequest, teacher.SendChat(createStepContext(t), "M\xfcller"))
 }
 
 // attemptJoin returns the outcome of a join, and closes the session.
