@@ -22,6 +22,17 @@ A resume names its lesson. One that does not, as the earlier protocol allowed, g
 
 **Given up.** Members no longer pass into the next lesson at its start; the page offers it. A schedule that is added during an unscheduled lesson is another lesson. With a token that names no lesson, somebody who opens the link again in the last 5 minutes reaches the next lesson, and the page offers the previous one. The migration drops the bans that held only until the next lesson's start, at most 15 minutes.
 
+Letting such a schedule adopt the running lesson was rejected: that lesson would have two IDs, and a time window would again have to tell it from the next period.
+
+## Cost of a join
+
+`BenchmarkDurableJoins` at 2,000 joins/s for 8 s, three alternating runs, with all processes on 4 vCPUs of a busy 32-vCPU VM. It joins unscheduled meetings at their owners, so it measures neither the entry gateway's routing nor a resolution.
+
+| | Gateway cores | Global controller cores | p50 | p99 |
+|---|---|---|---|---|
+| Before | 1.23 to 1.36 | 1.09 to 1.12 | 14 to 26 ms | 39 to 351 ms |
+| After | 1.25 to 1.32 | 1.04 to 1.16 | 22 to 29 ms | 93 to 336 ms |
+
 ## Lobby
 
 There were two lobbies: connections, and stored entries without departures. Now a record has the version intervals of its last four waits, and both the teacher's list and `admit_all` are functions of a version. One interval is not enough: a listed student can time out and return before a delayed request arrives. Naming the participants in the request fails because lists stop at 100.
