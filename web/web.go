@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"embed"
 	"fmt"
+	"html"
 	"io/fs"
 	"mime"
 	"net/http"
@@ -31,6 +32,10 @@ const assetPrefix = "assets/"
 const (
 	tokenFragment = "#token="
 	dashboardPath = "/dashboard.html"
+	// joinPageName takes the token from a form, because a browser's history database keeps every link that was opened.
+	joinPageName     = "join"
+	maxJoinFormBytes = 16 << 10
+	tokenElement     = `<meta name="galemeet-token" content="`
 )
 
 var (
@@ -69,12 +74,16 @@ func NewHandler() http.Handler {
 			name = "index.html"
 		}
 		found := assets[name]
+		if name == joinPageName && request.Method == http.MethodPost {
+			request.Body = http.MaxBytesReader(writer, request.Body, maxJoinFormBytes)
+			found, cacheControl = insertToken(assets["index.html"], request.PostFormValue("token")), "no-store"
+		}
 		if found == nil {
 			http.NotFound(writer, request)
 			return
 		}
 		header, body, entityTag := writer.Header(), found.content, version
-		if gzipPattern.MatchString(request.Header.Get("Accept-Encoding")) {
+		if found.compressed != nil && gzipPattern.MatchString(request.Header.Get("Accept-Encoding")) {
 			body, entityTag = found.compressed, version+"-gzip"
 			header.Set("Content-Encoding", "gzip")
 			// ServeContent omits the length of encoded content, and corrects it for a range.
@@ -93,6 +102,12 @@ func NewHandler() http.Handler {
 		header.Set("Cross-Origin-Resource-Policy", "cross-origin")
 		http.ServeContent(writer, request, name, time.Time{}, bytes.NewReader(body))
 	})
+}
+
+// insertToken returns an uncompressed copy of page that joins with token.
+func insertToken(page *asset, token string) *asset {
+	content := bytes.Replace(page.content, []byte(tokenElement), []byte(tokenElement+html.EscapeString(token)), 1)
+	return &asset{contentType: page.contentType, content: content}
 }
 
 // loadAssets returns the embedded files by path, and a hash of all of them.

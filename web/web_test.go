@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,6 +26,15 @@ func TestUnchangedFileIsNotSentAgain(t *testing.T) {
 		require.Equal(t, http.StatusOK, response.Code)
 		require.Equal(t, http.StatusNotModified, requestFile(path, response.Header().Get("ETag")).Code)
 	}
+}
+
+func TestPostedTokenStaysTextAndIsNotCached(t *testing.T) {
+	request, response := httptest.NewRequest(http.MethodPost, "/join", strings.NewReader(`token="><b>`)), httptest.NewRecorder()
+	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	request.Header.Set("Accept-Encoding", "gzip")
+	NewHandler().ServeHTTP(response, request)
+	require.Contains(t, response.Body.String(), `content="&#34;&gt;&lt;b&gt;">`)
+	require.Equal(t, "no-store", response.Header().Get("Cache-Control"))
 }
 
 func TestPageRefersToCompressedImmutableFiles(t *testing.T) {

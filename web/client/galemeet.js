@@ -3,5 +3,5 @@
 export { MeetingSession } from './session.js';
 export { MAX_CHAT_BYTES } from './chat.js';
 export { SignalingError } from './connection.js';
-export { canPublish } from './permissions.js';
+export { canPublish, MAX_SPOTLIGHT_COUNT } from './permissions.js';
 export { getSourceID } from './sources.js';

@@ -43,6 +43,7 @@ export class MediaConnection {
   /** The loudest other members. Its tracks change with the transport. */
   audioStream = new MediaStream();
   estimateKbps = 0;
+  isLayoutRefused = false;
   voiceActivity = new VoiceActivity();
   /** @type {Set<number>} */
   suspendedSourceIDs = new Set();
@@ -70,14 +71,20 @@ export class MediaConnection {
   #pathTimer;
   #pathMonitor = new PathMonitor();
   #qualityMonitor = new QualityMonitor();
+  /** @type {TileRequest[]} */
+  #requests = [];
+  /** The video slots of the next transport. */
   #slotCount;
+  #maxSlotCount;
   #listener;
 
   /**
    * @param {number} slotCount
+   * @param {number} maxSlotCount Replaces slotCount once more tiles are requested.
    * @param {MediaListener} listener
    */
-  constructor(slotCount, listener) {
+  constructor(slotCount, maxSlotCount, listener) {
+    this.#maxSlotCount = maxSlotCount;
     this.#slotCount = slotCount;
     this.#listener = listener;
     this.#pollTimer = setInterval(() => this.#pollTransports(), POLL_INTERVAL_MS);
@@ -103,7 +110,9 @@ export class MediaConnection {
 
   /** @param {TileRequest[]} requests */
   setTiles(requests) {
-    const tiles = assignSlots(requests, this.tiles, this.#slotCount);
+    this.#requests = requests;
+    // A subscription applies to both transports of a planned move.
+    const tiles = assignSlots(requests, this.tiles, Math.min(this.#slotCount, ...this.#getTransports().map((transport) => transport.videoSlotCount)));
     if (JSON.stringify(tiles) === JSON.stringify(this.tiles)) return;
     this.tiles = tiles;
     this.#slotHistory.recordTiles(tiles);
@@ -123,8 +132,8 @@ export class MediaConnection {
 
   /** @returns {ConnectionQuality} */
   getQuality() {
-    const { transport } = this;
-    if (!transport?.isConnected() || transport.isFenced || this.#pathMonitor.isUnresponsive() || this.#isIdleAndLost(transport)) return { uplink: 'none', downlink: 'none' };
+    const transport = this.#getTransports().find((candidate) => candidate.isConnected());
+    if (!transport || transport.isFenced || this.#pathMonitor.isUnresponsive() || this.#isIdleAndLost(transport)) return { uplink: 'none', downlink: 'none' };
     const { uplink, downlink } = this.#qualityMonitor.quality;
     return { uplink, downlink: this.tiles.some((tile) => this.suspendedSourceIDs.has(tile.source_id)) ? 'poor' : downlink };
   }
@@ -169,6 +178,7 @@ export class MediaConnection {
     if (status && status.transport_id === this.transport?.id) {
       this.#statusTransportID = status.transport_id;
       this.estimateKbps = status.estimate_kbps;
+      this.isLayoutRefused = status.layout_refused ?? false;
       this.suspendedSourceIDs = new Set(status.suspended);
     }
     if (demand && getSourceKind(demand.source_id) === 'camera') this.transport?.setCameraLayerCount(demand.layer_count);
@@ -336,8 +346,7 @@ export class MediaConnection {
 
   #handleAddressChange() {
     // Its sockets may have the previous address.
-    this.#spareTransport?.close();
-    this.#spareTransport = null;
+    this.#discardSpareTransport();
     this.#listener.onAddressChange();
   }
 
@@ -357,9 +366,24 @@ export class MediaConnection {
       if (hasAllTiles || ageMs > MOVE_TIMEOUT_MS) this.#finishMove();
     } else if (transport.frame) {
       if (ageMs > FRAME_LIFETIME_MS) this.#replaceTransport(true);
+    } else if (this.#requests.length > this.#slotCount && this.#slotCount < this.#maxSlotCount) {
+      this.#addSlots();
     } else if (ageMs > SPARE_DELAY_MS) {
       this.#spareTransport ??= new Transport(this.#slotCount);
     }
+    if (this.#requests.length > this.tiles.length) this.setTiles(this.#requests);
+  }
+
+  /** A transport's slots are fixed, and each one slows the join down, so a larger transport replaces the first only on demand. */
+  #addSlots() {
+    this.#slotCount = this.#maxSlotCount;
+    this.#discardSpareTransport();
+    this.#replaceTransport(true);
+  }
+
+  #discardSpareTransport() {
+    this.#spareTransport?.close();
+    this.#spareTransport = null;
   }
 
   /** A source keeps its last track, and so its last picture, until a transport delivers a newer one. */

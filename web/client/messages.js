@@ -9,6 +9,7 @@
  * @property {boolean} [microphone]
  * @property {boolean} [camera]
  * @property {boolean} [screen]
+ * @property {boolean} [spotlighted]
  * @property {'speak' | 'muted'} [permission]
  * @property {number} [hand_order] Absent while the hand is down.
  */

@@ -75,7 +75,8 @@ export class QualityMonitor {
         uplink.packetCount += getGrowth(entry, 'packetsSent');
         uplink.lostCount += Math.max(getGrowth(entry, 'nackCount'), getGrowth(remoteEntry, 'packetsLost'));
         uplink.roundTripMs = Math.max(uplink.roundTripMs, 1000 * (remoteEntry?.roundTripTime ?? 0));
-      } else if (entry.type === 'inbound-rtp') {
+      } else if (entry.type === 'inbound-rtp' && (entry.kind === 'video' || requiredDownlinkKbps === 0)) {
+        // Audio counts only without video, because its gaps include the losses of its publisher's uplink.
         downlink.packetCount += getGrowth(entry, 'packetsReceived');
         downlink.lostCount += Math.max(getGrowth(entry, 'nackCount'), getGrowth(entry, 'packetsLost'));
       }

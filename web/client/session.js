@@ -20,7 +20,8 @@ import { OWN_SOURCE_ID } from './voice_activity.js';
  * @property {string[]} gatewayURLs Base URLs, tried in order.
  * @property {string} token
  * @property {number} [lessonID] Selects a scheduled lesson, for a token that names none.
- * @property {number[]} [slotLayers] The expected top layer of each video slot. Its length is the most tiles at once.
+ * @property {number[]} [slotLayers] The expected top layer of each video slot. The servers reserve capacity for them.
+ * @property {number} [maxSlotCount] The most tiles at once, up to 32. By default, the length of slotLayers.
  * @property {SuspendedSession | null} [suspended] The result of suspend() in an earlier page, whose session continues.
  */
 
@@ -156,6 +157,11 @@ export class MeetingSession extends EventTarget {
   /** The forwarder's estimate of the downlink, or zero. */
   get estimateKbps() {
     return this.#media.estimateKbps;
+  }
+
+  /** The tiles exceed slotLayers and the forwarder is full, so only a part of them is delivered. */
+  get isLayoutRefused() {
+    return this.#media.isLayoutRefused;
   }
 
   /** The state of the media path in each direction. */
@@ -327,7 +333,7 @@ export class MeetingSession extends EventTarget {
   }
 
   #createMedia() {
-    return new MediaConnection(this.#options.slotLayers.length, {
+    return new MediaConnection(this.#options.slotLayers.length, this.#options.maxSlotCount ?? 0, {
       send: (body) => this.#connection.send(body),
       sendWhileResuming: (body) => this.#connection.sendWhileResuming(body),
       sendOffer: (offer) => this.#connection.sendRequest({ offer }),

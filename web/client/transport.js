@@ -42,6 +42,7 @@ export class Transport {
   peerConnection;
   /** The owner of peerConnection, unless that is the page. */
   frame;
+  videoSlotCount;
   /** @type {Set<string>} */
   localAddresses = new Set();
   #audioTracks;
@@ -72,6 +73,7 @@ export class Transport {
    */
   constructor(videoSlotCount, frame) {
     this.frame = frame;
+    this.videoSlotCount = videoSlotCount;
     this.peerConnection = frame?.createPeerConnection(CONFIGURATION) ?? new RTCPeerConnection(CONFIGURATION);
     this.peerConnection.onicecandidate = ({ candidate }) => candidate?.address && this.localAddresses.add(candidate.address);
     for (const kind of SOURCE_KINDS) {

@@ -40,11 +40,13 @@ export class ActionTracker extends EventTarget {
   /**
    * @param {Action} action
    * @param {() => Promise<unknown>} sendRequest
+   * @returns {Promise<boolean>} True if the request has succeeded.
    */
   async runAction(action, sendRequest) {
     this.#setActions([...this.#listWithoutFailures(action.key), action]);
     const failures = await sendRequest().then(() => [], (error) => [{ ...action, problem: describeFailedAction(error) }]);
     this.#setActions([...this.#actions.filter((other) => other !== action), ...failures]);
+    return failures.length === 0;
   }
 
   /** @param {string} key */

@@ -4,6 +4,7 @@
 import { MAX_CHAT_BYTES, SignalingError } from '../client/galemeet.js';
 import { cloneTemplate, findElement, handleClick, setText, setVisible } from './dom.js';
 import { describeError } from './errors.js';
+import { getDisplayName } from './names.js';
 
 /** About what the gateway replays. */
 const MAX_SHOWN_MESSAGE_COUNT = 2000;
@@ -13,6 +14,7 @@ const UNKNOWN_OUTCOME_TEXT = 'This may not have been sent.';
 
 /**
  * @typedef {object} SavedChat
+ * @property {number} lessonID Zero before the first join.
  * @property {string} draft
  * @property {{text: string, chatID: string}[]} outbox chatID is empty unless the message may have been stored.
  * @property {number} readUnixMs The time of the newest message that was shown.
@@ -24,13 +26,14 @@ export class ChatPanel {
   #log = findElement('#chat-log', HTMLElement);
   #outbox = findElement('#chat-outbox', HTMLElement);
   #input = findElement('#chat-text', HTMLInputElement);
-  /** @type {HTMLElement[]} Entries that the next render appends, so that a replay causes one layout. */
+  /** @type {(ChatMessage | null)[]} What the next render appends, so that a replay causes one layout. Null is a gap. */
   #newEntries = [];
   /** @type {Map<HTMLElement, {text: string, chatID: string, isSending: boolean}>} The message of each row of the outbox. */
   #unsentMessages = new Map();
   #unreadCount = 0;
   #newestUnixMs = 0;
   #readUnixMs;
+  #lessonID;
   /** Only the reader's scrolling changes it. The log's height also changes with the outbox and the window. */
   #isFollowing = true;
   #lastScrollTop = 0;
@@ -41,8 +44,9 @@ export class ChatPanel {
    * @param {MeetingSession} session
    * @param {SavedChat} [saved] The result of getSavedChat before a reload.
    */
-  constructor(session, { draft, outbox, readUnixMs } = { draft: '', outbox: [], readUnixMs: 0 }) {
+  constructor(session, { lessonID, draft, outbox, readUnixMs } = { lessonID: 0, draft: '', outbox: [], readUnixMs: 0 }) {
     this.#session = session;
+    this.#lessonID = lessonID;
     this.#input.value = draft;
     this.#readUnixMs = readUnixMs;
     for (const { text, chatID } of outbox) this.#markUnsent(this.#addOutboxRow(text), text, chatID, 'Not sent.');
@@ -53,7 +57,7 @@ export class ChatPanel {
     });
     new ResizeObserver(() => this.#followLog()).observe(this.#log);
     session.addEventListener('chat', (event) => this.#addMessage(/** @type {CustomEvent<ChatMessage>} */ (event).detail));
-    session.addEventListener('chatgap', () => this.#newEntries.push(cloneTemplate('#chat-gap-template')));
+    session.addEventListener('chatgap', () => this.#newEntries.push(null));
     this.#input.addEventListener('input', () => this.#checkLength());
     findElement('#chat-form', HTMLFormElement).addEventListener('submit', (event) => {
       event.preventDefault();
@@ -66,7 +70,7 @@ export class ChatPanel {
 
   /** @returns {SavedChat} */
   getSavedChat() {
-    return { draft: this.#input.value, outbox: this.#listOutbox().map(({ text, chatID }) => ({ text, chatID })), readUnixMs: this.#readUnixMs };
+    return { lessonID: this.#lessonID, draft: this.#input.value, outbox: this.#listOutbox().map(({ text, chatID }) => ({ text, chatID })), readUnixMs: this.#readUnixMs };
   }
 
   #listOutbox() {
@@ -77,7 +81,12 @@ export class ChatPanel {
   }
 
   render() {
-    const { self, settings } = this.#session;
+    const { self, settings, lessonID } = this.#session;
+    if (self && lessonID !== this.#lessonID) {
+      [this.#lessonID, this.#input.value] = [lessonID, ''];
+      this.#log.replaceChildren();
+      this.#unreadCount = Math.min(this.#unreadCount, this.#newEntries.length);
+    }
     const isDisabled = Boolean(settings.chat_disabled) && self?.role !== 'teacher';
     this.#input.disabled = findElement('#chat-form button', HTMLButtonElement).disabled = isDisabled;
     this.#input.placeholder = isDisabled ? 'The chat is turned off' : 'Message everyone';
@@ -154,11 +163,7 @@ export class ChatPanel {
 
   /** @param {ChatMessage} message */
   #addMessage(message) {
-    const element = cloneTemplate('#chat-template');
-    setText('.name', message.name || message.participant_id, element);
-    setText('time', new Date(message.unix_ms).toLocaleTimeString([], { timeStyle: 'short' }), element);
-    setText('.text', message.text, element);
-    this.#newEntries.push(element);
+    this.#newEntries.push(message);
     this.#newestUnixMs = Math.max(this.#newestUnixMs, message.unix_ms);
     if (message.unix_ms > this.#readUnixMs && message.participant_id !== this.#session.self?.id) this.#unreadCount++;
     for (const { row, text, chatID } of this.#listOutbox()) if (chatID === message.id && text === message.text) this.#removeRow(row);
@@ -167,7 +172,7 @@ export class ChatPanel {
   #appendEntries() {
     const log = this.#log;
     this.#observeScrolling();
-    log.append(...this.#newEntries.splice(0));
+    log.append(...this.#newEntries.splice(0).map(createEntryElement));
     if (log.childElementCount > MAX_SHOWN_MESSAGE_COUNT) {
       while (log.childElementCount >= MAX_SHOWN_MESSAGE_COUNT) log.firstElementChild?.remove();
       log.prepend(cloneTemplate('#chat-gap-template'));
@@ -192,6 +197,16 @@ export class ChatPanel {
     this.#log.scrollTop = this.#log.scrollHeight;
     this.#observeScrolling();
   }
+}
+
+/** @param {ChatMessage | null} message */
+function createEntryElement(message) {
+  if (!message) return cloneTemplate('#chat-gap-template');
+  const element = cloneTemplate('#chat-template');
+  setText('.name', getDisplayName({ id: message.participant_id, name: message.name }), element);
+  setText('time', new Date(message.unix_ms).toLocaleTimeString([], { timeStyle: 'short' }), element);
+  setText('.text', message.text, element);
+  return element;
 }
 
 /**

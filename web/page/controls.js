@@ -4,22 +4,21 @@
 /** @import { ActionTracker } from './actions.js' */
 /** @import { DevicePicker } from './device_picker.js' */
 /** @import { LocalDevices } from './devices.js' */
+/** @import { TeacherControls } from './moderation.js' */
 
 import { canPublish } from '../client/galemeet.js';
 import { SOURCE_KINDS } from '../client/sources.js';
 import { recordStateChange } from './click_guard.js';
-import { findElement, handleClick, renderToggle, setPressed, setText, setVisible } from './dom.js';
-
-const PANEL_NAMES = ['people', 'chat'];
+import { openChoiceDialog } from './dialog.js';
+import { findElement, handleClick, renderToggle, setText, setVisible } from './dom.js';
+import { phoneQuery } from './stage.js';
 
 /** The buttons below the stage. */
 export class Controls {
   #session;
   #devices;
-  #requestRender;
   #role;
   #actions;
-  #openPanelName = '';
   /** @type {Member | undefined} */
   #renderedSelf;
   /** The state of the hand that the participant asked for last. */
@@ -29,16 +28,15 @@ export class Controls {
    * @param {MeetingSession} session
    * @param {LocalDevices} devices
    * @param {DevicePicker} picker
-   * @param {() => void} requestRender
+   * @param {TeacherControls} teacherControls
    * @param {string} role That of the token, so that the buttons have their final positions before the join.
    * @param {ActionTracker} actions
    */
-  constructor(session, devices, picker, requestRender, role, actions) {
+  constructor(session, devices, picker, teacherControls, role, actions) {
     this.#actions = actions;
     this.#role = role;
     this.#session = session;
     this.#devices = devices;
-    this.#requestRender = requestRender;
     for (const kind of SOURCE_KINDS) handleClick(`#${kind}`, () => devices.toggle(kind));
     handleClick('#stop-sharing', () => devices.stop('screen'));
     const deviceDialog = findElement('#device-dialog', HTMLDialogElement);
@@ -47,16 +45,21 @@ export class Controls {
       picker.showBefore(findElement('#device-dialog-close', HTMLElement));
       deviceDialog.showModal();
     });
-    for (const name of PANEL_NAMES) handleClick(`#${name}`, () => this.#showPanel(this.#openPanelName === name ? '' : name));
     handleClick('#hand', () => this.#toggleHand());
     session.addEventListener('unpublished', (event) => {
       const { detail: kind } = /** @type {CustomEvent<SourceKind>} */ (event);
       if (this.#renderedSelf?.[kind] && session.self && canPublish(session.self, kind, session.settings)) recordStateChange(findElement(`#${kind}`, Element));
     });
-    handleClick('#leave', () => session.leave());
-    document.addEventListener('keydown', (event) => {
-      if (event.key === 'Escape' && !document.querySelector('dialog[open]')) this.#showPanel('');
+    handleClick('#leave', () => {
+      // A finger easily hits the button next to the intended one.
+      if (!phoneQuery.matches && !matchMedia('(pointer: coarse)').matches) return session.leave();
+      const choice = { value: 'leave', label: 'Leave', isDestructive: role !== 'teacher', onSelect: () => session.leave() };
+      openChoiceDialog('Leave the meeting?', role === 'teacher' ? [choice, teacherControls.createChoice('end')] : [choice]);
     });
+    for (const selector of ['#mute-all', '#end-meeting']) setVisible(selector, role === 'teacher');
+    setVisible('#hand', role !== 'teacher');
+    // A narrow window shows only the icons.
+    for (const label of document.querySelectorAll('.control span')) label.parentElement?.setAttribute('title', label.textContent ?? '');
   }
 
   render() {
@@ -71,7 +74,6 @@ export class Controls {
     }
     setVisible('#sharing', this.#devices.tracks.screen !== null && Boolean(self?.screen));
     setVisible('#devices', self !== undefined && (self.role !== 'viewer' || self.permission === 'speak'));
-    setVisible('#hand', this.#role !== 'teacher');
     renderToggle('#hand', this.#isHandShown(), this.#actions.isPending('hand'));
     if (this.#renderedSelf?.hand_order && !self?.hand_order && this.#isHandRequested) recordStateChange(findElement('#hand', Element));
     this.#renderedSelf = self;
@@ -86,17 +88,5 @@ export class Controls {
   #toggleHand() {
     const isRaised = (this.#isHandRequested = !this.#isHandShown());
     return this.#actions.runAction({ key: 'hand', label: isRaised ? 'Raise hand' : 'Lower hand' }, () => this.#session.setHand(isRaised));
-  }
-
-  /** @param {string} panelName Empty to close the open panel. */
-  #showPanel(panelName) {
-    for (const name of PANEL_NAMES) {
-      setVisible(`#${name}-panel`, name === panelName);
-      setPressed(`#${name}`, name === panelName);
-    }
-    if (panelName) findElement(`#${panelName}-title`, HTMLElement).focus();
-    else if (this.#openPanelName) findElement(`#${this.#openPanelName}`, HTMLElement).focus();
-    this.#openPanelName = panelName;
-    this.#requestRender();
   }
 }

@@ -25,12 +25,14 @@ export function storeToken(token) {
 
 /**
  * Moves the link's token from the address to the tab's storage. Call it once per page.
- * @returns {string} The link's token, else the one from before a reload, else an empty string.
+ * @returns {string} The token of the link or of the posted form, else the one from before a reload, else an empty string.
  */
 export function takeToken() {
+  const postedToken = document.querySelector('meta[name="galemeet-token"]')?.getAttribute('content') || undefined;
+  if (postedToken) history.replaceState(null, '', '/');
   const stored = readItem(getStorageKey()) ?? history.state;
   const hasExpired = Date.now() - (stored?.unloadUnixMs ?? Infinity) > RELOAD_TIMEOUT_MS;
-  const token = parseToken(location.hash) ?? (hasExpired ? '' : (stored?.token ?? ''));
+  const token = postedToken ?? parseToken(location.hash) ?? (hasExpired ? '' : (stored?.token ?? ''));
   storeToken(token);
   addEventListener('pagehide', () => writeItem(getStorageKey(), { ...readItem(getStorageKey()), unloadUnixMs: Date.now() }), { once: true });
   addEventListener('hashchange', () => location.reload());

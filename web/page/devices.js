@@ -86,8 +86,12 @@ export class LocalDevices extends EventTarget {
       const [track] = (await this.#captureStream(kind)).getTracks();
       if (!isNewest()) return track.stop();
       if (kind === 'screen') track.contentHint = 'detail';
+      const initialPermission = queryPermission(kind);
       // The browser's own "Stop sharing" button also ends a track.
-      track.onended = () => this.#finishRequest(kind, null, kind === 'screen' ? '' : `Your ${kind} was disconnected. Turn it on again to use another one.`);
+      track.onended = async () => {
+        const problem = kind === 'screen' ? '' : await describeEndedTrack(kind, initialPermission);
+        if (this.tracks[kind] === track) this.#finishRequest(kind, null, problem);
+      };
       this.#finishRequest(kind, track, '');
     } catch (error) {
       if (isNewest()) this.#finishRequest(kind, null, describeProblem(kind, /** @type {Error} */ (error)));
@@ -124,6 +128,25 @@ export class LocalDevices extends EventTarget {
       return this.#captureStream(kind);
     }
   }
+}
+
+/**
+ * @param {SourceKind} kind
+ * @returns {Promise<PermissionState | undefined>} Undefined if the browser has no permission of that name.
+ */
+async function queryPermission(kind) {
+  return navigator.permissions?.query({ name: /** @type {PermissionName} */ (kind) }).then(({ state }) => state, () => undefined);
+}
+
+/**
+ * A track ends in the same way whether its device is unplugged or its permission is revoked.
+ * @param {DeviceKind} kind
+ * @param {Promise<PermissionState | undefined>} initialPermission
+ */
+async function describeEndedTrack(kind, initialPermission) {
+  const permission = await queryPermission(kind);
+  const isRevoked = permission === 'denied' || (permission === 'prompt' && (await initialPermission) === 'granted');
+  return isRevoked ? PROBLEM_TEXTS.NotAllowedError(kind) : `Your ${kind} was disconnected. Turn it on again to use another one.`;
 }
 
 /**

@@ -54,6 +54,14 @@ export function setPressed(selector, isPressed, root) {
 }
 
 /**
+ * @param {HTMLElement} element Is positioned absolutely.
+ * @param {{x: number, y: number, width: number, height: number}} bounds
+ */
+export function setBounds(element, { x, y, width, height }) {
+  Object.assign(element.style, { insetInlineStart: `${x}px`, top: `${y}px`, width: `${width}px`, height: `${height}px` });
+}
+
+/**
  * @param {string} selector
  * @param {(event: MouseEvent) => unknown} handler A rejection is shown as a notice.
  * @param {ParentNode} [root]

@@ -5,14 +5,17 @@
 import { getSourceID } from '../client/sources.js';
 
 /**
- * @typedef {object} View
+ * @typedef {object} View The participant's choices. A key names a tile across its member's sessions.
  * @property {'speaker' | 'gallery'} mode
  * @property {number} pageIndex
- * @property {number} pinnedSourceID Zero if nothing is pinned.
+ * @property {string[]} pinnedKeys
+ * @property {string[]} dismissedKeys The screens and spotlights that existed when the gallery was chosen. Any other interrupts it.
+ * @property {boolean} isSideEnlarged
  */
 
 /**
  * @typedef {object} StageTile
+ * @property {string} key
  * @property {Member} member
  * @property {'camera' | 'screen'} kind
  * @property {number} sourceID
@@ -20,47 +23,103 @@ import { getSourceID } from '../client/sources.js';
  * @property {boolean} isSelf
  */
 
-/** @typedef {{main: StageTile | null, others: StageTile[], pageIndex: number, pageCount: number}} Layout */
-/** @typedef {{mainLayer: number, stripSize: number, gallerySize: number}} ScreenLimits */
+/**
+ * @typedef {object} Layout
+ * @property {'speaker' | 'gallery'} mode
+ * @property {StageTile[]} main A screen, else the pinned and spotlighted members, else the speaker. Empty in a gallery without a screen.
+ * @property {StageTile[]} side The pinned and spotlighted members beside a screen.
+ * @property {StageTile[]} others One page of the remaining tiles.
+ * @property {string[]} presentedKeys The screens and spotlights that interrupt a gallery.
+ * @property {number} pageIndex
+ * @property {number} pageCount
+ */
+
+/**
+ * @typedef {object} ScreenLimits
+ * @property {number} mainLayer
+ * @property {number} stripSize The thumbnails beside the main tiles.
+ * @property {number} reservedTileCount The servers reserve capacity for these at the join.
+ * @property {number} gallerySize A forwarder admits tiles beyond the reserved ones when they are shown.
+ */
 
 /** @type {ScreenLimits} */
-export const LAPTOP_LIMITS = { mainLayer: 2, stripSize: 5, gallerySize: 16 };
+export const LAPTOP_LIMITS = { mainLayer: 2, stripSize: 5, reservedTileCount: 16, gallerySize: 32 };
 /** @type {ScreenLimits} */
-export const PHONE_LIMITS = { mainLayer: 1, stripSize: 3, gallerySize: 6 };
+export const PHONE_LIMITS = { mainLayer: 1, stripSize: 3, reservedTileCount: 6, gallerySize: 6 };
+/** @type {View} */
+export const DEFAULT_VIEW = { mode: 'speaker', pageIndex: 0, pinnedKeys: [], dismissedKeys: [], isSideEnlarged: false };
+/** The most pinned and spotlighted members that are shown large. */
+export const MAX_FEATURED_COUNT = 4;
 
 /**
  * @param {ScreenLimits} limits
- * @returns {number[]} The slots that every view within limits fits.
+ * @returns {{slotLayers: number[], maxSlotCount: number}} Options of a MeetingSession.
  */
-export function getSlotLayers(limits) {
-  return [limits.mainLayer, ...Array(limits.gallerySize - 1).fill(0)];
+export function getSlotOptions(limits) {
+  return { slotLayers: [limits.mainLayer, ...Array(limits.reservedTileCount - 1).fill(0)], maxSlotCount: limits.gallerySize };
+}
+
+/**
+ * @param {{id: string}} member
+ * @param {'camera' | 'screen'} kind
+ */
+export function getTileKey({ id }, kind) {
+  return `${kind} ${id}`;
 }
 
 /**
  * @param {{members: Member[], self?: Member, speaker: {current: number, previous: number}}} meeting
  * @param {View} view
  * @param {ScreenLimits} limits
+ * @param {boolean} [isFullScreen] A screen then displaces the thumbnails.
  * @returns {Layout}
  */
-export function computeLayout({ members, self, speaker }, view, limits) {
-  const candidates = listCandidates(members, self);
-  const main = selectMainTile(candidates, view, speaker);
-  const remaining = candidates.filter((tile) => tile !== main);
-  const pageSize = main ? limits.stripSize : limits.gallerySize;
+export function computeLayout({ members, self, speaker }, view, limits, isFullScreen = false) {
+  const candidates = listCandidates(members, self, view.pinnedKeys);
+  const remote = candidates.filter((tile) => !tile.isSelf);
+  const pinned = view.pinnedKeys.flatMap((key) => candidates.find((tile) => tile.key === key) ?? []);
+  const screens = remote.filter((tile) => tile.kind === 'screen');
+  const spotlighted = remote.filter((tile) => tile.kind === 'camera' && tile.member.spotlighted);
+  // A teacher who spotlights somebody keeps watching the class.
+  const presentedKeys = [...screens, ...(self?.role === 'teacher' ? [] : spotlighted)].map(({ key }) => key);
+  const mode = presentedKeys.every((key) => view.dismissedKeys.includes(key)) ? view.mode : 'speaker';
+  const screen = pinned.findLast((tile) => tile.kind === 'screen') ?? screens.at(0);
+  const featured = mode === 'gallery' ? [] : [...new Set([...pinned, ...spotlighted])].filter((tile) => tile !== screen).slice(0, MAX_FEATURED_COUNT);
+  let main = screen ? [screen] : featured;
+  if (main.length === 0 && mode === 'speaker') main = listSpeakerTile(remote.length > 0 ? remote : candidates, speaker);
+  const side = screen ? featured : [];
+  const remaining = screen && isFullScreen && mode === 'speaker' ? [] : candidates.filter((tile) => !main.includes(tile) && !side.includes(tile));
+  const pageSize = getPageSize(mode, main.length, side.length, limits);
   const pageCount = Math.max(Math.ceil(remaining.length / pageSize), 1);
   const pageIndex = Math.min(view.pageIndex, pageCount - 1);
   const page = remaining.slice(pageIndex * pageSize, (pageIndex + 1) * pageSize);
-  const pageLayer = main ? 0 : Math.min(getGalleryLayer(page.length), limits.mainLayer);
+  /** @type {(tiles: StageTile[], layer: number) => StageTile[]} */
+  const assignLayer = (tiles, layer) => tiles.map((tile) => ({ ...tile, maxLayer: Math.min(layer, limits.mainLayer) }));
   return {
-    main: main && { ...main, maxLayer: limits.mainLayer },
-    others: page.map((tile) => ({ ...tile, maxLayer: pageLayer })),
+    mode,
+    main: assignLayer(main, getGridLayer(main.length)),
+    side: assignLayer(side, 1),
+    others: assignLayer(page, main.length > 0 ? 0 : getGridLayer(page.length)),
+    presentedKeys,
     pageIndex,
     pageCount,
   };
 }
 
+/**
+ * @param {'speaker' | 'gallery'} mode
+ * @param {number} mainCount
+ * @param {number} sideCount
+ * @param {ScreenLimits} limits
+ */
+function getPageSize(mode, mainCount, sideCount, limits) {
+  if (mainCount === 0) return limits.gallerySize;
+  const freeSlotCount = limits.reservedTileCount - mainCount - sideCount;
+  return mode === 'gallery' ? freeSlotCount : Math.min(Math.max(limits.stripSize - sideCount, 1), freeSlotCount);
+}
+
 /** @param {number} tileCount */
-function getGalleryLayer(tileCount) {
+function getGridLayer(tileCount) {
   if (tileCount <= 2) return 2;
   return tileCount <= 4 ? 1 : 0;
 }
@@ -74,47 +133,37 @@ export function hasTile(member) {
  * The order does not depend on who speaks, so tiles keep their positions.
  * @param {Member[]} members
  * @param {Member | undefined} self
- * @returns {StageTile[]} Other teachers' screens, students' screens, the participant, teachers, cameras, then members without video.
+ * @param {string[]} pinnedKeys
+ * @returns {StageTile[]} Teachers' screens, students' screens, the participant, teachers and featured members, cameras, then members without video.
  */
-function listCandidates(members, self) {
+function listCandidates(members, self, pinnedKeys) {
   /** @type {(member: Member, kind: 'camera' | 'screen') => StageTile} */
-  const createTile = (member, kind) => ({ member, kind, sourceID: getSourceID(member, kind), maxLayer: 0, isSelf: member === self });
-  const screens = members.filter((member) => member.screen && member !== self).map((member) => createTile(member, 'screen'));
+  const createTile = (member, kind) => ({ key: getTileKey(member, kind), member, kind, sourceID: getSourceID(member, kind), maxLayer: 0, isSelf: member === self });
+  const screens = members.filter((member) => member.screen).map((member) => createTile(member, 'screen'));
   screens.sort((first, second) => Number(second.member.role === 'teacher') - Number(first.member.role === 'teacher'));
   /** @type {StageTile[][]} */
   const camerasByRank = [[], [], [], []];
-  for (const member of members) {
-    if (hasTile(member)) camerasByRank[getRank(member, self)].push(createTile(member, 'camera'));
-  }
+  for (const tile of members.filter(hasTile).map((member) => createTile(member, 'camera'))) camerasByRank[getRank(tile, pinnedKeys)].push(tile);
   return screens.concat(...camerasByRank);
 }
 
 /**
- * @param {Member} member
- * @param {Member | undefined} self
+ * @param {StageTile} tile
+ * @param {string[]} pinnedKeys
  */
-function getRank(member, self) {
-  if (member === self) return 0;
-  if (member.role === 'teacher') return 1;
+function getRank({ key, member, isSelf }, pinnedKeys) {
+  if (isSelf) return 0;
+  if (member.role === 'teacher' || member.spotlighted || pinnedKeys.includes(key)) return 1;
   return member.camera ? 2 : 3;
 }
 
 /**
- * @param {StageTile[]} candidates
- * @param {View} view
+ * @param {StageTile[]} tiles
  * @param {{current: number, previous: number}} speaker
- * @returns {StageTile | null}
+ * @returns {StageTile[]} At most one camera. A large preview of the participant's own screen would repeat itself in the capture.
  */
-function selectMainTile(candidates, view, speaker) {
-  const pinned = candidates.find((tile) => tile.sourceID === view.pinnedSourceID);
-  if (pinned || view.mode === 'gallery') return pinned ?? null;
-  const remote = candidates.filter((tile) => !tile.isSelf);
-  return (
-    remote.find((tile) => tile.kind === 'screen') ??
-    remote.find((tile) => tile.member.index === speaker.current) ??
-    remote.find((tile) => tile.member.index === speaker.previous) ??
-    remote[0] ??
-    candidates[0] ??
-    null
-  );
+function listSpeakerTile(tiles, speaker) {
+  const cameras = tiles.filter((tile) => tile.kind === 'camera');
+  const tile = cameras.find(({ member }) => member.index === speaker.current) ?? cameras.find(({ member }) => member.index === speaker.previous);
+  return tile ? [tile] : cameras.slice(0, 1);
 }

@@ -14,13 +14,16 @@ import { DevicePicker } from './device_picker.js';
 import { LocalDevices } from './devices.js';
 import { findElement, handleClick, setText, setVisible } from './dom.js';
 import { describeEnd } from './errors.js';
-import { getSlotLayers } from './layout.js';
+import { getSlotOptions } from './layout.js';
 import { decodeClaims, findLinkProblem } from './link.js';
 import { TeacherControls } from './moderation.js';
+import { indexNames } from './names.js';
+import { Panels } from './panels.js';
 import { PeoplePanel } from './people.js';
 import { publishDevices } from './publishing.js';
 import { saveState, takeState } from './reload.js';
 import { Sound } from './sound.js';
+import { SpeakingRequest } from './speaking_request.js';
 import { getScreenLimits, Stage } from './stage.js';
 import { renderStatus } from './status.js';
 import { TimetableView } from './timetable.js';
@@ -54,8 +57,7 @@ function showEnd(reason, rejoinLabel) {
  * @param {ActionTracker} actions
  */
 async function runMeeting(token, devices, picker, saved, { meeting: meetingID, role }, actions) {
-  const slotLayers = getSlotLayers(getScreenLimits());
-  const session = new MeetingSession({ gatewayURLs: [location.origin], token, slotLayers, suspended: saved?.meeting?.session, lessonID: saved?.meeting?.lessonID });
+  const session = new MeetingSession({ gatewayURLs: [location.origin], token, ...getSlotOptions(getScreenLimits()), suspended: saved?.meeting?.session, lessonID: saved?.meeting?.lessonID });
   // The browser's console and the tests read the session's statistics.
   Object.assign(globalThis, { session });
   let isWaiting = false;
@@ -68,7 +70,8 @@ async function runMeeting(token, devices, picker, saved, { meeting: meetingID, r
     setTimeout(render);
   };
   const teacherControls = new TeacherControls(session, actions);
-  const stage = new Stage(session, devices, requestRender);
+  const stage = new Stage(session, devices, requestRender, saved?.view);
+  const panels = new Panels(session, requestRender, saved?.panelName);
   const chatPanel = new ChatPanel(session, saved?.chat);
   let selectedLessonID = 0;
   const timetableView = new TimetableView(session, meetingID, (lessonID) => {
@@ -78,28 +81,29 @@ async function runMeeting(token, devices, picker, saved, { meeting: meetingID, r
   const views = [
     timetableView,
     new Sound(session),
+    panels,
+    new Controls(session, devices, picker, teacherControls, role, actions),
+    new SpeakingRequest(session, devices),
     stage,
-    new PeoplePanel(session, stage, (memberID) => teacherControls.openMemberActions(memberID)),
+    new PeoplePanel(session, stage, teacherControls),
     chatPanel,
-    new Controls(session, devices, picker, requestRender, role, actions),
     teacherControls,
   ];
   const render = () => {
     // After the end, the flag stays set and nothing is rendered again.
     if (session.state === 'ended') return endMeeting();
     isRenderPending = false;
+    indexNames([...session.members, ...(session.lobby.participants ?? []), ...session.bans]);
     trackDisplacements(() => {
       renderStatus(session, teacherControls.isApplying());
       for (const view of views) view.render();
     });
   };
+  const describeViews = () => ({ chat: chatPanel.getSavedChat(), view: stage.view, panelName: panels.openName });
   const endMeeting = () => {
     const preferences = devices.getPreferences();
-    suspendPage = () => ({ devices: preferences, chat: chatPanel.getSavedChat() });
-    if (selectedLessonID) {
-      suspendPage = () => ({ devices: preferences, meeting: { session: null, lessonID: selectedLessonID } });
-      return location.reload();
-    }
+    suspendPage = () => ({ devices: preferences, ...describeViews(), meeting: selectedLessonID ? { session: null, lessonID: selectedLessonID } : undefined });
+    if (selectedLessonID) return location.reload();
     for (const kind of SOURCE_KINDS) devices.stop(kind);
     for (const dialog of document.querySelectorAll('dialog')) dialog.close();
     const { text, canRejoin } = describeEnd(session.error, isWaiting);
@@ -107,7 +111,7 @@ async function runMeeting(token, devices, picker, saved, { meeting: meetingID, r
   };
   suspendPage = () => ({
     devices: devices.getPreferences(),
-    chat: chatPanel.getSavedChat(),
+    ...describeViews(),
     meeting: session.isLeaving || session.state === 'ended' ? undefined : { session: session.suspend() },
   });
   for (const model of [session, devices, actions]) model.addEventListener('change', requestRender);
@@ -129,7 +133,7 @@ async function runPage() {
     if (state) saveState(owner, state);
   });
   const claims = decodeClaims(token);
-  if (!claims?.meeting) return showEnd('Open the complete meeting link that your school gave you.', '');
+  if (!claims?.meeting) return showEnd('Open the complete meeting link that your school gave you. Everyone has their own.', '');
   if (!globalThis.RTCPeerConnection || !navigator.mediaDevices) return showEnd('This browser cannot join a class. Open the link in a current Chrome, Edge or Firefox.', '');
   const saved = takeState(owner);
   const actions = new ActionTracker(owner);
@@ -148,7 +152,7 @@ async function runPage() {
   const canPublish = claims.role !== 'viewer';
   if (canPublish || saved?.meeting) devices.restorePreferences(saved?.devices);
   if (!saved?.meeting) {
-    suspendPage = () => ({ devices: devices.getPreferences(), chat: saved?.chat });
+    suspendPage = () => ({ ...saved, devices: devices.getPreferences() });
     showScreen('device-check');
     await runDeviceCheck(devices, picker, canPublish);
   }

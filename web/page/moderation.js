@@ -1,10 +1,13 @@
 /** @import { LobbyParticipant, Member } from '../client/messages.js' */
 /** @import { MeetingSession } from '../client/session.js' */
 /** @import { ActionTracker } from './actions.js' */
+/** @import { Choice } from './dialog.js' */
 
-import { canPublish } from '../client/galemeet.js';
+import { MAX_SPOTLIGHT_COUNT } from '../client/galemeet.js';
 import { REACTION_TIME_MS, recordStateChange } from './click_guard.js';
+import { openChoiceDialog } from './dialog.js';
 import { cloneTemplate, findElement, handleClick, KeyedList, setText, setVisible, showNotice } from './dom.js';
+import { hasTile } from './layout.js';
 import { getDisplayName } from './names.js';
 
 /** Each setting, with the actions that turn it on and off. */
@@ -19,8 +22,13 @@ const SETTING_ACTIONS = /** @type {const} */ ([
 
 /** @type {Record<string, string>} */
 const ACTION_LABELS = {
-  mute: 'Mute',
-  allow_to_speak: 'Allow to speak',
+  stop_audio: 'Mute',
+  stop_all_audio: 'Mute all',
+  mute: 'Block microphone',
+  reset_permission: 'Unblock microphone',
+  allow_to_speak: 'Ask to speak',
+  spotlight: 'Spotlight for everyone',
+  unspotlight: 'Remove spotlight',
   lower_hand: 'Lower hand',
   stop_video: 'Stop video',
   remove: 'Remove',
@@ -29,7 +37,7 @@ const ACTION_LABELS = {
   admit: 'Admit',
   admit_all: 'Admit all',
   end: 'End for all',
-  mute_all: 'Mute all students',
+  mute_all: 'Keep all students muted',
   unmute_all: 'Let all students speak',
   enable_lobby: 'Turn on the lobby',
   disable_lobby: 'Turn off the lobby',
@@ -71,14 +79,15 @@ export class TeacherControls {
       checkbox.addEventListener('change', () => {
         // The box shows neither state until the action is enforced or refused.
         checkbox.indeterminate = true;
-        this.#moderate(checkbox.checked ? enableAction : disableAction);
+        this.moderate(checkbox.checked ? enableAction : disableAction);
       });
     }
-    this.#absenceSelect.addEventListener('change', () => this.#moderate('set_teacher_absence', { policy: this.#absenceSelect.value }));
-    handleClick('#admit-all', ({ timeStamp }) => this.#moderate('admit_all', { lobbyVersion: this.#trimLobbyHistory(timeStamp)[0]?.version }));
+    this.#absenceSelect.addEventListener('change', () => this.moderate('set_teacher_absence', { policy: this.#absenceSelect.value }));
+    handleClick('#admit-all', ({ timeStamp }) => this.moderate('admit_all', { lobbyVersion: this.#trimLobbyHistory(timeStamp)[0]?.version }));
     // A closed tab has no later page that could report the action.
     addEventListener('beforeunload', (event) => this.isApplying() && event.preventDefault());
-    handleClick('#end-meeting', () => this.#openDialog('End the meeting for everyone?', ['end']));
+    handleClick('#end-meeting', () => openChoiceDialog('End the meeting for everyone?', [this.createChoice('end')]));
+    handleClick('#mute-all', async () => (await this.moderate('stop_all_audio')) && showNotice('All students are muted.'));
   }
 
   isApplying() {
@@ -123,33 +132,32 @@ export class TeacherControls {
 
   /** @param {string} memberID */
   openMemberActions(memberID) {
-    const { members, settings } = this.#session;
+    const { members } = this.#session;
     const member = members.find(({ id }) => id === memberID);
     if (!member) return;
-    const choices = [
-      canPublish(member, 'microphone', settings) ? 'mute' : 'allow_to_speak',
-      ...(member.hand_order ? ['lower_hand'] : []),
-      ...(member.camera || member.screen ? ['stop_video'] : []),
-      'remove',
-      'ban',
-    ];
-    this.#openDialog(getDisplayName(member), choices, member);
+    const canModerate = member.role !== 'teacher';
+    const availability = {
+      allow_to_speak: canModerate && (!member.microphone || member.hand_order),
+      stop_audio: canModerate && (member.microphone || member.permission === 'speak'),
+      lower_hand: member.hand_order,
+      spotlight: hasTile(member) && !member.spotlighted,
+      unspotlight: member.spotlighted,
+      mute: canModerate && member.permission !== 'muted',
+      reset_permission: canModerate && member.permission === 'muted',
+      stop_video: canModerate && (member.camera || member.screen),
+      remove: canModerate,
+      ban: canModerate,
+    };
+    openChoiceDialog(getDisplayName(member), Object.entries(availability).filter(([, isAvailable]) => isAvailable).map(([action]) => this.createChoice(action, member)));
   }
 
   /**
-   * @param {string} title
-   * @param {string[]} choices Keys of ACTION_LABELS.
+   * @param {string} action A key of ACTION_LABELS.
    * @param {Member} [participant]
+   * @returns {Choice}
    */
-  #openDialog(title, choices, participant) {
-    const buttons = choices.map((action) => {
-      const button = Object.assign(document.createElement('button'), { value: action, textContent: ACTION_LABELS[action], className: DESTRUCTIVE_ACTIONS.includes(action) ? 'danger' : '' });
-      button.addEventListener('click', () => this.#moderate(action, { participant }));
-      return button;
-    });
-    setText('#action-title', title);
-    findElement('#action-buttons', HTMLElement).replaceChildren(...buttons);
-    findElement('#action-dialog', HTMLDialogElement).showModal();
+  createChoice(action, participant) {
+    return { value: action, label: ACTION_LABELS[action], isDestructive: DESTRUCTIVE_ACTIONS.includes(action), onSelect: () => this.moderate(action, { participant }) };
   }
 
   /**
@@ -160,7 +168,7 @@ export class TeacherControls {
   #createList(name, actionBySelector) {
     return new KeyedList(findElement(`#${name}-list`, HTMLElement), (participant) => participant.id, (participant) => {
       const row = cloneTemplate(`#${name}-template`);
-      for (const [selector, action] of Object.entries(actionBySelector)) handleClick(selector, () => this.#moderate(action, { participant }), row);
+      for (const [selector, action] of Object.entries(actionBySelector)) handleClick(selector, () => this.moderate(action, { participant }), row);
       return row;
     });
   }
@@ -168,8 +176,13 @@ export class TeacherControls {
   /**
    * @param {string} action
    * @param {{participant?: LobbyParticipant, policy?: string, lobbyVersion?: number}} [parameters]
+   * @returns {Promise<boolean>} True once the action is enforced.
    */
-  #moderate(action, { participant, ...parameters } = {}) {
+  async moderate(action, { participant, ...parameters } = {}) {
+    if (action === 'spotlight' && this.#session.members.filter((member) => member.spotlighted).length >= MAX_SPOTLIGHT_COUNT) {
+      showNotice(`The spotlight holds ${MAX_SPOTLIGHT_COUNT} people. Remove one of them first.`);
+      return false;
+    }
     const description = { key: `${KEY_PREFIX} ${action} ${participant?.id ?? ''}`, label: ACTION_LABELS[action], name: participant && getDisplayName(participant) };
     return this.#actions.runAction(description, () => this.#session.moderate(action, { participantID: participant?.id, ...parameters }));
   }

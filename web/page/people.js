@@ -1,42 +1,37 @@
 /** @import { Member } from '../client/messages.js' */
 /** @import { MeetingSession } from '../client/session.js' */
+/** @import { TeacherControls } from './moderation.js' */
 /** @import { Stage } from './stage.js' */
 
-import { getSourceID } from '../client/galemeet.js';
 import { cloneTemplate, findElement, handleClick, KeyedList, setPressed, setText, setVisible } from './dom.js';
-import { hasTile } from './layout.js';
-import { getDisplayName, renderAvatar } from './names.js';
+import { getTileKey, hasTile } from './layout.js';
+import { getDisplayName, renderAvatar, searchNames } from './names.js';
 
 /** Bounds the rendering cost in an assembly. The search reaches the other members. */
 const MAX_ROW_COUNT = 100;
 const ROLE_TEXTS = { teacher: 'Teacher', student: '', viewer: 'View only' };
-const PERMISSION_TEXTS = { speak: 'May speak', muted: 'Muted by the teacher' };
-
-/** @param {string} name Loses its case, diacritics, apostrophes, dashes and white space. */
-function normalizeName(name) {
-  return name.toLowerCase().normalize('NFKD').replaceAll(/[\p{Diacritic}\p{Dash}\s'‘’]/gu, '');
-}
+const PERMISSION_TEXTS = { speak: 'May speak', muted: 'Microphone blocked' };
 
 /** The roster panel. Raised hands come first, in the order of their raising. */
 export class PeoplePanel {
   #panel = findElement('#people-panel', HTMLElement);
   #search = findElement('#people-search', HTMLInputElement);
   #rows = new KeyedList(findElement('#people-list', HTMLElement), (/** @type {Member} */ member) => member.id, (member) => this.#createRow(member));
-  /** @type {WeakMap<HTMLElement, {member: Member, handRank: number, isPinned: boolean}>} The roster replaces a member that changes. */
+  /** @type {WeakMap<HTMLElement, {member: Member, name: string, handRank: number, isPinned: boolean}>} The roster replaces a member that changes. */
   #renderedByRow = new WeakMap();
   #session;
   #stage;
-  #openActions;
+  #teacherControls;
 
   /**
    * @param {MeetingSession} session
    * @param {Stage} stage
-   * @param {(memberID: string) => void} openActions Shows a teacher's actions on a member.
+   * @param {TeacherControls} teacherControls
    */
-  constructor(session, stage, openActions) {
+  constructor(session, stage, teacherControls) {
     this.#stage = stage;
     this.#session = session;
-    this.#openActions = openActions;
+    this.#teacherControls = teacherControls;
     this.#search.addEventListener('input', () => this.render());
   }
 
@@ -44,23 +39,23 @@ export class PeoplePanel {
     if (this.#panel.hidden) return;
     const { members } = this.#session;
     const handQueue = members.filter((member) => member.hand_order).sort((first, second) => Number(first.hand_order) - Number(second.hand_order));
-    const query = normalizeName(this.#search.value);
     const ordered = handQueue.concat(members.filter((member) => !member.hand_order));
-    const matches = query ? ordered.filter((member) => normalizeName(getDisplayName(member)).includes(query)) : ordered;
+    const matches = searchNames(ordered, this.#search.value);
     setText('#people-title', `People (${members.length})`);
-    setText('#people-overflow', matches.length > MAX_ROW_COUNT ? `${matches.length - MAX_ROW_COUNT} more. Search to find them.` : '');
+    const overflowText = matches.length > MAX_ROW_COUNT ? `${matches.length - MAX_ROW_COUNT} more. Search to find them.` : '';
+    setText('#people-overflow', matches.length === 0 ? 'Nobody here has that name.' : overflowText);
     this.#rows.render(matches.slice(0, MAX_ROW_COUNT), (row, member) => this.#updateRow(row, member, handQueue.indexOf(member) + 1));
   }
 
   /** @param {Member} member */
-  #createRow({ id }) {
+  #createRow(member) {
     const row = cloneTemplate('#person-template');
-    handleClick('.actions', () => this.#openActions(id), row);
-    handleClick('.pin-member', () => {
-      // A new session of the member keeps the row and has other sources.
-      const member = this.#renderedByRow.get(row)?.member;
-      if (member) this.#stage.togglePin(getSourceID(member, 'camera'));
-    }, row);
+    handleClick('.actions', () => this.#teacherControls.openMemberActions(member.id), row);
+    handleClick('.call-on', () => this.#teacherControls.moderate('allow_to_speak', { participant: member }), row);
+    handleClick('.mute-member', () => this.#teacherControls.moderate('stop_audio', { participant: member }), row);
+    // Both buttons disappear with their effect.
+    for (const selector of ['.call-on', '.mute-member']) handleClick(selector, () => findElement('.actions', HTMLElement, row).focus(), row);
+    handleClick('.pin-member', () => this.#stage.togglePin(getTileKey(member, 'camera')), row);
     return row;
   }
 
@@ -71,21 +66,26 @@ export class PeoplePanel {
    */
   #updateRow(row, member, handRank) {
     const rendered = this.#renderedByRow.get(row);
-    const isPinned = this.#stage.isPinned(getSourceID(member, 'camera'));
-    if (rendered?.member === member && rendered.handRank === handRank && rendered.isPinned === isPinned) return;
-    this.#renderedByRow.set(row, { member, handRank, isPinned });
+    const isPinned = this.#stage.isPinned(getTileKey(member, 'camera'));
+    const name = getDisplayName(member);
+    if (rendered?.member === member && rendered.name === name && rendered.handRank === handRank && rendered.isPinned === isPinned) return;
+    this.#renderedByRow.set(row, { member, name, handRank, isPinned });
     row.dataset.memberId = member.id;
     renderAvatar(findElement('.avatar', HTMLElement, row), member);
-    setText('.name', `${getDisplayName(member)}${member === this.#session.self ? ' (you)' : ''}`, row);
-    const details = [ROLE_TEXTS[member.role], handRank > 0 && `Hand ${handRank}`, member.permission && PERMISSION_TEXTS[member.permission]];
+    setText('.name', member === this.#session.self ? `${name} (you)` : name, row);
+    const details = [ROLE_TEXTS[member.role], handRank > 0 && `Hand ${handRank}`, member.spotlighted && 'In the spotlight', member.permission && PERMISSION_TEXTS[member.permission]];
     setText('.detail', details.filter(Boolean).join(' · '), row);
-    setVisible('.raised-hand', handRank > 0, row);
-    setVisible('.actions', this.#session.self?.role === 'teacher' && member.role !== 'teacher', row);
-    findElement('.actions', HTMLElement, row).ariaLabel = `Actions for ${getDisplayName(member)}`;
-    setVisible('.pin-member', hasTile(member), row);
+    const isTeacher = this.#session.self?.role === 'teacher';
+    const canModerate = isTeacher && member.role !== 'teacher';
+    setVisible('.raised-hand', handRank > 0 && !canModerate, row);
+    setVisible('.has-camera', Boolean(member.camera) && handRank === 0, row);
+    setVisible('.has-microphone', Boolean(member.microphone) && !canModerate, row);
+    /** @type {(selector: string, isVisible: boolean, label: string) => unknown} */
+    const renderButton = (selector, isVisible, label) => Object.assign(findElement(selector, HTMLElement, row), { hidden: !isVisible, ariaLabel: label });
+    renderButton('.call-on', canModerate && handRank > 0, `Call on ${name}`);
+    renderButton('.mute-member', canModerate && Boolean(member.microphone), `Mute ${name}`);
+    renderButton('.pin-member', hasTile(member), `Pin to the stage: ${name}`);
+    renderButton('.actions', isTeacher, `Actions for ${name}`);
     setPressed('.pin-member', isPinned, row);
-    findElement('.pin-member', HTMLElement, row).ariaLabel = `Pin to the stage: ${getDisplayName(member)}`;
-    setVisible('.has-camera', Boolean(member.camera), row);
-    setVisible('.has-microphone', Boolean(member.microphone), row);
   }
 }

@@ -3,6 +3,7 @@
 /** @import { SuspendedSession } from '../client/session.js' */
 /** @import { SavedChat } from './chat.js' */
 /** @import { DevicePreferences } from './devices.js' */
+/** @import { View } from './layout.js' */
 
 import { RELOAD_TIMEOUT_MS } from './credential.js';
 import { readItem, writeItem } from './storage.js';
@@ -11,6 +12,8 @@ import { readItem, writeItem } from './storage.js';
  * @typedef {object} SavedState
  * @property {DevicePreferences} devices
  * @property {SavedChat} [chat]
+ * @property {View} [view]
+ * @property {string} [panelName]
  * @property {{session: SuspendedSession | null, lessonID?: number}} [meeting] Absent unless the participant was past the device check.
  */
 

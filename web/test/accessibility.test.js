@@ -1,5 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { checkAccessibility } from './support/axe.js';
 import { joinMeeting, launchChromium, openPage, waitUntil } from './support/browser.js';
 import { startCluster } from './support/cluster.js';
 
@@ -32,6 +33,7 @@ async function checkControls(page) {
     reachedNames.add(await getFocusedName(page));
   }
   assert.deepEqual(names.filter((name) => !reachedNames.has(name)), []);
+  await checkAccessibility(page);
   return names;
 }
 
@@ -66,11 +68,13 @@ test('a screen reader and a keyboard reach every control of the meeting page', a
     student = await joinAsViewer('Ada');
     await teacher.waitForSelector('#people-list [data-member-id="Ada"]');
     await teacher.evaluate(() => session.moderate('enable_lobby'));
-    await waitForAnnouncement(await joinAsViewer('Ben'), 'You are in the lobby');
+    const waiting = await joinAsViewer('Ben');
+    await waitForAnnouncement(waiting, 'You are in the lobby');
+    await checkAccessibility(waiting);
     await joinAsViewer('Cy');
     await teacher.waitForSelector('#lobby-list [data-member-id="Cy"]');
     const names = await checkControls(teacher);
-    for (const name of ['Admit: Ben', 'Deny: Cy', 'Actions for Ada', 'Mute all students', 'End for all']) assert.ok(names.includes(name), `${name} in ${names}`);
+    for (const name of ['Admit: Ben', 'Deny: Cy', 'Actions for Ada', 'Keep all students muted', 'Mute all', 'End for all']) assert.ok(names.includes(name), `${name} in ${names}`);
   });
 
   await context.test('a raised hand is announced, and its row keeps the focus while it moves', async () => {
@@ -83,11 +87,19 @@ test('a screen reader and a keyboard reach every control of the meeting page', a
 
   await context.test('Escape closes a dialog and then a panel, and returns the focus', async () => {
     await teacher.keyboard.press('Enter');
-    assert.deepEqual((await checkControls(teacher)).sort(), ['Allow to speak', 'Cancel', 'Lower hand', 'Remove', 'Remove and ban']);
+    assert.deepEqual((await checkControls(teacher)).sort(), ['Ask to speak', 'Block microphone', 'Cancel', 'Lower hand', 'Remove', 'Remove and ban']);
     await teacher.keyboard.press('Escape');
     assert.equal(await getFocusedName(teacher), 'Actions for Ada');
     await teacher.keyboard.press('Escape');
     assert.match(await getFocusedName(teacher), /^People/);
+  });
+
+  await context.test('the dashboard and its sign-in', async () => {
+    for (const [link, selector] of [[cluster.dashboard_link, '#fleet'], [cluster.dashboard_link.split('#')[0], '#sign-in']]) {
+      const page = await openPage(browser, link);
+      await page.waitForSelector(selector, { visible: true });
+      await checkAccessibility(page);
+    }
   });
 
   await context.test('the chat and the end of the meeting', async () => {
@@ -96,5 +108,6 @@ test('a screen reader and a keyboard reach every control of the meeting page', a
     await teacher.evaluate(() => session.moderate('end'));
     await student.waitForSelector('#ended', { visible: true });
     assert.equal(await getFocusedName(student), 'The teacher ended the meeting.');
+    await checkAccessibility(student);
   });
 });

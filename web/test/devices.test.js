@@ -61,6 +61,14 @@ test('the meeting page handles slow, denied, missing and unplugged devices, and 
     await page.waitForFunction(() => session.self.camera);
   });
 
+  await context.test('a revoked permission is not reported as a disconnection', async (subtest) => {
+    const page = await openDeviceCheck(subtest, 'revoked');
+    await page.waitForSelector('#preview-camera[aria-busy="false"]');
+    await page.browserContext().overridePermissions(cluster.gateway_urls[0], []);
+    await page.evaluate(() => devices.unplug('video', 'webcam'));
+    await waitForText(page, '#camera-problem', 'site settings');
+  });
+
   await context.test('a missing camera is explained, and the microphone works', async (subtest) => {
     const page = await openDeviceCheck(subtest, 'missing', { ids: { audio: ['built-in'], video: [] } });
     await waitForText(page, '#camera-problem', 'No camera was found');

@@ -2,10 +2,12 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { Roster } from '../client/roster.js';
 import { assignSlots, getSourceID } from '../client/sources.js';
-import { computeLayout, getSlotLayers, LAPTOP_LIMITS, PHONE_LIMITS } from '../page/layout.js';
+import { arrangeTiles } from '../page/geometry.js';
+import { computeLayout, DEFAULT_VIEW, getSlotOptions, getTileKey, LAPTOP_LIMITS, PHONE_LIMITS } from '../page/layout.js';
+import { getDisplayName, indexNames, searchNames } from '../page/names.js';
 
 const createMembers = (count) => Array.from({ length: count }, (_, index) => ({ id: `member-${index + 1}`, index: index + 1, role: 'student', camera: true }));
-const SPEAKER_VIEW = { mode: 'speaker', pageIndex: 0, pinnedSourceID: 0 };
+const listKeys = (tiles) => tiles.map(({ key }) => key);
 
 test('a source keeps its slot when priorities change', () => {
   const createRequests = (...sourceIDs) => sourceIDs.map((sourceID) => ({ sourceID, maxLayer: 0 }));
@@ -24,10 +26,10 @@ test('the roster detects a gap and never goes back', () => {
   assert.deepEqual([roster.version, [...roster.members.values()]], [12, [second]]);
 });
 
-test('the main tile is the pin, else a screen, else the speaker; the speaker sees the previous one', () => {
+test('the main tile is a screen, else the speaker; the speaker sees the previous one', () => {
   const members = createMembers(4);
   const meeting = { members, self: members[0], speaker: { current: 3, previous: 4 } };
-  const getMainSourceID = (view = SPEAKER_VIEW) => computeLayout(meeting, view, LAPTOP_LIMITS).main.sourceID;
+  const getMainSourceID = (view = DEFAULT_VIEW) => computeLayout(meeting, view, LAPTOP_LIMITS).main[0].sourceID;
   assert.equal(getMainSourceID(), getSourceID(members[2], 'camera'));
   meeting.self = members[2];
   assert.equal(getMainSourceID(), getSourceID(members[3], 'camera'));
@@ -35,19 +37,55 @@ test('the main tile is the pin, else a screen, else the speaker; the speaker see
   assert.equal(getMainSourceID(), getSourceID(members[1], 'screen'));
   Object.assign(members[3], { role: 'teacher', screen: true });
   assert.equal(getMainSourceID(), getSourceID(members[3], 'screen'), "a teacher's screen outranks an earlier student's");
-  const pinnedSourceID = getSourceID(members[0], 'camera');
-  assert.equal(getMainSourceID({ ...SPEAKER_VIEW, pinnedSourceID }), pinnedSourceID);
+  assert.equal(getMainSourceID({ ...DEFAULT_VIEW, pinnedKeys: [getTileKey(members[1], 'screen')] }), getSourceID(members[1], 'screen'));
 });
 
-test('the pages show every member once and fit the slots', () => {
-  const meeting = { members: createMembers(40), speaker: { current: 7, previous: 0 } };
-  for (const limits of [LAPTOP_LIMITS, PHONE_LIMITS]) {
-    for (const mode of ['speaker', 'gallery']) {
-      const getPage = (pageIndex) => computeLayout(meeting, { ...SPEAKER_VIEW, mode, pageIndex }, limits);
+test('pinned and spotlighted members are large, and move beside a screen', () => {
+  const members = createMembers(9);
+  members[2].spotlighted = true;
+  const getLargeKeys = () => {
+    const { main, side } = computeLayout({ members, self: members[0], speaker: { current: 5 } }, { ...DEFAULT_VIEW, pinnedKeys: ['camera member-9'] }, LAPTOP_LIMITS);
+    return [main, side].map(listKeys);
+  };
+  assert.deepEqual(getLargeKeys(), [['camera member-9', 'camera member-3'], []]);
+  members[1].screen = true;
+  assert.deepEqual(getLargeKeys(), [['screen member-2'], ['camera member-9', 'camera member-3']]);
+});
+
+test('every view shows each source once, fits the slots, and has tiles inside the stage that do not overlap', () => {
+  const stages = [[LAPTOP_LIMITS, 1362, 594], [PHONE_LIMITS, 352, 536], [PHONE_LIMITS, 732, 288]];
+  for (const [[limits, width, height], mode] of stages.flatMap((stage) => [[stage, 'speaker'], [stage, 'gallery']])) {
+    for (const [screenCount, featuredCount] of [[0, 0], [0, 1], [0, 4], [1, 0], [1, 1], [2, 4]]) {
+      const members = createMembers(40).map((member, index) => ({ ...member, screen: index < screenCount }));
+      const view = { ...DEFAULT_VIEW, mode, dismissedKeys: members.map((member) => getTileKey(member, 'screen')), pinnedKeys: members.slice(0, featuredCount).map((member) => getTileKey(member, 'camera')) };
+      const getPage = (pageIndex) => computeLayout({ members, speaker: { current: 7, previous: 0 } }, { ...view, pageIndex }, limits);
       const pages = Array.from({ length: getPage(0).pageCount }, (_, pageIndex) => getPage(pageIndex));
-      const shownIDs = [pages[0].main, ...pages.flatMap((page) => page.others)].filter(Boolean).map((tile) => tile.member.id);
-      assert.deepEqual(shownIDs.toSorted(), meeting.members.map((member) => member.id).toSorted());
-      assert.ok(pages.every((page) => page.others.length + (page.main ? 1 : 0) <= getSlotLayers(limits).length));
+      const keys = listKeys([...pages[0].main, ...pages[0].side, ...pages.flatMap((page) => page.others)]);
+      assert.deepEqual([keys.length, new Set(keys).size], [40 + screenCount, 40 + screenCount]);
+      const { tiles, paging } = arrangeTiles(pages[0], { width, height }, false);
+      assert.ok(tiles.length <= getSlotOptions(limits).maxSlotCount);
+      [...tiles, paging].forEach((tile, index) => {
+        const overlaps = (other) => tile.x + 1 < other.x + other.width && other.x + 1 < tile.x + tile.width && tile.y + 1 < other.y + other.height && other.y + 1 < tile.y + tile.height;
+        const isInside = tile.height > 30 && tile.x > -1 && tile.y > -1 && tile.x + tile.width < width + 1 && tile.y + tile.height < height + 1;
+        assert.ok(isInside && !tiles.slice(0, index).some(overlaps), JSON.stringify({ width, mode, screenCount, featuredCount, tile }));
+      });
     }
   }
+});
+
+test('a gallery of 32 reserves only 16 tiles', () => {
+  assert.deepEqual(getSlotOptions(LAPTOP_LIMITS), { slotLayers: [2, ...Array(15).fill(0)], maxSlotCount: 32 });
+});
+
+test('the search finds names as an English keyboard types them, in any word order', () => {
+  const participants = ['Łukasz Nowak', 'Søren Weiß', 'Emma Smith', 'Işıl Đorđević'].map((name) => ({ id: name, name }));
+  for (const [query, expectedIndex] of [['lukasz', 0], ['łukasz', 0], ['soren weiss', 1], ['smith emma', 2], ['Smith, E.', 2], ['isil dordevic', 3]]) {
+    assert.deepEqual(searchNames(participants, query), [participants[expectedIndex]]);
+  }
+});
+
+test('equal names get their participant IDs', () => {
+  const participants = [{ id: 's1', name: 'Sam' }, { id: 's2', name: 'Sam' }, { id: 's3', name: 'Kim' }];
+  indexNames([...participants, participants[2]]);
+  assert.deepEqual(participants.map(getDisplayName), ['Sam (s1)', 'Sam (s2)', 'Kim']);
 });

@@ -61,7 +61,7 @@ test("the meeting page's views and states, on a phone", async (context) => {
     const speaker = await joinMeeting(browser, cluster.createLink({ id: 'speaker', name: 'Sam Speaker' }));
     await speaker.locator('#camera[aria-pressed="true"]').click();
     await waitForText(phone, '#hidden-speaker', 'Sam Speaker');
-    await phone.tap('#gallery');
+    await phone.$$eval('.pin[aria-pressed="true"]', (pins) => pins.forEach((pin) => pin.click()));
     await phone.waitForSelector('.tile.main[data-member-id="speaker"]');
     await phone.waitForSelector('#hidden-speaker', { hidden: true });
     await speaker.click('#leave');

@@ -3,7 +3,7 @@ import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { REACTION_TIME_MS } from '../page/click_guard.js';
 import { RELOAD_TIMEOUT_MS } from '../page/credential.js';
-import { joinMeeting, launchChromium, openPage, waitForText, waitForVideo, waitUntil } from './support/browser.js';
+import { joinMeeting, launchChromium, openPage, pressButton, waitForText, waitForVideo, waitUntil } from './support/browser.js';
 import { startCluster } from './support/cluster.js';
 import { installDevices } from './support/devices.js';
 import { LimitedLink } from './support/limited_link.js';
@@ -60,6 +60,18 @@ test('the pages leak no token, lose no action and act on what their user saw', a
     }
   });
 
+  await context.test('a posted token is in no URL, and outlasts a reload', async () => {
+    const page = await openPage(browser, 'about:blank');
+    await page.setContent(`<form method="post" action="${cluster.gateway_urls[0]}/join"><button name="token" value="${cluster.createToken({ id: 'posted', role: 'viewer' })}">Open</button></form>`);
+    await Promise.all([page.waitForNavigation(), page.click('button')]);
+    await page.locator('#join').click();
+    await waitForJoin(page);
+    await page.reload();
+    await waitForJoin(page);
+    assert.equal(page.url(), `${cluster.gateway_urls[0]}/`);
+    await page.close();
+  });
+
   await context.test('a link works as mail programs change it', async () => {
     const link = cluster.createLink({ id: 'reader', role: 'viewer' });
     for (const variant of [link.replace('#', '%23'), link.replace('#token=', '%23token%3D'), ...['%20', '.', ')', ']', '>', ').'].map((suffix) => link + suffix)]) {
@@ -77,14 +89,14 @@ test('the pages leak no token, lose no action and act on what their user saw', a
     for (const selector of ['#people', '#people-list [data-member-id="student"] .actions']) await teacher.locator(selector).click();
     for (const [page, selector, expectedText] of [[teacher, 'dialog [value="ban"]', 'Remove and ban Student 1'], [student, '#hand', 'Raise hand']]) {
       await page.evaluate(() => (signaling.isCut = true));
-      await (await page.waitForSelector(selector, { visible: true })).press('Enter');
+      await pressButton(page, selector);
       await page.reload();
       await waitForJoin(page);
       assert.match(await page.$eval('#failed-actions', ({ innerText }) => innerText), new RegExp(`^${expectedText}\\s+This was not (confirmed|done)`));
     }
     assert.deepEqual(dialogTypes, ['beforeunload']);
     for (const [page, selector] of [[teacher, '#failed-actions .dismiss'], [student, '#hand']]) {
-      await (await page.waitForSelector(selector, { visible: true })).press('Enter');
+      await pressButton(page, selector);
       await page.waitForSelector('#failed-actions ul:empty');
     }
   });
@@ -92,7 +104,7 @@ test('the pages leak no token, lose no action and act on what their user saw', a
   await context.test('an action that is pending when the teacher leaves is reported on the end screen', async (subtest) => {
     const teacher = await openLobby(subtest, 'leaving', ['a']);
     await teacher.evaluate(() => (signaling.isCut = true));
-    for (const selector of ['#lobby-list .admit', '#leave']) await (await teacher.$(selector)).press('Enter');
+    for (const selector of ['#lobby-list .admit', '#leave']) await pressButton(teacher, selector);
     await teacher.waitForSelector('#ended', { visible: true });
     await waitForText(teacher, '#failed-actions', 'Admit a');
   });
@@ -142,7 +154,7 @@ test('the pages leak no token, lose no action and act on what their user saw', a
     const rotatePhone = (width, height) => phone.setViewport({ width, height }).then(() => phone.evaluate(() => new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve)))));
     const waitForLogEnd = () => phone.waitForFunction((log = document.querySelector('#chat-log')) => log.scrollHeight - log.scrollTop - log.clientHeight < 2);
     await rotatePhone(360, 640);
-    await (await phone.waitForSelector('#chat', { visible: true })).press('Enter');
+    await pressButton(phone, '#chat');
     for (let index = 0; index < 6; index++) await sendChat(`${index} ${'long line '.repeat(30)}`);
     await rotatePhone(740, 340);
     await sendChat('in landscape');
@@ -152,7 +164,7 @@ test('the pages leak no token, lose no action and act on what their user saw', a
     await phone.$eval('#chat-log', (log) => (log.scrollTop = 0));
     await sendChat('below the view');
     await waitForText(phone, '#chat .badge', '1');
-    await (await phone.waitForSelector('#chat-unread', { visible: true })).press('Enter');
+    await pressButton(phone, '#chat-unread');
     await waitForLogEnd();
     await phone.waitForSelector('#chat .badge:empty');
   });

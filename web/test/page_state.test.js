@@ -72,13 +72,13 @@ test('the meeting page shows the true state', async (context) => {
   });
 
   await context.test('a new screen is shown to a student on the second page of the gallery', async () => {
-    await teacher.evaluate(joinWithoutMedia, Array.from({ length: 16 }, (_, index) => cluster.createToken({ id: `s${index}` })));
+    await teacher.evaluate(joinWithoutMedia, Array.from({ length: 32 }, (_, index) => cluster.createToken({ id: `s${index}` })));
     await student.click('#gallery');
-    await student.waitForFunction(() => session.members.length >= 18);
+    await student.waitForFunction(() => session.members.length >= 34);
     await student.locator('#next-page').click();
     await waitForText(student, '#page-number', '2 / 2');
     await teacher.evaluate(async () => session.publish('screen', (await navigator.mediaDevices.getUserMedia({ video: {} })).getTracks()[0]));
-    await student.waitForSelector('.tile[data-kind="screen"]', { visible: true });
+    await student.waitForSelector('.tile.main[data-kind="screen"]', { visible: true });
   });
 
   await teacher.evaluate(() => session.moderate('enable_lobby'));

@@ -100,6 +100,12 @@ export async function joinMeeting(browser, link, preparePage) {
   return page;
 }
 
+export async function pressButton(page, selector) {
+  await page.waitForSelector(`${selector}:enabled`, { visible: true });
+  await page.focus(selector);
+  await page.keyboard.press('Space');
+}
+
 // Returns the first truthy result of getValue.
 export async function waitUntil(description, getValue) {
   const deadline = Date.now() + WAIT_TIMEOUT_MS;

@@ -47,3 +47,16 @@ export function installColorCamera(color) {
     return canvas.captureStream();
   };
 }
+
+// Runs in a page. The shared screen is a slide of 1920x1080 pixels.
+export function installSlide() {
+  navigator.mediaDevices.getDisplayMedia = async () => {
+    const canvas = Object.assign(document.createElement('canvas'), { width: 1920, height: 1080 });
+    const context = canvas.getContext('2d');
+    setInterval(() => {
+      Object.assign(context, { fillStyle: 'white' }).fillRect(0, 0, canvas.width, canvas.height);
+      Object.assign(context, { fillStyle: 'black', font: '96px sans-serif' }).fillText('Photosynthesis', 120, 200);
+    }, 200);
+    return canvas.captureStream();
+  };
+}

@@ -1,17 +1,11 @@
 import assert from 'node:assert/strict';
 import { availableParallelism } from 'node:os';
-import { getForwarderCandidate, joinMeeting, waitForAudio, waitForText, waitForVideo, waitUntil } from './browser.js';
+import { getForwarderCandidate, joinMeeting, pressButton, waitForAudio, waitForText, waitForVideo, waitUntil } from './browser.js';
 import { waitForOtherForwarder } from './rehoming.js';
 
 // Three cameras at 30 frames per second saturate a 2-core machine.
 export const LESSON_FRAME_RATE = availableParallelism() > 2 ? 30 : 8;
 const MARKUP_NAME = '=<img src=x onerror=alert(1)>';
-
-async function pressButton(page, selector) {
-  await page.waitForSelector(`${selector}:enabled`, { visible: true });
-  await page.focus(selector);
-  await page.keyboard.press('Space');
-}
 
 async function moderateMember(teacher, memberID, action) {
   await pressButton(teacher, `#people-list [data-member-id="${memberID}"] .actions`);

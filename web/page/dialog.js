@@ -1,0 +1,19 @@
+import { findElement, runAction, setText } from './dom.js';
+
+/** @typedef {{value: string, label: string, isDestructive: boolean, onSelect: () => unknown}} Choice */
+
+/**
+ * Shows a modal dialog with one button per choice, and Cancel.
+ * @param {string} title
+ * @param {Choice[]} choices
+ */
+export function openChoiceDialog(title, choices) {
+  const buttons = choices.map(({ value, label, isDestructive, onSelect }) => {
+    const button = Object.assign(document.createElement('button'), { value, textContent: label, className: isDestructive ? 'danger' : '' });
+    button.addEventListener('click', () => runAction(onSelect));
+    return button;
+  });
+  setText('#action-title', title);
+  findElement('#action-buttons', HTMLElement).replaceChildren(...buttons);
+  findElement('#action-dialog', HTMLDialogElement).showModal();
+}

@@ -1,0 +1,86 @@
+/** @import { MeetingSession } from '../client/session.js' */
+/** @import { LocalDevices } from './devices.js' */
+/** @import { Rectangle } from './geometry.js' */
+/** @import { Layout, StageTile, View } from './layout.js' */
+
+import { attachTrack, cloneTemplate, findElement, handleClick, KeyedList, setBounds, setPressed, setText, setVisible } from './dom.js';
+import { getDisplayName, renderAvatar } from './names.js';
+import { Zoom } from './zoom.js';
+
+/** The elements of the stage's tiles. */
+export class TileList {
+  #list;
+  /** @type {WeakMap<HTMLElement, Zoom>} */
+  #zooms = new WeakMap();
+  #session;
+  #devices;
+
+  /**
+   * @param {MeetingSession} session
+   * @param {LocalDevices} devices
+   * @param {{togglePin: (key: string) => void, toggleSideSize: () => void}} stage
+   */
+  constructor(session, devices, stage) {
+    this.#session = session;
+    this.#devices = devices;
+    this.#list = new KeyedList(findElement('#tiles', HTMLElement), (/** @type {StageTile} */ tile) => tile.key, ({ key }) => {
+      const element = cloneTemplate('#tile-template');
+      handleClick('.pin', () => stage.togglePin(key), element);
+      handleClick('.enlarge', () => stage.toggleSideSize(), element);
+      this.#zooms.set(element, new Zoom(element));
+      return element;
+    });
+  }
+
+  /**
+   * @param {Layout} layout
+   * @param {Rectangle[]} rectangles
+   * @param {View} view
+   */
+  render({ main, side, others }, rectangles, view) {
+    const tiles = [...main, ...side, ...others];
+    this.#list.render(tiles, (element, tile) => {
+      const label = getTileLabel(tile);
+      setBounds(element, rectangles[tiles.indexOf(tile)]);
+      element.classList.toggle('main', main.includes(tile));
+      element.classList.toggle('side', side.includes(tile));
+      this.#zooms.get(element)?.setEnabled(tile.kind === 'screen' && main.includes(tile));
+      setText('.name', label, element);
+      setPressed('.pin', view.pinnedKeys.includes(tile.key), element);
+      findElement('.pin', HTMLElement, element).ariaLabel = `Pin ${label}`;
+      setVisible('.enlarge', side.includes(tile), element);
+      setPressed('.enlarge', view.isSideEnlarged, element);
+      findElement('.enlarge', HTMLElement, element).ariaLabel = `Enlarge ${label}`;
+      this.#renderSource(element, tile);
+    });
+  }
+
+  /**
+   * @param {HTMLElement} element
+   * @param {StageTile} tile
+   */
+  #renderSource(element, { member, kind, sourceID, isSelf }) {
+    const session = this.#session;
+    const isCamera = kind === 'camera';
+    const isSuspended = Boolean(member[kind]) && session.isSuspended(sourceID);
+    const track = isSelf ? this.#devices.tracks[kind] : session.getVideoTrack(sourceID);
+    element.dataset.memberId = member.id;
+    element.dataset.kind = kind;
+    element.classList.toggle('self', isSelf && isCamera);
+    element.classList.toggle('speaking', isCamera && Boolean(member.microphone) && member.index === session.audibleSpeakerIndex);
+    attachTrack(findElement('video', HTMLVideoElement, element), track);
+    renderAvatar(findElement('.avatar', HTMLElement, element), member);
+    setVisible('.placeholder', !track || isSuspended, element);
+    setVisible('.suspended', isSuspended, element);
+    setVisible('.muted', isCamera && !member.microphone, element);
+    setVisible('.raised-hand', isCamera && Boolean(member.hand_order), element);
+    setVisible('.spotlighted', isCamera && Boolean(member.spotlighted), element);
+  }
+}
+
+/** @param {StageTile} tile */
+function getTileLabel({ member, kind, isSelf }) {
+  const name = getDisplayName(member);
+  if (kind === 'screen') return isSelf ? 'Your screen' : `${name} (screen)`;
+  return isSelf ? `${name} (you)` : name;
+}
