@@ -128,8 +128,8 @@ paths:
               required: [action]
               properties:
                 action:
-                  enum: [admit, mute, allow_to_speak, reset_permission, stop_video, lower_hand, remove, ban, unban,
-                         admit_all, mute_all, unmute_all, lock, unlock, enable_lobby, disable_lobby, enable_chat,
+                  enum: [admit, mute, allow_to_speak, reset_permission, stop_audio, stop_video, lower_hand, spotlight, unspotlight, remove, ban, unban,
+                         admit_all, stop_all_audio, mute_all, unmute_all, lock, unlock, enable_lobby, disable_lobby, enable_chat,
                          disable_chat, enable_cameras, disable_cameras, enable_screens, disable_screens, set_teacher_absence, end]
                 participant_id:
                   $ref: "#/components/schemas/ID"
@@ -661,6 +661,8 @@ components:
         screen: {type: boolean}
         permission: {enum: [speak, muted]}
         hand_order: {type: integer, description: Present while the hand is raised. The lowest was raised first.}
+        asked_to_speak: {type: boolean, description: Set by `allow_to_speak` until the member answers.}
+        spotlighted: {type: boolean, description: Every page shows the member large. The action `spotlight` sets it for at most 4 members.}
     Meeting:
       type: object
       properties:

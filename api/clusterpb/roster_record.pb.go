@@ -401,6 +401,7 @@ type ParticipantRecord struct {
 	Waits          []*ParticipantRecord_Wait        `protobuf:"bytes,26,rep,name=waits,proto3" json:"waits,omitempty"`
 	Restrictions   []*ParticipantRecord_Restriction `protobuf:"bytes,27,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
 	AskedToSpeak   bool                             `protobuf:"varint,28,opt,name=asked_to_speak,json=askedToSpeak,proto3" json:"asked_to_speak,omitempty"`
+	Spotlighted    bool                             `protobuf:"varint,29,opt,name=spotlighted,proto3" json:"spotlighted,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -564,6 +565,13 @@ func (x *ParticipantRecord) GetRestrictions() []*ParticipantRecord_Restriction {
 func (x *ParticipantRecord) GetAskedToSpeak() bool {
 	if x != nil {
 		return x.AskedToSpeak
+	}
+	return false
+}
+
+func (x *ParticipantRecord) GetSpotlighted() bool {
+	if x != nil {
+		return x.Spotlighted
 	}
 	return false
 }
@@ -957,7 +965,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x0eparticipant_id\x18\x02 \x01(\tR\rparticipantId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
 	"\x04text\x18\x04 \x01(\tR\x04text\x12\x17\n" +
-	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xad\f\n" +
+	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xcf\f\n" +
 	"\x11ParticipantRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -982,7 +990,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\flobby_rejoin\x18\x19 \x01(\bR\vlobbyRejoin\x12A\n" +
 	"\x05waits\x18\x1a \x03(\v2+.galemeet.cluster.v1.ParticipantRecord.WaitR\x05waits\x12V\n" +
 	"\frestrictions\x18\x1b \x03(\v22.galemeet.cluster.v1.ParticipantRecord.RestrictionR\frestrictions\x12$\n" +
-	"\x0easked_to_speak\x18\x1c \x01(\bR\faskedToSpeak\x1a\xae\x04\n" +
+	"\x0easked_to_speak\x18\x1c \x01(\bR\faskedToSpeak\x12 \n" +
+	"\vspotlighted\x18\x1d \x01(\bR\vspotlighted\x1a\xae\x04\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x13connection_sequence\x18\x02 \x01(\rR\x12connectionSequence\x12!\n" +

@@ -87,6 +87,10 @@ const (
 	// ActionStopVideo turns off camera and screen once.
 	ActionStopVideo Action = "stop_video"
 	ActionLowerHand Action = "lower_hand"
+	// ActionSpotlight sets Member.Spotlighted until the member leaves, for at most MaxSpotlightCount members.
+	ActionSpotlight Action = "spotlight"
+	// ActionUnspotlight clears Member.Spotlighted.
+	ActionUnspotlight Action = "unspotlight"
 	// ActionRemove ends the participant's session or its wait in the lobby. It may join again.
 	ActionRemove Action = "remove"
 	// ActionBan is ActionRemove, and refuses the participant's joins until ActionUnban or the end of the lesson.
@@ -127,6 +131,9 @@ type Moderate struct {
 	ParticipantID string        `json:"participant_id,omitempty"`
 	Policy        AbsencePolicy `json:"policy,omitempty"`
 }
+
+// MaxSpotlightCount is the most members with Member.Spotlighted.
+const MaxSpotlightCount = 4
 
 // Lobby replaces a teacher's list of waiting participants.
 type Lobby struct {

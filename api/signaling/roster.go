@@ -23,8 +23,10 @@ type Member struct {
 	Permission Permission `json:"permission,omitempty"`
 	// HandOrder is zero while the hand is down. Sorting by it gives the order of the raises.
 	HandOrder uint32 `json:"hand_order,omitempty"`
-	// AskedToSpeak is set from ActionAllowToSpeak until the member turns its microphone on, raises its hand or loses PermissionSpeak.
+	// AskedToSpeak is set from ActionAllowToSpeak until the member switches its microphone, sends Change.Hand or loses PermissionSpeak.
 	AskedToSpeak bool `json:"asked_to_speak,omitempty"`
+	// Spotlighted asks every client to show the member's camera large. See ActionSpotlight.
+	Spotlighted bool `json:"spotlighted,omitempty"`
 }
 
 // MemberState is the part of a roster entry that the member changes.

@@ -170,7 +170,7 @@ func failOutcomes(pending *pendingCommit, err *signaling.Error) Update {
 var unrestrictiveActions = []signaling.Action{
 	signaling.ActionAdmit, signaling.ActionAdmitAll, signaling.ActionAllowToSpeak, signaling.ActionLowerHand, signaling.ActionUnban, signaling.ActionUnmuteAll,
 	signaling.ActionLock, signaling.ActionUnlock, signaling.ActionEnableLobby, signaling.ActionDisableLobby, signaling.ActionEnableChat, signaling.ActionDisableChat,
-	signaling.ActionEnableCameras, signaling.ActionEnableScreens,
+	signaling.ActionEnableCameras, signaling.ActionEnableScreens, signaling.ActionSpotlight, signaling.ActionUnspotlight,
 }
 
 func mayRestrictMedia(event Event) bool {

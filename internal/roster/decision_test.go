@@ -230,6 +230,14 @@ func TestStudentMayUndoStopAudio(t *testing.T) {
 	}
 }
 
+func TestMemberWithOpenMicrophoneIsAskedToSpeakUntilItAnswers(t *testing.T) {
+	w := startClass(t)
+	w.moderate(signaling.ActionAllowToSpeak, "a")
+	require.True(t, w.getReplica().Members["a"].AskedToSpeak)
+	w.requireCode("", w.makeRequest("a", roster.Request{Change: &signaling.Change{Hand: new(false)}}))
+	require.False(t, w.getReplica().Members["a"].AskedToSpeak)
+}
+
 func TestStopAudioEndsTurnUntilMuteAllIsLifted(t *testing.T) {
 	w := startClass(t)
 	w.moderate(signaling.ActionMuteAll, "")

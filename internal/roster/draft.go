@@ -194,7 +194,7 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 		participant.LobbyEntry = LobbyEntry{}
 	}
 	participant.resolveRestrictions(join.Member.Role)
-	handOrder, state := participant.HandOrder, d.getInitialState(participant, request.SessionID, join)
+	replaced, state := participant.Member, d.getInitialState(participant, request.SessionID, join)
 	d.endSession(participant, ReasonReplaced)
 	participant.Member = signaling.Member{
 		ID:          request.ParticipantID,
@@ -203,7 +203,8 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 		Role:        join.Member.Role,
 		MemberState: state,
 		Permission:  participant.Permission,
-		HandOrder:   handOrder,
+		HandOrder:   replaced.HandOrder,
+		Spotlighted: replaced.Spotlighted,
 	}
 	participant.MemberState = restrictState(&participant.Member, d.head.Settings)
 	participant.IsAdmitted = true
@@ -244,7 +245,7 @@ func (d *draft) applyChange(participant *Participant, change *signaling.Change) 
 		d.head.LastHandOrder++
 		member.HandOrder = d.head.LastHandOrder
 	}
-	member.AskedToSpeak = member.AskedToSpeak && !member.Microphone && member.HandOrder == 0
+	member.AskedToSpeak = member.AskedToSpeak && member.Microphone == participant.Microphone && change.Hand == nil
 	d.editRecord(participant.ID).Member = member
 	return nil
 }

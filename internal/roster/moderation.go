@@ -2,6 +2,7 @@ package roster
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
@@ -21,6 +22,8 @@ var participantActions = map[signaling.Action]func(*draft, *Participant, Authori
 	signaling.ActionStopAudio:       func(_ *draft, p *Participant, _ Authority) { revokeSpeakPermission(&p.Member); p.Microphone = false },
 	signaling.ActionStopVideo:       func(_ *draft, p *Participant, _ Authority) { p.Camera, p.Screen = false, false },
 	signaling.ActionLowerHand:       func(_ *draft, p *Participant, _ Authority) { p.HandOrder = 0 },
+	signaling.ActionSpotlight:       func(_ *draft, p *Participant, _ Authority) { p.Spotlighted = true },
+	signaling.ActionUnspotlight:     func(_ *draft, p *Participant, _ Authority) { p.Spotlighted = false },
 	signaling.ActionRemove:          func(d *draft, p *Participant, _ Authority) { d.evictParticipant(p, ReasonRemoved) },
 	signaling.ActionBan: func(d *draft, p *Participant, actor Authority) {
 		d.evictParticipant(p, ReasonBanned)
@@ -28,6 +31,9 @@ var participantActions = map[signaling.Action]func(*draft, *Participant, Authori
 	},
 	signaling.ActionUnban: func(_ *draft, p *Participant, actor Authority) { p.liftRestriction(RestrictionBan, actor) },
 }
+
+// actionsOnTeachers are those that a teacher may apply to a teacher.
+var actionsOnTeachers = []signaling.Action{signaling.ActionLowerHand, signaling.ActionSpotlight, signaling.ActionUnspotlight}
 
 var meetingActions = map[signaling.Action]func(*draft, *Request){
 	signaling.ActionAdmitAll:          func(d *draft, r *Request) { d.admitAll(min(r.LobbyVersion, d.roster.version)) },
@@ -74,7 +80,7 @@ func (d *draft) checkModeration(request *Request) *signaling.Error {
 		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: err.Error()}
 	}
 	target := d.findRecord(moderate.ParticipantID)
-	if target != nil && target.Role == signaling.RoleTeacher && request.ParticipantID != "" && moderate.Action != signaling.ActionLowerHand {
+	if target != nil && target.Role == signaling.RoleTeacher && request.ParticipantID != "" && !slices.Contains(actionsOnTeachers, moderate.Action) {
 		return &signaling.Error{Code: signaling.CodeForbidden, Message: "a teacher cannot moderate a teacher"}
 	}
 	if moderate.Action == signaling.ActionBan && d.roster.banCount >= signaling.MaxMeetingSize {
@@ -82,6 +88,20 @@ func (d *draft) checkModeration(request *Request) *signaling.Error {
 	}
 	if moderate.Action == signaling.ActionMute && !target.IsMember() && d.roster.muteCount >= signaling.MaxMeetingSize {
 		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: fmt.Sprintf("participant_id is no member, and the lesson has reached its limit of %d mutes", signaling.MaxMeetingSize)}
+	}
+	if moderate.Action == signaling.ActionSpotlight {
+		return d.checkSpotlight(target)
+	}
+	return nil
+}
+
+func (d *draft) checkSpotlight(target *Participant) *signaling.Error {
+	if !target.IsMember() {
+		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: "action spotlight requires the participant_id of a member"}
+	}
+	others := slices.DeleteFunc(d.listMembers(), func(p *Participant) bool { return !p.Spotlighted || p.ID == target.ID })
+	if len(others) >= signaling.MaxSpotlightCount {
+		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: fmt.Sprintf("the spotlight has reached its limit of %d members; unspotlight one first", signaling.MaxSpotlightCount)}
 	}
 	return nil
 }

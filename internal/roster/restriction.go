@@ -79,7 +79,7 @@ func (p *Participant) resolveRestrictions(role signaling.Role) {
 
 // setPermission keeps RestrictionMute consistent with the permission that clients see.
 func (p *Participant) setPermission(permission signaling.Permission, authority Authority) {
-	p.Permission, p.AskedToSpeak = permission, permission == signaling.PermissionSpeak && p.IsMember() && !p.Microphone
+	p.Permission, p.AskedToSpeak = permission, permission == signaling.PermissionSpeak && p.IsMember()
 	if permission == signaling.PermissionMuted {
 		p.imposeRestriction(RestrictionMute, authority)
 	} else {

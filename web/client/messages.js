@@ -10,6 +10,7 @@
  * @property {boolean} [camera]
  * @property {boolean} [screen]
  * @property {boolean} [spotlighted]
+ * @property {boolean} [asked_to_speak]
  * @property {'speak' | 'muted'} [permission]
  * @property {number} [hand_order] Absent while the hand is down.
  */

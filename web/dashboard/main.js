@@ -49,7 +49,7 @@ function startDashboard(api) {
   poll(() => inspector.refresh());
 }
 
-findElement('#sign-in', HTMLFormElement).addEventListener('submit', (event) => {
+findElement('#sign-in form', HTMLFormElement).addEventListener('submit', (event) => {
   event.preventDefault();
   storeToken(findElement('#token', HTMLInputElement).value.trim());
   location.reload();

@@ -70,7 +70,10 @@ export class ChatPanel {
 
   /** @returns {SavedChat} */
   getSavedChat() {
-    return { lessonID: this.#lessonID, draft: this.#input.value, outbox: this.#listOutbox().map(({ text, chatID }) => ({ text, chatID })), readUnixMs: this.#readUnixMs };
+    // A scheduled lesson keeps its ID when it is restarted.
+    const { error } = this.#session;
+    const draft = error instanceof SignalingError && error.code === 'meeting_ended' ? '' : this.#input.value;
+    return { lessonID: this.#lessonID, draft, outbox: this.#listOutbox().map(({ text, chatID }) => ({ text, chatID })), readUnixMs: this.#readUnixMs };
   }
 
   #listOutbox() {

@@ -5,7 +5,6 @@ import { findElement, handleClick, setVisible, showNotice } from './dom.js';
 
 /** Tells a member that a teacher has called on them or put them in the spotlight. */
 export class SpeakingRequest {
-  #isDismissed = false;
   #wasSpotlighted = false;
   #session;
   #devices;
@@ -17,22 +16,16 @@ export class SpeakingRequest {
   constructor(session, devices) {
     this.#session = session;
     this.#devices = devices;
-    const dismissRequest = () => {
-      this.#isDismissed = true;
-      findElement('#microphone', HTMLElement).focus();
-      this.render();
-    };
-    handleClick('#accept-speaking', () => {
-      devices.toggle('microphone');
-      dismissRequest();
-    });
-    handleClick('#dismiss-speaking', dismissRequest);
+    // The banner disappears with either click.
+    findElement('#speaking-request', HTMLElement).addEventListener('click', () => findElement('#microphone', HTMLElement).focus());
+    handleClick('#accept-speaking', () => devices.toggle('microphone'));
+    // Any change of the hand ends the request, so that the teacher can repeat it.
+    handleClick('#dismiss-speaking', () => session.setHand(false));
   }
 
   render() {
     const { asked_to_speak: isAsked = false, spotlighted: isSpotlighted = false } = this.#session.self ?? {};
-    this.#isDismissed &&= isAsked;
-    setVisible('#speaking-request', isAsked && !this.#isDismissed);
+    setVisible('#speaking-request', isAsked);
     setVisible('#accept-speaking', !this.#devices.isRequested('microphone'));
     if (isSpotlighted && !this.#wasSpotlighted) showNotice('You are in the spotlight. Everyone sees you large.');
     this.#wasSpotlighted = isSpotlighted;

@@ -114,6 +114,7 @@ test('a reload follows the committed roster', async (context) => {
       form.requestSubmit();
     });
     await waitForText(teacher, '#chat-log', 'stored');
+    await student.keyboard.press('Escape');
     await student.reload();
     await waitForText(student, '#chat-log', 'stored');
     assert.deepEqual(await listTexts(student, '#chat-outbox .text, #chat .badge'), ['']);

@@ -15,10 +15,8 @@ test("a teacher's controls act once, on the right student, and say when they are
   const student = await joinMeeting(browser, cluster.createLink({ id: 'student' }));
   await waitForVideo(teacher, 'student');
   const listLobbyIDs = () => teacher.$$eval('#lobby-list li', (rows) => rows.map((row) => row.dataset.memberId));
-  const openControls = async () => {
-    await teacher.locator('#people').click();
-    await teacher.click('#teacher-controls summary');
-  };
+  const openControls = () => teacher.locator('#teacher-controls summary').click();
+  await teacher.locator('#people').click();
   await openControls();
 
   await context.test('a double click on Admit or Deny does not act on the next student, whose full name is shown', async () => {

@@ -81,7 +81,7 @@ test('a teacher presents to a class of 30', async (context) => {
     await student.waitForSelector('#full-screen[aria-pressed="false"]');
   });
 
-  await context.test('the pin, the panel and the gallery outlast a reload and a rejoin', async () => {
+  await context.test('the pin and the panel outlast a reload and a rejoin', async () => {
     await pressButton(student, '#chat');
     await student.reload();
     for (const page of [interpreter, student]) {
@@ -91,7 +91,7 @@ test('a teacher presents to a class of 30', async (context) => {
     for (const selector of [`${INTERPRETER_TILE}.side`, '#chat-panel']) await student.waitForSelector(selector, { visible: true });
     await pressButton(student, '#chat');
     await pressButton(teacher, '#stop-sharing');
-    await student.waitForSelector('#tiles[data-mode="gallery"]');
+    await student.waitForSelector(`${INTERPRETER_TILE}.main`);
   });
 
   await context.test('"Mute all" takes one press, and a student who is called on is told and can answer', async () => {
@@ -107,9 +107,11 @@ test('a teacher presents to a class of 30', async (context) => {
   });
 
   await context.test('a spotlight takes the stage of a student in the gallery, until it is removed', async () => {
+    await pressButton(student, '#gallery');
     for (const selector of ['[data-member-id="teacher"] .actions', 'dialog [value="spotlight"]']) await pressButton(teacher, selector);
     await student.waitForSelector('.tile.main[data-member-id="teacher"] .spotlighted', { visible: true });
     await waitForText(teacher, '#notice', 'You are in the spotlight');
+    await student.reload();
     for (const selector of ['[data-member-id="teacher"] .actions', 'dialog [value="unspotlight"]']) await pressButton(teacher, selector);
     await student.waitForSelector('#tiles[data-mode="gallery"]');
   });

@@ -44,12 +44,12 @@ func (b *broadcaster) buildPreview(receiverIndex uint32) *signaling.RosterSnapsh
 	return preview
 }
 
-// isProminent reports whether member is a teacher or has a source.
+// isProminent reports whether member is a teacher, is spotlighted or has a source.
 func isProminent(member *signaling.Member) bool {
-	return member.Role == signaling.RoleTeacher || member.MemberState != signaling.MemberState{}
+	return member.Role == signaling.RoleTeacher || member.Spotlighted || member.MemberState != signaling.MemberState{}
 }
 
 // getPreviewRank is lower for a member who is more likely to be in the main tile.
 func getPreviewRank(member *signaling.Member) int {
-	return slices.Index([]bool{member.Screen, member.Role == signaling.RoleTeacher, member.Camera, true}, true)
+	return slices.Index([]bool{member.Screen, member.Spotlighted, member.Role == signaling.RoleTeacher, member.Camera, true}, true)
 }

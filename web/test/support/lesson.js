@@ -61,7 +61,7 @@ export async function runLesson(context, cluster, browser, expectedProtocol) {
     await waitForText(teacher, '#people-list [data-member-id="first"] .detail', 'Hand 2');
     await moderateMember(teacher, 'second', 'allow_to_speak');
     await pressButton(second, '#microphone');
-    await teacher.waitForSelector('#people-list [data-member-id="second"] .has-microphone', { visible: true });
+    await teacher.waitForSelector('#people-list [data-member-id="second"] .mute-member', { visible: true });
     await waitForAudio(teacher);
   });
 
