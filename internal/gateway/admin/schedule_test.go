@@ -49,6 +49,15 @@ func TestStartInYear10000BreaksNoList(t *testing.T) {
 	require.True(t, startTime.Equal(listed.StartTime))
 }
 
+func TestListBeyondMaxCountIsRefusedInsteadOfTruncated(t *testing.T) {
+	client := &Client{leader: &scheduleLeader{schedules: []*clusterpb.Schedule{{MeetingId: "art"}, {MeetingId: "math"}}}}
+	page, err := client.ListSchedules(t.Context(), PageRequest{}, ScheduleFilter{MaxCount: 2})
+	require.NoError(t, err)
+	require.Len(t, page.Items, 2)
+	_, err = client.ListSchedules(t.Context(), PageRequest{}, ScheduleFilter{MaxCount: 1})
+	require.ErrorContains(t, err, "pass limit and page_token")
+}
+
 func TestOnlyAcceptedScheduleIsAudited(t *testing.T) {
 	client, schedule := startTestClient(t), Schedule{MeetingID: "math", StartTime: time.Now()}
 	client.leader = &scheduleLeader{errs: []error{status.Error(codes.InvalidArgument, "unknown zone"), status.Error(codes.ResourceExhausted, "busy")}}
