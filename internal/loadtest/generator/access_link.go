@@ -23,18 +23,25 @@ type scheduledLink struct {
 }
 
 func newScheduledLink(participant *scenario.Participant, isUplink bool, seed uint64) scheduledLink {
-	return scheduledLink{Link: *link.New(link.Config{}, seed), phases: participant.LinkPhases, nextPhaseTime: math.MinInt64, isUplink: isUplink}
+	l := scheduledLink{Link: *link.New(link.Config{}, seed), phases: participant.LinkPhases, nextPhaseTime: math.MinInt64, isUplink: isUplink}
+	changes := make([]link.RateChange, len(l.phases)-1)
+	for index, phase := range l.phases[1:] {
+		changes[index] = link.NewRateChange(phase.Start, getLinkConfig(phase.Link, isUplink))
+	}
+	l.AnnounceRateChanges(changes)
+	return l
 }
 
 func getLinkConfig(planned scenario.Link, isUplink bool) link.Config {
 	config := link.Config{
 		RateKbps: planned.UplinkKbps, Delay: planned.RTT / 2, Jitter: planned.Jitter,
 		LossRate: planned.LossRate, MeanLossBurstPackets: planned.MeanLossBurstPackets,
-		QueueDuration: planned.Queue, QueueBytes: planned.QueueBytes, TokenBucketBytes: planned.TokenBucketBytes,
+		QueueDuration: planned.Queue, QueueBytes: planned.UplinkQueueBytes, TokenBucketBytes: planned.TokenBucketBytes,
 		ReorderRate: planned.ReorderRate, DuplicateRate: planned.DuplicateRate,
+		HasCoDel: planned.HasCoDel, MeanAggregationDelay: planned.MeanAggregationDelay,
 	}
 	if !isUplink {
-		config.RateKbps, config.Trace = planned.DownlinkKbps, planned.Trace
+		config.RateKbps, config.Trace, config.QueueBytes = planned.DownlinkKbps, planned.Trace, planned.DownlinkQueueBytes
 	}
 	return config
 }
@@ -48,8 +55,10 @@ func (l *scheduledLink) applyPhases(now time.Duration, hasCrossTraffic bool) {
 		phase := &l.phases[0]
 		l.SetConfig(phase.Start, getLinkConfig(phase.Link, l.isUplink))
 		l.isBucketUnspent = phase.TokenBucketBytes > 0
-		if hasCrossTraffic {
-			l.SetCrossTraffic(phase.Start, phase.CrossTrafficFlowCount > 0)
+		if hasCrossTraffic && l.isUplink {
+			l.SetCrossTraffic(phase.Start, phase.Uploads)
+		} else if hasCrossTraffic {
+			l.SetCrossTraffic(phase.Start, phase.Downloads)
 		}
 	}
 	if len(l.phases) > 0 {
@@ -60,7 +69,7 @@ func (l *scheduledLink) applyPhases(now time.Duration, hasCrossTraffic bool) {
 // passPacket returns when and how many copies of a media-path packet arrive, and counts it.
 // earlierDelay is the time that the packet has waited in a provider's queue.
 func (l *scheduledLink) passPacket(now, earlierDelay time.Duration, ipBytes int, counters *history.LinkCounters) (deliveryTime time.Duration, copyCount int) {
-	l.applyPhases(now, !l.isUplink)
+	l.applyPhases(now, true)
 	counters.OfferedPacketCount++
 	counters.MaxQueueDelay = max(counters.MaxQueueDelay, earlierDelay+l.GetQueueDelay(now))
 	deliveryTime, outcome := l.Send(now, ipBytes)

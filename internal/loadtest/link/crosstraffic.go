@@ -1,6 +1,10 @@
 package link
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 const (
 	// tcpInitialWindowSegments follows RFC 6928.
@@ -14,7 +18,13 @@ const (
 	tcpMaxWindowSegments = 4000
 )
 
-// tcpFlow is a paced Reno download with unlimited data. It reacts to drops by the link's queue, one
+// CrossTraffic is the number of TCP flows, by congestion control, that share a link's queue.
+type CrossTraffic struct{ RenoFlowCount, CubicFlowCount int }
+
+// CountFlows returns the total number of flows.
+func (c CrossTraffic) CountFlows() int { return c.RenoFlowCount + c.CubicFlowCount }
+
+// tcpFlow is a paced transfer with unlimited data. It reacts to drops by the link's queue, one
 // round trip after they happen, and not to the link's random loss.
 type tcpFlow struct {
 	windowSegments float64
@@ -23,56 +33,87 @@ type tcpFlow struct {
 	// lossDetectionTime is when the sender learns of the pending drop. Zero means that there is none.
 	lossDetectionTime time.Duration
 	deliveredBytes    int64
+	// cubic is nil for Reno.
+	cubic *cubic
 }
 
-// SetCrossTraffic starts or stops a loss-based TCP flow that shares the link's queue.
-func (l *Link) SetCrossTraffic(now time.Duration, isOn bool) {
+// SetCrossTraffic starts or stops flows until the link has those of traffic. The newest stop first.
+func (l *Link) SetCrossTraffic(now time.Duration, traffic CrossTraffic) {
 	l.advanceTime(now)
-	switch {
-	case !isOn:
-		l.crossTraffic = nil
-	case l.crossTraffic == nil:
-		l.crossTraffic = &tcpFlow{windowSegments: tcpInitialWindowSegments, isInSlowStart: true, nextSendTime: l.now}
-	}
+	l.setFlowCount(false, traffic.RenoFlowCount)
+	l.setFlowCount(true, traffic.CubicFlowCount)
 }
 
-// GetCrossTrafficBytes returns the IP bytes that the running TCP flow has passed through the queue.
-func (l *Link) GetCrossTrafficBytes() int64 {
-	if l.crossTraffic == nil {
-		return 0
-	}
-	return l.crossTraffic.deliveredBytes
-}
-
-// sendUntil offers the flow's segments up to time end to the link's queue.
-func (f *tcpFlow) sendUntil(l *Link, end time.Duration) {
-	if l.isDown() {
-		f.nextSendTime = max(f.nextSendTime, end)
-		return
-	}
-	for f.nextSendTime < end {
-		now := f.nextSendTime
-		roundTripTime := max(2*l.config.Delay+max(l.busyUntil-now, 0), tcpMinRoundTripTime)
-		if f.lossDetectionTime != 0 && now >= f.lossDetectionTime {
-			f.windowSegments = max(f.windowSegments/2, tcpMinWindowSegments)
-			f.isInSlowStart = false
-			f.lossDetectionTime = 0
+func (l *Link) setFlowCount(isCubic bool, flowCount int) {
+	l.flows = slices.DeleteFunc(l.flows, func(flow *tcpFlow) bool {
+		if isCubic != (flow.cubic != nil) {
+			return false
 		}
-		if _, isQueued := l.enqueue(now, tcpSegmentBytes); isQueued {
-			f.deliveredBytes += tcpSegmentBytes
-			f.growWindow()
-		} else if f.lossDetectionTime == 0 {
-			f.lossDetectionTime = now + roundTripTime
+		flowCount--
+		return flowCount < 0
+	})
+	for range flowCount {
+		flow := &tcpFlow{windowSegments: tcpInitialWindowSegments, isInSlowStart: true, nextSendTime: l.now}
+		if isCubic {
+			flow.cubic = &cubic{}
 		}
-		f.nextSendTime += time.Duration(float64(roundTripTime) / f.windowSegments)
+		l.flows = append(l.flows, flow)
 	}
 }
 
-func (f *tcpFlow) growWindow() {
+// GetCrossTrafficBytes returns the IP bytes that the running TCP flows have passed through the queue.
+func (l *Link) GetCrossTrafficBytes() (byteCount int64) {
+	for _, flow := range l.flows {
+		byteCount += flow.deliveredBytes
+	}
+	return byteCount
+}
+
+// sendCrossTraffic offers the segments that are due before l.now to the queue, in time order.
+func (l *Link) sendCrossTraffic() {
+	for {
+		switch flow := slices.MinFunc(l.flows, func(a, b *tcpFlow) int { return cmp.Compare(a.nextSendTime, b.nextSendTime) }); {
+		case flow.nextSendTime >= l.now:
+			return
+		case l.isDown():
+			flow.nextSendTime = l.now
+		default:
+			flow.sendSegment(l)
+		}
+	}
+}
+
+func (f *tcpFlow) sendSegment(l *Link) {
+	now := f.nextSendTime
+	roundTripTime := max(2*l.config.Delay+max(l.busyUntil-now, 0), tcpMinRoundTripTime)
+	if f.lossDetectionTime != 0 && now >= f.lossDetectionTime {
+		f.reduceWindow(now)
+	}
+	if _, isQueued := l.enqueue(now, tcpSegmentBytes); isQueued {
+		f.deliveredBytes += tcpSegmentBytes
+		f.growWindow(now, roundTripTime)
+	} else if f.lossDetectionTime == 0 {
+		f.lossDetectionTime = now + roundTripTime
+	}
+	f.nextSendTime += time.Duration(float64(roundTripTime) / f.windowSegments)
+}
+
+func (f *tcpFlow) reduceWindow(now time.Duration) {
+	reducedSegments := f.windowSegments / 2
+	if f.cubic != nil {
+		reducedSegments = f.cubic.reduceWindow(now, f.windowSegments)
+	}
+	f.windowSegments, f.isInSlowStart, f.lossDetectionTime = max(reducedSegments, tcpMinWindowSegments), false, 0
+}
+
+func (f *tcpFlow) growWindow(now, roundTripTime time.Duration) {
 	switch {
 	case f.lossDetectionTime != 0 || f.windowSegments >= tcpMaxWindowSegments:
 	case f.isInSlowStart:
 		f.windowSegments++
+		f.isInSlowStart = f.cubic == nil || f.cubic.continueSlowStart(now, roundTripTime, f.windowSegments)
+	case f.cubic != nil:
+		f.windowSegments = f.cubic.growWindow(now, f.windowSegments)
 	default:
 		f.windowSegments += 1 / f.windowSegments
 	}

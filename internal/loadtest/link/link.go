@@ -43,6 +43,11 @@ type Config struct {
 	DuplicateRate float64
 	// TokenBucketBytes is the burst that passes without serialization delay after an idle period.
 	TokenBucketBytes int
+	// HasCoDel adds active queue management to the queue.
+	HasCoDel bool
+	// MeanAggregationDelay is the mean of an exponential wait for the medium, as on Wi-Fi. The packets
+	// that leave the queue during one wait arrive together.
+	MeanAggregationDelay time.Duration
 	// Trace, if not nil, replaces RateKbps and TokenBucketBytes.
 	Trace *Trace
 }
@@ -58,7 +63,7 @@ const (
 	Duplicated
 	// LostAtRandom means that the loss model or an outage removed the packet.
 	LostAtRandom
-	// DroppedByQueue means that the tail-drop queue was full.
+	// DroppedByQueue means that the queue was full, or that CoDel dropped the packet.
 	DroppedByQueue
 )
 
@@ -87,8 +92,13 @@ type Link struct {
 	lastDelivery  time.Duration
 	// lastStreamDelivery keeps SendReliable in order.
 	lastStreamDelivery time.Duration
+	// aggregateEnd is when the current aggregate is transmitted.
+	aggregateEnd time.Duration
 
-	crossTraffic *tcpFlow
+	rateChanges []RateChange
+	flows       []*tcpFlow
+	// coDel is nil unless config.HasCoDel.
+	coDel *coDel
 }
 
 // New returns an idle link whose random choices depend only on seed.
@@ -103,7 +113,7 @@ func New(config Config, seed uint64) *Link {
 func (l *Link) GetConfig() Config { return l.config }
 
 // SetConfig changes the link from now on. Delivery times that Send has returned stay valid, and
-// later packets do not overtake those packets.
+// later packets do not overtake those packets. They are exact only after AnnounceRateChanges.
 func (l *Link) SetConfig(now time.Duration, config Config) {
 	l.advanceTime(now)
 	rateKbps := config.RateKbps
@@ -113,6 +123,12 @@ func (l *Link) SetConfig(now time.Duration, config Config) {
 	if config.Trace != l.config.Trace {
 		l.tracePosition = 0
 	}
+	isBacklogExact := l.takeRateChange() && config.Trace == nil && l.config.Trace == nil
+	if !config.HasCoDel {
+		l.coDel = nil
+	} else if l.coDel == nil {
+		l.coDel = &coDel{}
+	}
 	l.config = config
 	l.setLossModel()
 	if rateKbps <= 0 {
@@ -120,17 +136,20 @@ func (l *Link) SetConfig(now time.Duration, config Config) {
 	}
 
 	nanosecondsPerByte := nanosecondsPerByteAtOneKbps / rateKbps
-	if backlog := l.busyUntil - l.now; backlog > 0 && nanosecondsPerByte < l.nanosecondsPerByte {
+	if backlog := l.busyUntil - l.now; backlog > 0 && !isBacklogExact && nanosecondsPerByte < l.nanosecondsPerByte {
 		// The queued bytes drain at the new, higher rate.
 		l.busyUntil = l.now + time.Duration(float64(backlog)*nanosecondsPerByte/l.nanosecondsPerByte)
 	}
 	l.nanosecondsPerByte = nanosecondsPerByte
 	l.bucketDuration = time.Duration(float64(config.TokenBucketBytes) * nanosecondsPerByte)
-	l.queueLimitBytes = float64(config.QueueBytes)
-	if config.QueueBytes <= 0 && config.QueueDuration > 0 {
-		l.queueLimitBytes = float64(config.QueueDuration) / nanosecondsPerByte
+	l.queueLimitBytes = config.getQueueLimitBytes(rateKbps)
+}
+
+func (c *Config) getQueueLimitBytes(rateKbps float64) float64 {
+	if c.QueueBytes > 0 || math.IsInf(rateKbps, 1) {
+		return float64(max(c.QueueBytes, MinQueueBytes))
 	}
-	l.queueLimitBytes = max(l.queueLimitBytes, MinQueueBytes)
+	return max(float64(c.QueueDuration)/(nanosecondsPerByteAtOneKbps/rateKbps), MinQueueBytes)
 }
 
 func (l *Link) setLossModel() {
@@ -156,7 +175,7 @@ func (l *Link) Send(now time.Duration, ipBytes int) (deliveryTime time.Duration,
 	if !isQueued {
 		return 0, DroppedByQueue
 	}
-	deliveryTime = max(departure+l.config.Delay+l.drawJitter(), l.lastDelivery)
+	deliveryTime = max(l.drawTransmissionTime(departure)+l.config.Delay, l.lastDelivery)
 	if l.drawEvent(l.config.ReorderRate) {
 		deliveryTime += reorderDelay
 	} else {
@@ -178,18 +197,18 @@ func (l *Link) isDown() bool { return l.config.RateKbps <= 0 && l.config.Trace =
 
 func (l *Link) advanceTime(now time.Duration) {
 	l.now = max(l.now, now)
-	if l.crossTraffic != nil {
-		l.crossTraffic.sendUntil(l, l.now)
+	if len(l.flows) > 0 {
+		l.sendCrossTraffic()
 	}
 }
 
-// enqueue returns when the packet's last byte leaves the queue, or false if the queue is full.
+// enqueue returns when the packet's last byte leaves the queue, or false if the queue drops it.
 func (l *Link) enqueue(now time.Duration, ipBytes int) (time.Duration, bool) {
 	if l.config.Trace != nil {
 		return l.enqueueOnTrace(now, ipBytes)
 	}
-	departure := max(l.busyUntil, now-l.bucketDuration) + time.Duration(float64(ipBytes)*l.nanosecondsPerByte)
-	if float64(departure-now) > l.queueLimitBytes*l.nanosecondsPerByte {
+	departure := l.getSerializationEnd(max(l.busyUntil, now-l.bucketDuration), float64(ipBytes))
+	if departure > l.getSerializationEnd(now, l.queueLimitBytes) || l.isDroppedAtRateChange(departure) || l.isDroppedByCoDel(now) {
 		return 0, false
 	}
 	l.busyUntil = departure
@@ -199,7 +218,7 @@ func (l *Link) enqueue(now time.Duration, ipBytes int) (time.Duration, bool) {
 func (l *Link) enqueueOnTrace(now time.Duration, ipBytes int) (time.Duration, bool) {
 	expiredBytes := l.config.Trace.countOpportunitiesBefore(now) * traceOpportunityBytes
 	position := max(l.tracePosition, expiredBytes) + int64(ipBytes)
-	if float64(position-expiredBytes) > l.queueLimitBytes {
+	if float64(position-expiredBytes) > l.queueLimitBytes || l.isDroppedByCoDel(now) {
 		return 0, false
 	}
 	l.tracePosition = position
@@ -214,6 +233,18 @@ func (l *Link) drawLoss() bool {
 	}
 	l.isLosing = l.drawEvent(probability)
 	return l.isLosing
+}
+
+// drawTransmissionTime adds the wait for the medium and the jitter to departure. An aggregate has one jitter.
+func (l *Link) drawTransmissionTime(departure time.Duration) time.Duration {
+	if l.config.MeanAggregationDelay <= 0 {
+		return departure + l.drawJitter()
+	}
+	if departure < l.aggregateEnd {
+		return l.aggregateEnd
+	}
+	l.aggregateEnd = departure - time.Duration(math.Log1p(-l.drawUniform())*float64(l.config.MeanAggregationDelay))
+	return l.aggregateEnd + l.drawJitter()
 }
 
 func (l *Link) drawJitter() time.Duration {

@@ -107,10 +107,10 @@ func TestReorderAndDuplicateRates(t *testing.T) {
 
 func TestCrossTrafficFillsLinkAndQueueUntilStopped(t *testing.T) {
 	l := New(Config{RateKbps: 4000, Delay: 20 * time.Millisecond, QueueDuration: 200 * time.Millisecond}, 1)
-	l.SetCrossTraffic(0, true)
+	l.SetCrossTraffic(0, CrossTraffic{RenoFlowCount: 1})
 	require.Greater(t, l.GetQueueDelay(30*time.Second), 50*time.Millisecond)
 	require.InEpsilon(t, 4000*125*30, l.GetCrossTrafficBytes(), 0.05)
-	l.SetCrossTraffic(30*time.Second, false)
+	l.SetCrossTraffic(30*time.Second, CrossTraffic{})
 	require.Zero(t, l.GetQueueDelay(31*time.Second))
 }
 

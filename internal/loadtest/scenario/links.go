@@ -7,7 +7,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/loadtest/link"
 )
 
-// Link holds the parameters of one access link. All but the rates apply to both directions.
+// Link holds the parameters of one access link. All but the rates and the flows apply to both directions.
 type Link struct {
 	// DownlinkKbps and UplinkKbps are IP-level rates; 0 is an outage.
 	DownlinkKbps, UplinkKbps float64
@@ -16,16 +16,18 @@ type Link struct {
 	Jitter               time.Duration
 	LossRate             float64
 	MeanLossBurstPackets float64
-	// Queue is the queue limit as a time at the current rate. It applies if QueueBytes is 0.
-	Queue            time.Duration
-	QueueBytes       int
-	ReorderRate      float64
-	DuplicateRate    float64
-	TokenBucketBytes int
+	// Queue is the queue limit as a time at the current rate. It applies if the direction's limit in bytes is 0.
+	Queue                                time.Duration
+	DownlinkQueueBytes, UplinkQueueBytes int
+	HasCoDel                             bool
+	MeanAggregationDelay                 time.Duration
+	ReorderRate                          float64
+	DuplicateRate                        float64
+	TokenBucketBytes                     int
 	// Trace replaces DownlinkKbps if it is not nil.
 	Trace *link.Trace
-	// CrossTrafficFlowCount is the number of loss-based flows that share the downlink.
-	CrossTrafficFlowCount int
+	// Downloads share the downlink, and Uploads the uplink.
+	Downloads, Uploads link.CrossTraffic
 }
 
 // LinkPhase gives a link its parameters from Start until the next phase.
@@ -46,6 +48,10 @@ type linkOverride struct {
 func (s *Scenario) planLink(participant *Participant) []LinkPhase {
 	base := Link{MeanLossBurstPackets: 1}
 	s.applyLinkFields(&base, &participant.LinkClass.LinkFields, participant.random.deriveStream("link", 0))
+	if bounds := participant.LinkClass.BaseRateQueue; bounds != nil {
+		random := participant.random.deriveStream("queue", 0)
+		base.setQueueBytes(random.drawDuration(*bounds))
+	}
 	var overrides []linkOverride
 	for index := range s.LinkChanges {
 		change, random := &s.LinkChanges[index], participant.random.deriveStream("link change", index)
@@ -74,6 +80,15 @@ func (s *Scenario) planLink(participant *Participant) []LinkPhase {
 		}
 	}
 	return phases
+}
+
+// setQueueBytes limits each queue to the bytes that its present rate sends in duration.
+func (l *Link) setQueueBytes(duration time.Duration) {
+	getBytes := func(kbps float64) int { return max(link.MinQueueBytes, int(kbps*1000/8*duration.Seconds())) }
+	l.DownlinkQueueBytes, l.UplinkQueueBytes = getBytes(l.DownlinkKbps), getBytes(l.UplinkKbps)
+	if l.Trace != nil {
+		l.DownlinkQueueBytes = getBytes(l.Trace.GetMeanKbps())
+	}
 }
 
 // matches reports whether a link change applies. Only a host target applies to a host.
@@ -123,8 +138,17 @@ func (s *Scenario) applyOverride(parameters *Link, override linkOverride) {
 	if added := override.change.AddedRTT; added != nil {
 		parameters.RTT += override.random.drawDuration(*added)
 	}
-	if override.change.Type == ChangeTCPCrossTraffic {
-		parameters.CrossTrafficFlowCount++
+	if override.change.Type != ChangeTCPCrossTraffic {
+		return
+	}
+	traffic := &parameters.Downloads
+	if override.change.Direction == DirectionUplink {
+		traffic = &parameters.Uploads
+	}
+	if override.change.CongestionControl == CongestionControlCubic {
+		traffic.CubicFlowCount++
+	} else {
+		traffic.RenoFlowCount++
 	}
 }
 
@@ -151,12 +175,17 @@ func (s *Scenario) applyLinkFields(parameters *Link, fields *LinkFields, random 
 		parameters.MeanLossBurstPackets = random.drawUniform(*fields.MeanLossBurstPackets)
 	}
 	if fields.QueueBytes != nil {
-		parameters.QueueBytes = int(random.drawUniform(*fields.QueueBytes))
+		parameters.DownlinkQueueBytes = int(random.drawUniform(*fields.QueueBytes))
+		parameters.UplinkQueueBytes = parameters.DownlinkQueueBytes
 	} else if fields.Queue != nil {
-		parameters.QueueBytes = 0
+		parameters.DownlinkQueueBytes, parameters.UplinkQueueBytes = 0, 0
 	}
 	if fields.TokenBucketBytes != nil {
 		parameters.TokenBucketBytes = int(random.drawUniform(*fields.TokenBucketBytes))
+	}
+	setDuration(&parameters.MeanAggregationDelay, fields.Aggregation)
+	if fields.QueueDiscipline != "" {
+		parameters.HasCoDel = fields.QueueDiscipline == QueueCoDel
 	}
 	if fields.TraceFile != "" || fields.DownlinkKbps != nil {
 		parameters.Trace = s.traces[fields.TraceFile]

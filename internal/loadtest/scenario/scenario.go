@@ -140,6 +140,8 @@ type LinkFields struct {
 	LossRate             *Range         `key:"loss_rate,share"`
 	MeanLossBurstPackets *Range         `key:"mean_loss_burst_packets,positive"`
 	Queue                *DurationRange `key:"queue_ms"`
+	QueueDiscipline      string         `key:"queue_discipline"`
+	Aggregation          *DurationRange `key:"aggregation_ms"`
 	QueueBytes           *Range         `key:"queue_bytes,positive"`
 	ReorderRate          *Range         `key:"reorder_rate,share"`
 	DuplicateRate        *Range         `key:"duplicate_rate,share"`
@@ -147,11 +149,19 @@ type LinkFields struct {
 	TraceFile            string         `key:"trace_file"`
 }
 
+// Values of LinkFields.QueueDiscipline.
+const (
+	QueueTailDrop = "tail_drop"
+	QueueCoDel    = "codel"
+)
+
 // LinkClass is a population of access links.
 type LinkClass struct {
-	Name       string
-	Share      float64 `key:"share,required,share"`
-	LinkFields `key:",inline"`
+	Name  string
+	Share float64 `key:"share,required,share"`
+	// BaseRateQueue sizes the queues as a time at the class's rates. They keep that size in bytes when a rate changes.
+	BaseRateQueue *DurationRange `key:"base_rate_queue_ms"`
+	LinkFields    `key:",inline"`
 }
 
 // ProviderGroup is a population of participants with a common source address range.
@@ -218,6 +228,14 @@ const (
 	ChangeTCPCrossTraffic     = "tcp_cross_traffic"
 )
 
+// Values of LinkChange.CongestionControl and LinkChange.Direction.
+const (
+	CongestionControlReno  = "reno"
+	CongestionControlCubic = "cubic"
+	DirectionDownlink      = "downlink"
+	DirectionUplink        = "uplink"
+)
+
 // LinkChange alters the links of the participants that Target selects.
 type LinkChange struct {
 	Type   string `key:"type,required"`
@@ -235,6 +253,8 @@ type LinkChange struct {
 	KbpsPerActiveMember Curve          `key:"kbps_per_active_member"`
 	On                  *DurationRange `key:"on_s,positive"`
 	Off                 *DurationRange `key:"off_s"`
+	CongestionControl   string         `key:"congestion_control"`
+	Direction           string         `key:"direction"`
 	LinkFields          `key:",inline"`
 }
 

@@ -38,7 +38,7 @@ var (
 		ChangeStep:                {"", "at_s start_s hold_s target participant_share " + linkKeys},
 		ChangeRandomSteps:         {"hold_s", "start_s end_s restore_hold_s target participant_share " + linkKeys},
 		ChangeSharedCapacityCurve: {"target kbps_per_active_member", ""},
-		ChangeTCPCrossTraffic:     {"", "at_s start_s end_s hold_s on_s off_s target participant_share"},
+		ChangeTCPCrossTraffic:     {"", "at_s start_s end_s hold_s on_s off_s congestion_control direction target participant_share"},
 	}
 	eventRules = map[string]keyRule{
 		EventEnableCameras:          {"at_s publisher_share", "group duration_s spread_s"},
@@ -167,8 +167,10 @@ func (v *validator) validateLinks() {
 			v.fail(path+".uplink_kbps", "required field is missing")
 		case class.RTT == nil:
 			v.fail(path+".rtt_ms", "required field is missing")
-		case class.Queue == nil && class.QueueBytes == nil:
-			v.fail(path, "queue_ms or queue_bytes is required")
+		case class.Queue == nil && class.QueueBytes == nil && class.BaseRateQueue == nil:
+			v.fail(path, "base_rate_queue_ms, queue_ms or queue_bytes is required")
+		case class.BaseRateQueue != nil && (class.Queue != nil || class.QueueBytes != nil):
+			v.fail(path+".base_rate_queue_ms", "cannot be combined with queue_ms or queue_bytes")
 		}
 		v.validateLinkFields(path, class.LinkFields)
 	}
@@ -186,6 +188,9 @@ func (v *validator) validateLinks() {
 func (v *validator) validateLinkFields(path string, fields LinkFields) {
 	if fields.Queue != nil && fields.QueueBytes != nil {
 		v.fail(path+".queue_bytes", "cannot be combined with queue_ms")
+	}
+	if v.isPresent(path + ".queue_discipline") {
+		v.checkChoice(path+".queue_discipline", fields.QueueDiscipline, QueueTailDrop, QueueCoDel)
 	}
 	if burst := fields.MeanLossBurstPackets; burst != nil && burst.Min < 1 {
 		v.fail(path+".mean_loss_burst_packets", "must be at least 1, got %v", burst.Min)
@@ -280,6 +285,9 @@ func (v *validator) validateLinkChange(path string, index int) {
 		}
 	case ChangeSharedCapacityCurve:
 		v.validateSharedCurve(path, index)
+	case ChangeTCPCrossTraffic:
+		v.applyChoice(path+".congestion_control", &change.CongestionControl, CongestionControlReno, CongestionControlCubic)
+		v.applyChoice(path+".direction", &change.Direction, DirectionDownlink, DirectionUplink)
 	}
 }
 

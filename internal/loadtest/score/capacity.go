@@ -15,7 +15,7 @@ const rampStep = 100 * time.Millisecond
 // accessLink is the scheduled capacity of one participant's link. An outage has capacity 0.
 type accessLink struct {
 	// physicalKbps is the downlink rate, and downlinkKbps its fair share beside cross traffic.
-	// On a trace they are the means of each second.
+	// On a trace they are the means of each second. uplinkKbps is a fair share too.
 	physicalKbps, downlinkKbps, uplinkKbps stepFunction
 	// oneWayDelay is half the base RTT, in nanoseconds.
 	oneWayDelay stepFunction
@@ -44,7 +44,7 @@ func (s *Scorer) newAccessLink(participant *scenario.Participant) *accessLink {
 		default:
 			link.appendDownlinkStep(phase.Start, phase.DownlinkKbps, phase.Link)
 		}
-		link.uplinkKbps = link.uplinkKbps.appendStep(phase.Start, phase.UplinkKbps)
+		link.uplinkKbps = link.uplinkKbps.appendStep(phase.Start, phase.UplinkKbps/float64(1+phase.Uploads.CountFlows()))
 		link.oneWayDelay = link.oneWayDelay.appendStep(phase.Start, float64(phase.RTT/2))
 	}
 	link.reductions = slices.DeleteFunc(link.downlinkKbps.listReductions(), func(reduction interval) bool {
@@ -62,7 +62,7 @@ func (l *accessLink) appendDownlinkStep(at time.Duration, kbps float64, paramete
 }
 
 func divideAmongFlows(kbps float64, parameters scenario.Link) float64 {
-	return kbps / float64(1+parameters.CrossTrafficFlowCount)
+	return kbps / float64(1+parameters.Downloads.CountFlows())
 }
 
 // IsOutage reports whether a link carries nothing in at least one direction.

@@ -18,7 +18,7 @@ const (
 func isTraceStep(participant *scenario.Participant, at time.Duration) bool {
 	return !slices.ContainsFunc(participant.LinkPhases, func(phase scenario.LinkPhase) bool {
 		return phase.Start == at && (phase.Trace == nil || phase.Trace == participant.GetLink(at-1).Trace &&
-			phase.CrossTrafficFlowCount != participant.GetLink(at-1).CrossTrafficFlowCount)
+			phase.Downloads != participant.GetLink(at-1).Downloads)
 	})
 }
 
