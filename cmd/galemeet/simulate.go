@@ -91,8 +91,6 @@ func newSimulateCommand() *cobra.Command {
 }
 
 func (o *simulateOptions) validateFlags(isDrawn bool, isSet func(flagName string) bool) error {
-	knownMetrics := scenario.ListMetricNames()
-	unknownIndex := slices.IndexFunc(o.metricNames, func(name string) bool { return !slices.Contains(knownMetrics, name) })
 	switch {
 	case !(o.Scale > 0 && o.FleetScale > 0 && o.FleetScale <= simulator.MaxFleetScale):
 		return fmt.Errorf("--scale is %v and --fleet-scale is %v; expected positive numbers, the second at most %d", o.Scale, o.FleetScale, simulator.MaxFleetScale)
@@ -100,12 +98,19 @@ func (o *simulateOptions) validateFlags(isDrawn bool, isSet func(flagName string
 		return fmt.Errorf("--cpu-factor is %v; expected a positive number of at most %d", o.CPUFactor, simulator.MaxCPUFactor)
 	case o.seedCount == 0 || o.MeanStall < 0:
 		return fmt.Errorf("--seed-count is %d and --stall is %v; expected at least 1 and at least 0s", o.seedCount, o.MeanStall)
-	case unknownIndex >= 0:
-		return fmt.Errorf("--metrics names the unknown metric %q", o.metricNames[unknownIndex])
 	case isDrawn && slices.ContainsFunc([]string{"scale", "fleet-scale", "cpu-factor", "failed-zone-starts"}, isSet):
 		return errors.New("the seed of " + randomOverloadName + " draws --scale, --fleet-scale, --cpu-factor and --failed-zone-starts; omit them")
 	case !isDrawn && !o.hasPackets && slices.ContainsFunc([]string{"history", "stall", "no-provider-groups", "seed-count"}, isSet):
 		return errors.New("--history, --stall, --no-provider-groups and --seed-count require --packets")
+	}
+	return validateMetricNames(o.metricNames)
+}
+
+func validateMetricNames(names []string) error {
+	for _, name := range names {
+		if !slices.Contains(scenario.ListMetricNames(), name) {
+			return fmt.Errorf("--metrics names the unknown metric %q", name)
+		}
 	}
 	return nil
 }

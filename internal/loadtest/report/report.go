@@ -37,9 +37,10 @@ type Report struct {
 	Invalidities []string          `json:"invalidities,omitempty"`
 	Criteria     []CriterionResult `json:"criteria"`
 	// Metrics lacks the metrics that have no samples. A duration that never ended is +Inf.
-	Metrics   Metrics          `json:"metrics"`
-	Checks    []checker.Result `json:"checks"`
-	Diagnosis Diagnosis        `json:"diagnosis"`
+	Metrics    Metrics          `json:"metrics"`
+	Population score.Population `json:"population"`
+	Checks     []checker.Result `json:"checks"`
+	Diagnosis  Diagnosis        `json:"diagnosis"`
 
 	plan    *scenario.Plan
 	faults  []score.Fault
@@ -78,7 +79,7 @@ func Evaluate(directory string) (*Report, error) {
 	r := &Report{
 		Scenario: plan.Scenario.Name, Description: plan.Scenario.Description, Seed: plan.Seed, Scale: plan.Scale,
 		Commit: manifest.Commit, Hardware: manifest.Hardware, StartTime: manifest.StartTime, Notes: manifest.Notes,
-		Invalidities: checks.ListInvalidities(summary), Metrics: summary.Metrics, Checks: checks.Results[:],
+		Invalidities: checks.ListInvalidities(summary), Metrics: summary.Metrics, Population: summary.Population, Checks: checks.Results[:],
 		Diagnosis: diagnoseRun(summary), plan: plan, faults: scorer.Faults, summary: summary, isIncomplete: len(reader.IncompleteFiles) > 0,
 	}
 	if scorer.Run.IsFormat1 {

@@ -47,6 +47,8 @@ func (r *Report) formatMetric(name string) string {
 
 func formatNumber(value float64) string {
 	switch {
+	case math.IsNaN(value):
+		return "-"
 	case math.IsInf(value, 1):
 		return "infinite"
 	case math.Abs(value) >= 1000:
@@ -86,6 +88,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 
 func (r *Report) writeResults(text *bytes.Buffer) {
 	writeColumns(text, r.writeMetricRows)
+	writeColumns(text, r.writePopulationRows)
 	writeColumns(text, r.writeBrowserRows)
 	r.writeViolations(text)
 	writeColumns(text, func(columns io.Writer) { writeFindings(columns, "NOT SMOOTH", r.Diagnosis.Reasons) })

@@ -19,6 +19,11 @@ var durationDistributions = []string{
 // countDistributions each yield NAME, the maximum, and NAME_pNN.
 var countDistributions = []string{"layer_reversals_per_subscription_minute", "recovery_keyframes_per_publisher"}
 
+// PopulationMetrics are the figures that a report also gives for each link class.
+var PopulationMetrics = []string{
+	"main_frozen_s_per_hour", "thumbnail_frozen_s_per_hour", "missing_audio_s_per_hour", "main_rendered_kbps", "late_downshift_share", "late_upshift_share",
+}
+
 var scalarMetrics = []string{
 	"safety_violation_count", "promise_violation_count",
 	"session_count", "admitted_session_count", "late_admitted_session_count", "smooth_session_count", "evicted_session_count",
@@ -43,7 +48,7 @@ var scalarMetrics = []string{
 
 // ListMetricNames returns the name of every metric that a pass criterion may bound, sorted.
 func ListMetricNames() []string {
-	names := slices.Clone(scalarMetrics)
+	names := slices.Concat(scalarMetrics, PopulationMetrics)
 	for unit, distributions := range map[string][]string{"_ms": durationDistributions, "": countDistributions} {
 		for _, name := range distributions {
 			names = append(names, name+unit)

@@ -8,15 +8,15 @@ import (
 )
 
 // countAudioFrames counts, until horizon, the frames that the viewer is due of each scheduled
-// speaker, and those of them that met their deadline.
-func (v *viewer) countAudioFrames(quality *Quality, horizon time.Duration) {
+// speaker, and those of them that met their deadline. It omits turnStartExclusion of each turn, and listExclusions.
+func (v *viewer) countAudioFrames(turnStartExclusion, horizon time.Duration, listExclusions func(speaker *viewer) intervals) (expectedCount, timelyCount int) {
 	m := v.meeting
 	if !v.isAdmitted || m.audioKbps == 0 || m.records.Group.MediaMode != scenario.MediaFull || m.Run.IsFormat1 {
-		return
+		return 0, 0
 	}
 	turns := map[*scenario.Participant]intervals{}
 	for index, change := range m.records.SpeakerChanges {
-		turn := makeInterval(change.At+audioStartExclusion, horizon)
+		turn := makeInterval(change.At+turnStartExclusion, horizon)
 		if index+1 < len(m.records.SpeakerChanges) {
 			turn.End = min(turn.End, m.records.SpeakerChanges[index+1].At)
 		}
@@ -27,13 +27,15 @@ func (v *viewer) countAudioFrames(quality *Quality, horizon time.Duration) {
 	for participant, speech := range turns {
 		for _, session := range participant.Sessions {
 			if speaker := m.findViewer(session.ID); speaker.isAdmitted {
-				v.countSpeakerFrames(quality, speaker, speech)
+				speakerExpectedCount, speakerTimelyCount := v.countSpeakerFrames(speaker, speech.Subtract(listExclusions(speaker)))
+				expectedCount, timelyCount = expectedCount+speakerExpectedCount, timelyCount+speakerTimelyCount
 			}
 		}
 	}
+	return expectedCount, timelyCount
 }
 
-func (v *viewer) countSpeakerFrames(quality *Quality, speaker *viewer, speech intervals) {
+func (v *viewer) countSpeakerFrames(speaker *viewer, speech intervals) (expectedCount, timelyCount int) {
 	end := min(v.GetActualEnd(), speaker.GetActualEnd())
 	speech = speech.Intersect(makeInterval(max(v.getConnectionTime(), speaker.getConnectionTime()), end-audioDeadline-v.getPropagation(speaker, end)))
 	var timely []time.Duration
@@ -44,11 +46,12 @@ func (v *viewer) countSpeakerFrames(quality *Quality, speaker *viewer, speech in
 	}
 	slices.Sort(timely)
 	timely = slices.Compact(timely)
-	for _, period := range speech.Subtract(v.listPathExclusions(speaker, v.meeting.audioKbps)) {
-		expectedCount := int(period.GetDuration() / scenario.AudioFrameInterval)
-		quality.ExpectedAudioCount += expectedCount
-		quality.TimelyAudioCount += min(expectedCount, countWithin(timely, period))
+	for _, period := range speech {
+		frameCount := int(period.GetDuration() / scenario.AudioFrameInterval)
+		expectedCount += frameCount
+		timelyCount += min(frameCount, countWithin(timely, period))
 	}
+	return expectedCount, timelyCount
 }
 
 // getConnectionTime returns when the first transport connected, or the deadline for that.

@@ -31,6 +31,8 @@ type SessionScore struct {
 	// FaultFreeze is the longest of the session's fault freezes.
 	FaultFreeze time.Duration
 	IsFaulted   bool
+
+	mediaTotals mediaTotals
 }
 
 // IsSmooth reports whether the session met every condition.
@@ -88,6 +90,7 @@ func (t *Tally) addSession(v *viewer) {
 	}
 	if mode == scenario.MediaFull {
 		t.addDisruptions(v, &session)
+		session.mediaTotals = v.measureMediaTotals()
 		t.addRepair(v)
 		t.addFeedbackRate(v)
 		t.UnexplainedFreezes = append(t.UnexplainedFreezes, v.listUnexplainedFreezes(freezes, t.explainedFreezeCounts)...)

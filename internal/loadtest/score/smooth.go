@@ -125,7 +125,9 @@ func (v *viewer) measureQuality(horizon time.Duration, delays *history.Histogram
 			}
 		}
 	}
-	v.countAudioFrames(&quality, horizon)
+	quality.ExpectedAudioCount, quality.TimelyAudioCount = v.countAudioFrames(audioStartExclusion, horizon, func(speaker *viewer) intervals {
+		return v.listPathExclusions(speaker, v.meeting.audioKbps)
+	})
 	quality.screenAges = v.measureScreenAges(&quality, horizon)
 	return quality, freezes
 }

@@ -31,6 +31,7 @@ type Summary struct {
 	Shifts             []Shift
 	UnexplainedFreezes []UnexplainedFreeze
 	Cohorts            []Cohort
+	Population         Population
 	Series             map[SeriesName]Series
 	Forwarders         []*ForwarderLoad
 	SharedLinks        []SharedLinkSeries
@@ -70,6 +71,7 @@ func (s *Scorer) Summarize(tallies ...*Tally) *Summary {
 	t.summarizeSessions()
 	t.summarizeFaultCost()
 	t.summarizeShifts()
+	summary.Population = t.summarizePopulation()
 	t.summarizeBrowsers()
 	t.summarizeForwarders(summary.Forwarders)
 	t.summarizeCapacity()
@@ -197,8 +199,8 @@ func (t *Tally) collectMetrics() map[string]float64 {
 	metrics := maps.Clone(t.sums)
 	maps.Copy(metrics, t.maxima)
 	for name, value := range t.ratios {
-		if value.denominator > 0 {
-			metrics[name] = value.numerator / value.denominator
+		if value.Denominator > 0 {
+			metrics[name] = value.GetValue()
 		}
 	}
 	for name, values := range t.samples {

@@ -32,7 +32,7 @@ type Tally struct {
 	scorer        *Scorer
 	pictureDelays history.Histogram
 	samples       map[string][]float64
-	ratios        map[string]ratio
+	ratios        map[string]Ratio
 	sums, maxima  map[string]float64
 	series        map[SeriesName]Series
 	// nominalKbps is each forwarder's reservations of sessions without continuous media, and
@@ -44,12 +44,10 @@ type Tally struct {
 	sharedUsages map[int]*sharedUsage
 }
 
-type ratio struct{ numerator, denominator float64 }
-
 // NewTally returns an empty tally.
 func (s *Scorer) NewTally() *Tally {
 	return &Tally{
-		scorer: s, samples: map[string][]float64{}, ratios: map[string]ratio{}, sums: map[string]float64{}, maxima: map[string]float64{},
+		scorer: s, samples: map[string][]float64{}, ratios: map[string]Ratio{}, sums: map[string]float64{}, maxima: map[string]float64{},
 		series: map[SeriesName]Series{}, nominalKbps: map[string]Series{}, referenceKbps: map[string]Series{},
 		explainedFreezeCounts: map[string]int{}, sharedUsages: map[int]*sharedUsage{},
 	}
@@ -76,7 +74,7 @@ func ConvertToMilliseconds(duration time.Duration) float64 {
 }
 
 func (t *Tally) addRatio(name string, numerator, denominator float64) {
-	t.ratios[name] = ratio{t.ratios[name].numerator + numerator, t.ratios[name].denominator + denominator}
+	t.ratios[name] = t.ratios[name].Add(Ratio{numerator, denominator})
 }
 
 // addOutcome adds one case to a share.
@@ -103,7 +101,7 @@ func (t *Tally) merge(other *Tally) {
 		t.addSamples(name, values...)
 	}
 	for name, value := range other.ratios {
-		t.addRatio(name, value.numerator, value.denominator)
+		t.addRatio(name, value.Numerator, value.Denominator)
 	}
 	for name, value := range other.sums {
 		t.sums[name] += value
