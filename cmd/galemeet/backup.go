@@ -55,7 +55,8 @@ func newRestoreCommand() *cobra.Command {
 		Long: "Replace the store with the backup in FILE. Every write after the backup is lost.\n" +
 			"Stop all global controllers, run this on one of them as its user, and start them all, that one first. The others copy the restored store.\n" +
 			"Forwarders and gateways are fenced and register again.\n" +
-			"All earlier API tokens are revoked, because the backup lacks the later revocations. Issue new ones with galemeet token --api.",
+			"All earlier API tokens are revoked, because the backup lacks the later revocations. Issue new ones with galemeet token --api.\n" +
+			"Leave one gateway running: it stores its revocations again. Otherwise all earlier meeting tokens are revoked too.",
 		Args: cobra.ExactArgs(1),
 	}
 	configPath := addConfigFlag(command)
@@ -64,7 +65,7 @@ func newRestoreCommand() *cobra.Command {
 	flags.StringVar(&options.DataDirectory, "data-directory", "", "data directory of that global controller")
 	flags.Uint64Var(&options.MinGeneration, "min-generation", 0,
 		"lowest generation to use; needed only if an earlier restore is recorded neither on this disk nor by a running zone controller")
-	flags.BoolVar(&options.KeepsAPITokens, "keep-api-tokens", false, "keep the API tokens valid, including those that were revoked after the backup")
+	flags.BoolVar(&options.KeepsAPITokens, "keep-api-tokens", false, "keep all tokens valid, including those that were revoked after the backup")
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	cobra.CheckErr(command.MarkFlagRequired("data-directory"))
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -79,9 +80,10 @@ func newRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		tokenStep := "all earlier API tokens are revoked; give the portal and the dashboards new ones from galemeet token --api"
+		tokenStep := "all earlier API tokens are revoked; give the portal and the dashboards new ones from galemeet token --api\n" +
+			"leave one gateway running, or all earlier meeting tokens are revoked too"
 		if options.KeepsAPITokens {
-			tokenStep = "API tokens that were revoked after the backup are valid again; repeat galemeet token revoke for each"
+			tokenStep = "tokens that were revoked after the backup are valid again unless a gateway kept running; repeat galemeet token revoke for each"
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "restored as generation %d; start all global controllers, this one first\n%s\n", generation, tokenStep)
 		return err

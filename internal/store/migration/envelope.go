@@ -24,7 +24,10 @@ const (
 // convertValue returns a copy of value, in the current envelope if it is a record.
 func convertValue(value []byte) ([]byte, error) {
 	fields, isRecord := bytes.CutPrefix(value, []byte(format2RecordPrefix))
-	if !isRecord {
+	// No text contains the checksum's tag.
+	if !isRecord && len(value) > 0 && bytes.HasPrefix(value[1:], []byte(format2ChecksumPrefix[1:])) {
+		return nil, fmt.Errorf("record of %d bytes has format %d", len(value), value[0])
+	} else if !isRecord {
 		return bytes.Clone(value), nil
 	}
 	if rest, hasChecksum := bytes.CutPrefix(value, []byte(format2ChecksumPrefix)); hasChecksum && len(rest) > crc32.Size &&

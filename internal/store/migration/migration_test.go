@@ -52,4 +52,5 @@ func TestEveryRecordEnvelopeIsConverted(t *testing.T) {
 	}
 	_, err := convertValue([]byte(format2RecordPrefix + checksumField + "\x0a\x05south"))
 	require.ErrorContains(t, err, "checksum does not match")
+	require.ErrorContains(t, VerifyValue([]byte("\x00"+checksumField+fields)), "has format 0")
 }

@@ -38,22 +38,30 @@ func viewDatabase(path string, read func(checkpoint.View) error) error {
 	if err != nil {
 		return err
 	}
-	err = checkpoint.RecoverCorruption(func() error {
-		openFile := func(string, int, os.FileMode) (*os.File, error) { return file, nil }
-		database, err := bbolt.Open(path, fileMode, &bbolt.Options{ReadOnly: true, Timeout: databaseLockTimeout, OpenFile: openFile})
+	return runReadTransaction(path, func(transaction *bbolt.Tx) error {
+		if fileBytes < transaction.Size() {
+			return fmt.Errorf("%w: the file has %d of %d bytes", checkpoint.ErrCorrupt, fileBytes, transaction.Size())
+		}
+		if err := verifyPages(file, transaction); err != nil {
+			return fmt.Errorf("%w: %w", checkpoint.ErrCorrupt, err)
+		}
+		return read(checkpoint.NewView(transaction))
+	})
+}
+
+// viewVerifiedDatabase is viewDatabase for a file that has already passed it.
+func viewVerifiedDatabase(path string, read func(checkpoint.View) error) error {
+	return runReadTransaction(path, func(transaction *bbolt.Tx) error { return read(checkpoint.NewView(transaction)) })
+}
+
+func runReadTransaction(path string, read func(*bbolt.Tx) error) error {
+	err := checkpoint.RecoverCorruption(func() error {
+		database, err := bbolt.Open(path, fileMode, &bbolt.Options{ReadOnly: true, Timeout: databaseLockTimeout})
 		if err != nil {
 			return err
 		}
 		defer database.Close()
-		return database.View(func(transaction *bbolt.Tx) error {
-			if fileBytes < transaction.Size() {
-				return fmt.Errorf("%w: the file has %d of %d bytes", checkpoint.ErrCorrupt, fileBytes, transaction.Size())
-			}
-			if err := verifyPages(file, transaction); err != nil {
-				return fmt.Errorf("%w: %w", checkpoint.ErrCorrupt, err)
-			}
-			return read(checkpoint.NewView(transaction))
-		})
+		return database.View(read)
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)

@@ -17,9 +17,11 @@ import (
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
-// readLog reads every segment of the write-ahead log. The member may be running.
-// etcd's own reader starts at its last snapshot, which can follow the last checkpoint.
-func (d dataDirectory) readLog() (raftState, error) {
+// readLog reads every segment of the write-ahead log. etcd's own reader starts at its last snapshot, which can follow the last checkpoint.
+func (d dataDirectory) readLog() (raftState, error) { return d.readLogAfter(0) }
+
+// readLogAfter omits the segments that have no entry after releasedIndex. The member may be running.
+func (d dataDirectory) readLogAfter(releasedIndex uint64) (raftState, error) {
 	if !store.HasData(string(d)) {
 		return raftState{}, d.diagnoseAbsentLog()
 	}
@@ -27,6 +29,7 @@ func (d dataDirectory) readLog() (raftState, error) {
 	if err != nil {
 		return raftState{}, err
 	}
+	names = names[countReleasedSegments(names, releasedIndex):]
 	var segments []fileutil.FileReader
 	for index, name := range names {
 		file, err := os.Open(d.getPath(memberDirectory, "wal", name))
@@ -83,21 +86,30 @@ func (s *raftState) addRecord(decoder wal.Decoder, record *walpb.Record) (err er
 	return err
 }
 
-// deleteLogSegments deletes the running member's segments that have no entry after index, unless etcd still needs them.
-func (d dataDirectory) deleteLogSegments(index uint64) error {
-	names, err := d.listSegmentNames(memberDirectory)
-	for ; len(names) > 1 && err == nil; names = names[1:] {
-		var sequence, nextFirstIndex uint64
-		if _, err := fmt.Sscanf(names[1], "%016x-%016x.wal", &sequence, &nextFirstIndex); err != nil || nextFirstIndex > index {
-			return err
-		}
-		var file *fileutil.LockedFile
-		if file, err = fileutil.TryLockFile(d.getPath(memberDirectory, "wal", names[0]), os.O_WRONLY, fileMode); err == nil {
-			err = errors.Join(file.Close(), os.Remove(file.Name()))
+// countReleasedSegments returns how many of the first segments in names have no entry after releasedIndex.
+func countReleasedSegments(names []string, releasedIndex uint64) (segmentCount int) {
+	for ; segmentCount+1 < len(names); segmentCount++ {
+		var sequence, firstIndex uint64
+		if _, err := fmt.Sscanf(names[segmentCount+1], "%016x-%016x.wal", &sequence, &firstIndex); err != nil || firstIndex > releasedIndex {
+			break
 		}
 	}
-	if errors.Is(err, fileutil.ErrLocked) {
-		return nil
+	return segmentCount
+}
+
+// deleteLogSegments deletes the running member's segments that have no entry after releasedIndex, unless etcd still needs them.
+func (d dataDirectory) deleteLogSegments(releasedIndex uint64) error {
+	names, err := d.listSegmentNames(memberDirectory)
+	for _, name := range names[:countReleasedSegments(names, releasedIndex)] {
+		file, err := fileutil.TryLockFile(d.getPath(memberDirectory, "wal", name), os.O_WRONLY, fileMode)
+		if errors.Is(err, fileutil.ErrLocked) {
+			break
+		} else if err == nil {
+			err = errors.Join(file.Close(), os.Remove(file.Name()))
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return err
 }

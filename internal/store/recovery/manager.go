@@ -56,6 +56,8 @@ type Manager struct {
 	directory          dataDirectory
 	identity           clusterIdentity
 	checkpointInterval time.Duration
+	// releasedIndex is the last log entry that no checkpoint of the running member needs.
+	releasedIndex atomic.Uint64
 	// stopCheckpoints is nil until the member has started.
 	stopCheckpoints func()
 	// stopEmulation is nil unless the network is emulated.
@@ -185,6 +187,7 @@ func (m *Manager) startCheckpoints(member *store.Member) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	logger := m.environment.Logger
 	releaseLog := func(index uint64) {
+		m.releasedIndex.Store(index)
 		if err := m.directory.deleteLogSegments(index); err != nil {
 			logger.Error("old segments of the store's log cannot be deleted", "error", err)
 		}

@@ -44,7 +44,7 @@ func (m *Manager) buildSnapshot(ctx context.Context, index uint64) (io.ReadClose
 }
 
 func (m *Manager) writeSnapshot(ctx context.Context, member *store.Member, index uint64, path string) error {
-	log, err := m.directory.readLog()
+	log, err := m.directory.readLogAfter(m.releasedIndex.Load())
 	if err = errors.Join(err, store.ReleaseDiskReserve(string(m.directory))); err != nil {
 		return err
 	}

@@ -84,8 +84,8 @@ func (m *Manager) readStoppedStatus(verifiesDatabase bool) memberStatus {
 		return memberStatus{name: m.options.Name}
 	}
 	var summary databaseSummary
-	if path := m.directory.findDatabase(log); err == nil && (verifiesDatabase || log.getLastPosition().isRestored()) {
-		summary, err = m.verification.verifyDatabase(path, func() (databaseSummary, error) { return m.verifyDatabase(path, log) })
+	if err == nil && (verifiesDatabase || log.getLastPosition().isRestored()) {
+		summary, err = m.summarizeDatabase(log)
 	}
 	if err == nil && m.directory.isRestoreRejected() {
 		return memberStatus{name: m.options.Name, isUnusable: true, restoreID: summary.restoreID}
@@ -101,6 +101,12 @@ func (m *Manager) readStoppedStatus(verifiesDatabase bool) memberStatus {
 		return newUnusableStatus(m.options.Name)
 	}
 	return status
+}
+
+// summarizeDatabase verifies the database of the stopped member that has log, unless it already has.
+func (m *Manager) summarizeDatabase(log raftState) (databaseSummary, error) {
+	path := m.directory.findDatabase(log)
+	return m.verification.verifyDatabase(path, func() (databaseSummary, error) { return m.verifyDatabase(path, log) })
 }
 
 func (m *Manager) verifyDatabase(path string, log raftState) (summary databaseSummary, err error) {
@@ -137,7 +143,7 @@ func readRestoreID(server *etcdserver.EtcdServer) uint64 {
 
 func (m *Manager) readRunningStatus(ctx context.Context, server *etcdserver.EtcdServer, request *clusterpb.GetLogStatusRequest) (memberStatus, error) {
 	for {
-		state, err := m.directory.readLog()
+		state, err := m.directory.readLogAfter(m.releasedIndex.Load())
 		if err != nil {
 			return memberStatus{}, err
 		}
@@ -190,11 +196,16 @@ func (m *Manager) exportState(ctx context.Context, afterBarrier bool, send sendF
 		err = errors.New("store member is not running")
 	case server == nil:
 		log, err = m.stoppedLog.readLog(m.directory)
-		viewSource = func(read func(checkpoint.View) error) error { return viewDatabase(m.directory.findDatabase(log), read) }
+		viewSource = func(read func(checkpoint.View) error) error {
+			if _, err := m.summarizeDatabase(log); err != nil {
+				return err
+			}
+			return viewVerifiedDatabase(m.directory.findDatabase(log), read)
+		}
 	case afterBarrier:
 		log, err = m.readLogAfterBarrier(ctx, server)
 	default:
-		log, err = m.directory.readLog()
+		log, err = m.directory.readLogAfter(m.releasedIndex.Load())
 	}
 	if err != nil {
 		return err
@@ -222,7 +233,7 @@ func (m *Manager) readLogAfterBarrier(ctx context.Context, server *etcdserver.Et
 			return raftState{}, fmt.Errorf("apply index %d: %w", commitIndex, err)
 		}
 	}
-	log, err := m.directory.readLog()
+	log, err := m.directory.readLogAfter(m.releasedIndex.Load())
 	log.currentTerm, log.commitIndex, log.entries = server.Term(), commitIndex, log.entries[:log.countEntriesUpTo(commitIndex)]
 	return log, err
 }
