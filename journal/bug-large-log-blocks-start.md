@@ -11,6 +11,6 @@ Fixed for stopped members. Open for a running member without a leader.
 
 ## Still open
 
-By reading, a running member without a leader still parses its log for each request. If that takes over 5 s, restarted members that need its answer wait until it is restarted too. The cache was not extended to it: its log can change without a new size or modification time, and a stale position could lose acknowledged writes. No other fix was tried. A log that fails to parse is not cached either.
+By reading, a running member without a leader still parses its log for each request, from the segment of its previous checkpoint on. If that takes over 5 s, restarted members that need its answer wait until it is restarted too. The cache was not extended to it: its log can change without a new size or modification time, and a stale position could lose acknowledged writes. No other fix was tried. A log that fails to parse is not cached either.
 
 `TestStatusOfRunningMemberWithLargeLogIsCollected` is expected to fail. It uses a stub that answers after 6 s; the case has not been run on real processes.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-etcd compares a candidate's log only with the voter's own, and a rolled-back directory is internally consistent. `TestStaleDiskLosesAcknowledgedWritesWithoutGate` reproduces the result on real processes: one member lags, a second gets its old disk back, the third is down, and 100 of 100 acknowledged writes are gone. No local check can detect this, so every start is untrusted.
+etcd compares a candidate's log only with the voter's own, and a rolled-back directory is internally consistent. `TestStaleDiskLosesAcknowledgedWritesWithoutRecovery` reproduces the result on real processes: one member lags, a second gets its old disk back, the third is down, and 100 of 100 acknowledged writes are gone. No local check can detect this, so every start is untrusted.
 
 ## Options
 
@@ -43,3 +43,5 @@ The crashes are SIGKILL, which keeps the page cache. The full disk is `RLIMIT_FS
 | Ask the zone controllers whether they know a generation | They have no disk, so after a power loss they know none |
 | Accept the flag only shortly after `init` | It leaves the fault for that time |
 | `galemeet bootstrap` grants a permission that lives 30 s in memory | Built. The flag is ignored, so old unit files still start |
+
+The package is now `internal/store/recovery`, and [checkpoints](store-checkpoints.md) verify its copies.
