@@ -29,8 +29,8 @@ const (
 	// The two IDs have equal lengths, so that one can replace the other in a record.
 	endedMeetingID, archivedMeetingID = "drama", "opera"
 	admittedStudent                   = `{"meeting_id":"math","participant_id":"admitted"}`
-	// schoolDayEventCount is the webhook's backlog after runSchoolDay: 6 joins, 3 leaves and 4 moderation actions.
-	schoolDayEventCount = 13
+	// schoolDayEventCount is the webhook's backlog after runSchoolDay: 6 joins, 4 leaves and 4 moderation actions.
+	schoolDayEventCount = 14
 )
 
 // runSchoolDay leaves a scheduled and an unscheduled lesson running, an ended and an archived one, and future ones.
@@ -50,13 +50,17 @@ func (c *releaseCluster) runSchoolDay(t *testing.T, isFirstRelease bool) release
 	for _, action := range [][]string{{"mute_all"}, {"enable_lobby"}, {"admit", "admitted"}} {
 		c.runCommand(t, append([]string{"meeting", "moderate", "math"}, action...)...)
 	}
-	state := c.readState(t)
-	require.Len(t, state.Attendance, 4)
+	chatText := ""
 	if !isFirstRelease {
-		state.ChatText = "Größer als 7?"
-		require.NoError(t, student.SendChat(t.Context(), state.ChatText))
+		chatText = "Größer als 7?"
+		require.NoError(t, student.SendChat(t.Context(), chatText))
 		c.waitForKey(t, store.CommitteePrefix)
 	}
+	// The scheduled lesson must continue without a teacher.
+	require.NoError(t, teacher.Leave(t.Context()))
+	state := c.readState(t)
+	state.ChatText = chatText
+	require.Len(t, state.Attendance, 4)
 	require.Eventually(t, func() bool { return len(c.refused.copyEvents()) > 0 }, 2*stepTimeout, pollInterval)
 	state.Events = c.refused.copyEvents()
 	return state

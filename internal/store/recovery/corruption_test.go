@@ -100,10 +100,15 @@ func TestBackupAndCatchUpAvoidRunningMemberWithCorruptDatabase(t *testing.T) {
 	s := startTestStore(t, 3)
 	// The later keys keep the member from reading or rewriting the corrupt page.
 	s.writeKeys(200)
+	s.waitForCheckpoint()
+	// A further checkpoint would stop the corrupt member.
+	s.killMembers(0, 1, 2)
+	s.disableCheckpoints()
+	s.startMembers(startWithRecovery, 0, 1, 2)
+	s.requireKeysOn(0, 1, 2)
 	s.killMembers(2)
 	options := RestoreOptions{BackupPath: filepath.Join(t.TempDir(), "backup"), Name: "global-1", DataDirectory: s.getDirectory(1)}
 	s.writeKeys(1)
-	s.waitForCheckpoint()
 	s.zeroPages(0, keyPrefix+"00000005")
 	s.startMembers(startWithRecovery, 2)
 	s.requireKeysOn(2)
