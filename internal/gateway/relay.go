@@ -91,7 +91,7 @@ func (r *relay) handlePayload(payload []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch {
-	case r.endpoint.router.cluster.membership.IsZoneCutOff() && namesSilentForwarder(payload):
+	case r.endpoint.router.registry.services.IsZoneCutOff() && namesSilentForwarder(payload):
 		r.endpoint.closeSocket(r.client, meeting.ErrZoneCutOff)
 	case r.upstream != nil:
 		r.upstream.Deliver(payload)

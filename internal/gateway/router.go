@@ -40,11 +40,23 @@ var (
 type router struct {
 	gatewayName string
 	keyring     *auth.Keyring
-	cluster     *clusterView
+	cluster     leaseHolder
 	registry    *registry
 	resolver    *resolver
-	proxies     *proxy.Pool
+	proxies     proxyPool
 	onPanic     panics.Handler
+}
+
+// leaseHolder is implemented by clusterView.
+type leaseHolder interface {
+	holdsLease() bool
+	getIncarnation() uint64
+}
+
+// proxyPool is implemented by proxy.Pool.
+type proxyPool interface {
+	Open(ctx context.Context, owner *clusterpb.Node, assignmentKey string, connection meeting.Connection, joinPayload []byte, connectionAge time.Duration) (proxy.Upstream, error)
+	RetainLinks(gateways []*clusterpb.Node)
 }
 
 // joinRequest is the first message of a connection, with its verified token.
@@ -182,7 +194,7 @@ func (r *router) attachRemotely(ctx context.Context, connection meeting.Connecti
 		r.waitForNewOwner(openContext, join, owner)
 		cancelOpen()
 	}).Stop()
-	upstream, err := r.proxies.Open(openContext, owner, assignmentKey, connection, join.payload, clock.ReadBootTime()-join.source.OpenTime)
+	upstream, err := r.proxies.Open(openContext, owner, assignmentKey, connection, join.payload, r.registry.services.ReadClock()-join.source.OpenTime)
 	if err == nil {
 		r.resolver.setRoute(lesson.FormatKey(join.claims.MeetingID, join.getLessonID()), owner)
 	}
@@ -246,7 +258,7 @@ func (r *router) attachProxied(ctx context.Context, connection meeting.Connectio
 	if meetingID, _ := lesson.ParseKey(open.AssignmentKey); meetingID != "" && meetingID != join.claims.MeetingID {
 		return nil
 	}
-	join.source = meeting.Source{GatewayName: open.GatewayName, OpenTime: clock.ReadBootTime() - time.Duration(open.ConnectionAgeMs)*time.Millisecond}
+	join.source = meeting.Source{GatewayName: open.GatewayName, OpenTime: r.registry.services.ReadClock() - time.Duration(open.ConnectionAgeMs)*time.Millisecond}
 	var owned *meeting.Meeting
 	if open.AssignmentKey != "" {
 		owned = r.findOwnedMeeting(ctx, open.AssignmentKey)
