@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+	"github.com/galewood-learning/galemeet/internal/localcluster/networkpath"
 )
 
 const (
@@ -37,7 +38,7 @@ var livekitPeer = peer{
 func configureLiveKit(directory string, plan *scenario.Plan, settings []string) ([]string, error) {
 	// With node_ip set and use_external_ip off, the server contacts no STUN server. TURN is off by default.
 	config := fmt.Sprintf(`port: %s
-bind_addresses: [127.0.0.1]
+bind_addresses: [%s]
 keys: {%s: %s}
 logging: {level: error}
 rtc:
@@ -46,7 +47,7 @@ rtc:
   use_mdns: false
   tcp_port: 0
   congestion_control: {enabled: %t}
-`, signalingPort, livekitKey, livekitSecret, serverAddress, !slices.Contains(settings, settingNoCongestionControl))
+`, signalingPort, networkpath.ServerAddress, livekitKey, livekitSecret, networkpath.ServerAddress, !slices.Contains(settings, settingNoCongestionControl))
 	usesBatchIO := slices.Contains(settings, settingBatchIO)
 	if usesBatchIO || slices.Contains(settings, settingUDPMux) {
 		// The sample configuration recommends at least one port per core.

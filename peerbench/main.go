@@ -13,8 +13,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/galewood-learning/galemeet/internal/affinity"
 	"github.com/galewood-learning/galemeet/internal/loadtest/bench"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+	"github.com/galewood-learning/galemeet/internal/localcluster/networkpath"
 )
 
 // options holds the command line.
@@ -25,6 +27,7 @@ type options struct {
 	seed             uint64
 	scale            float64
 	historyDirectory string
+	networkPath      networkpath.Kind
 	// settings are keys of peer.settings, and environment has NAME=VALUE entries for the server.
 	settings, environment []string
 }
@@ -39,7 +42,7 @@ func main() {
 }
 
 func newCommand() *cobra.Command {
-	var o options
+	o := options{networkPath: networkpath.KindLoopback}
 	var findsCapacity bool
 	command := &cobra.Command{
 		Use:          "peerbench livekit|galene BINARY SCENARIO",
@@ -53,7 +56,7 @@ func newCommand() *cobra.Command {
 			if !command.Flags().Changed("seed") {
 				o.seed = o.scenario.Seed
 			}
-			if err := enterNetworkNamespace(); err != nil {
+			if err := networkpath.EnterClientNamespace(o.networkPath); err != nil {
 				return err
 			}
 			return runBenchmark(command.Context(), o, findsCapacity)
@@ -65,6 +68,7 @@ func newCommand() *cobra.Command {
 	flags.StringVar(&o.historyDirectory, "history", "", "directory for the history and the server's log (default: a new temporary one)")
 	flags.StringSliceVar(&o.settings, "setting", nil, "named server settings, listed in README.md")
 	flags.StringArrayVar(&o.environment, "env", nil, "NAME=VALUE in the server's environment, such as GOGC=400")
+	flags.Var(&o.networkPath, "network-path", networkpath.FlagUsage)
 	flags.BoolVar(&findsCapacity, "find-capacity", false, "search the largest passing scale, starting at --scale")
 	return command
 }
@@ -102,11 +106,11 @@ func runBenchmark(ctx context.Context, o options, findsCapacity bool) (err error
 
 // pinDriver returns the first serverCoreCount CPUs and moves this process to the others.
 func pinDriver(serverCoreCount int) (serverCPUs []int, err error) {
-	available := bench.ListPinnableCPUs()
+	available := affinity.ListCPUs()
 	if serverCoreCount == 0 || len(available) <= serverCoreCount {
 		return nil, fmt.Errorf("cluster.cores_per_forwarder is %d; expected at least 1 and less than the %d available CPUs", serverCoreCount, len(available))
 	}
-	bench.PinThisProcess(available[serverCoreCount:])
+	affinity.PinProcess(available[serverCoreCount:])
 	return available[:serverCoreCount], nil
 }
 

@@ -13,13 +13,14 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
+	"github.com/galewood-learning/galemeet/internal/localcluster/networkpath"
 )
 
 const (
 	// signalingPort and mediaPort can be constant because the network namespace is private.
 	signalingPort    = "7880"
 	mediaPort        = 7882
-	signalingAddress = "127.0.0.1:" + signalingPort
+	signalingAddress = networkpath.ServerAddress + ":" + signalingPort
 
 	serverStartTimeout = 20 * time.Second
 	startPollInterval  = 50 * time.Millisecond
@@ -70,7 +71,7 @@ type server struct {
 }
 
 // startServer returns when the peer accepts signaling connections.
-func startServer(ctx context.Context, o options, plan *scenario.Plan, cpus []int) (*server, error) {
+func startServer(ctx context.Context, o options, plan *scenario.Plan, cpus []int, veth *networkpath.Veth) (*server, error) {
 	directory := filepath.Join(o.historyDirectory, "server")
 	if err := os.MkdirAll(directory, 0o750); err != nil {
 		return nil, err
@@ -87,7 +88,7 @@ func startServer(ctx context.Context, o options, plan *scenario.Plan, cpus []int
 	command := exec.Command(o.binary, arguments...)
 	// No variable is inherited, because LiveKit takes any setting from its environment.
 	command.Dir, command.Env, command.Stdout, command.Stderr = directory, append([]string{}, o.environment...), logFile, logFile
-	if err := localcluster.StartPinned(command, cpus); err != nil {
+	if err := localcluster.StartPinned(command, cpus, veth); err != nil {
 		return nil, fmt.Errorf("start %s: %w", o.peer.name, err)
 	}
 	s := &server{command: command, exited: make(chan struct{})}

@@ -10,9 +10,11 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/galewood-learning/galemeet/internal/affinity"
 	"github.com/galewood-learning/galemeet/internal/loadtest/bench"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+	"github.com/galewood-learning/galemeet/internal/localcluster/networkpath"
 )
 
 // minLinkKbps is the lowest link rate at which the driver may leave out serialization and queueing.
@@ -24,6 +26,9 @@ func runScenario(ctx context.Context, o options, serverCPUs []int) (bool, error)
 		Scenario: o.scenario.Source, Seed: o.seed, Scale: o.scale, Commit: bench.FindCommit(), Hardware: bench.DescribeHardware(),
 		StartTime: time.Now(), ForwarderCoreCount: len(serverCPUs), IgnoresEgressLimits: true,
 		Notes: []string{strings.Join(append(append([]string{o.peer.name}, o.settings...), o.environment...), " ")},
+	}
+	if o.networkPath == networkpath.KindVeth {
+		manifest.Notes = append(manifest.Notes, networkpath.VethNote)
 	}
 	plan, err := manifest.BuildPlan()
 	if err != nil {
@@ -69,8 +74,15 @@ func validatePlan(plan *scenario.Plan) error {
 	return nil
 }
 
-func drivePeer(ctx context.Context, o options, plan *scenario.Plan, writer *history.Writer, serverCPUs []int) error {
-	process, err := startServer(ctx, o, plan, serverCPUs)
+func drivePeer(ctx context.Context, o options, plan *scenario.Plan, writer *history.Writer, serverCPUs []int) (err error) {
+	var veth *networkpath.Veth
+	if o.networkPath == networkpath.KindVeth {
+		if veth, err = networkpath.CreateVeth(networkpath.VethOptions{SenderCPUs: [][]int{serverCPUs}, ReceiverCPUs: affinity.ListCPUs()}); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, veth.Close()) }()
+	}
+	process, err := startServer(ctx, o, plan, serverCPUs, veth)
 	if err != nil {
 		return err
 	}
@@ -84,7 +96,13 @@ func drivePeer(ctx context.Context, o options, plan *scenario.Plan, writer *hist
 	defer driver.network.closeSockets()
 	writer.WriteRun(&history.Node{Name: o.peer.name, Role: history.RoleForwarder})
 	go sampleUsage(driver, o.peer.name, process.command.Process.Pid)
-	return driver.runPlan()
+	if err := driver.runPlan(); err != nil {
+		return err
+	}
+	if err := veth.CheckDelivery(); err != nil {
+		writer.WriteRun(&history.HarnessError{At: driver.readClock(), Message: err.Error()})
+	}
+	return nil
 }
 
 // sampleUsage records the CPU time and memory of the server every second, until the run ends.

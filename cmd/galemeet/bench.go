@@ -8,6 +8,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/loadtest/bench"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+	"github.com/galewood-learning/galemeet/internal/localcluster/networkpath"
 )
 
 func init() {
@@ -21,7 +22,7 @@ type benchFlags struct {
 }
 
 func newBenchCommand() *cobra.Command {
-	var values benchFlags
+	values := benchFlags{options: bench.Options{NetworkPath: networkpath.KindLoopback}}
 	command := &cobra.Command{
 		Use:     "bench SCENARIO",
 		Short:   "Run a scenario on a local cluster, score it and check the promises",
@@ -35,6 +36,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar((*string)(&values.options.PlacementPolicy), "policy", "", "placement policy, for comparisons: least-loaded or two-choices (default: reservations)")
 	flags.BoolVar(&values.options.DisableProviderGroups, "no-provider-groups", false, "let each viewer back off on its own at a shared bottleneck, for comparisons")
 	flags.IntVar(&values.options.BrowserCount, "browser-count", 0, "number of real Chromium participants to add to the largest meetings")
+	flags.Var(&values.options.NetworkPath, "network-path", networkpath.FlagUsage)
 	flags.BoolVar(&values.findCapacity, "find-capacity", false, "search the largest passing scale, without egress limits, starting at --scale")
 	return command
 }
@@ -63,6 +65,11 @@ func completeRunOptions(command *cobra.Command, scenarioPath string, options *be
 }
 
 func runBench(command *cobra.Command, scenarioPath string, values benchFlags) error {
+	if values.options.NetworkPath == networkpath.KindVeth {
+		if err := networkpath.EnterClientNamespace(networkpath.KindVeth); err != nil {
+			return err
+		}
+	}
 	if err := completeRunOptions(command, scenarioPath, &values.options); err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/localcluster/networkpath"
 	"github.com/galewood-learning/galemeet/internal/localcluster/volatiledisk"
 	"github.com/galewood-learning/galemeet/internal/pki"
 )
@@ -48,6 +49,8 @@ type Options struct {
 	// ExtraArguments, if set, returns further command-line arguments for a process.
 	ExtraArguments func(*Process) []string
 
+	// Veth, if set, has the network namespace in which the processes run.
+	Veth *networkpath.Veth
 	// VolatileDisks puts the store's data on a file system on which Process.DropUnsyncedWrites works.
 	VolatileDisks bool
 
@@ -96,7 +99,11 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 		return nil, err
 	}
 	cluster := &Cluster{options: options}
-	if cluster.addresses, err = reserveAddresses(); err != nil {
+	err = options.Veth.RunInServerNamespace(func() (err error) {
+		cluster.addresses, err = reserveAddresses()
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	cluster.serveOverflowRequests()

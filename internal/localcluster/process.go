@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/localcluster/networkpath"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
 )
@@ -64,7 +65,10 @@ type child struct {
 }
 
 // StartPinned starts command on cpus, or with this process's affinity if cpus is empty. Pinning needs Linux.
-func StartPinned(command *exec.Cmd, cpus []int) error { return startCommand(command, cpus, false) }
+// With a veth, the command runs in the servers' network namespace.
+func StartPinned(command *exec.Cmd, cpus []int, veth *networkpath.Veth) error {
+	return startCommand(command, cpus, veth, false)
+}
 
 func (p *Process) holdsLease() bool { return p.Role == pki.RoleForwarder || p.Role == pki.RoleGateway }
 
@@ -100,7 +104,7 @@ func (p *Process) Start() error {
 	if err != nil {
 		return err
 	}
-	if err := startCommand(command, p.CPUs, p.startsAtIdlePriority); err != nil {
+	if err := startCommand(command, p.CPUs, p.cluster.options.Veth, p.startsAtIdlePriority); err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
 	p.startCount++

@@ -4,43 +4,34 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"strconv"
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/galewood-learning/galemeet/internal/affinity"
+	"github.com/galewood-learning/galemeet/internal/localcluster/networkpath"
 )
 
 // startCommand is StartPinned. With hasIdlePriority, the child runs only on CPUs that no other process needs.
 //
 // The child gets its own process group. Ctrl-C then reaches only the supervisor, and if the
 // supervisor dies while the child is paused, the kernel sends the orphaned group SIGHUP and SIGCONT.
-func startCommand(command *exec.Cmd, cpus []int, hasIdlePriority bool) error {
+func startCommand(command *exec.Cmd, cpus []int, veth *networkpath.Veth, hasIdlePriority bool) error {
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	if len(cpus) == 0 && !hasIdlePriority {
-		return command.Start()
-	}
-	result := make(chan error)
-	go func() {
-		// The child inherits this thread's affinity and policy. The thread stays locked, so it ends with the goroutine.
-		runtime.LockOSThread()
+	// The child inherits the thread's network namespace, affinity and policy.
+	return veth.RunInServerNamespace(func() error {
 		if err := configureThread(cpus, hasIdlePriority); err != nil {
-			result <- err
-			return
+			return err
 		}
-		result <- command.Start()
-	}()
-	return <-result
+		return command.Start()
+	})
 }
 
 func configureThread(cpus []int, hasIdlePriority bool) error {
 	if len(cpus) > 0 {
-		var affinity unix.CPUSet
-		for _, cpu := range cpus {
-			affinity.Set(cpu)
-		}
-		if err := unix.SchedSetaffinity(0, &affinity); err != nil {
-			return fmt.Errorf("pin to CPUs %v: %w", cpus, err)
+		if err := affinity.PinThread(0, cpus); err != nil {
+			return err
 		}
 	}
 	if hasIdlePriority {

@@ -10,7 +10,7 @@ import (
 
 func TestIdlePriorityLastsUntilItIsRestored(t *testing.T) {
 	command := exec.Command("sleep", "60")
-	require.NoError(t, startCommand(command, nil, true))
+	require.NoError(t, startCommand(command, nil, nil, true))
 	t.Cleanup(func() {
 		_ = command.Process.Kill()
 		_ = command.Wait()

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+
+	"github.com/galewood-learning/galemeet/internal/localcluster/networkpath"
 )
 
 // startCommand ignores the priority. Pinning to cpus needs Linux.
-func startCommand(command *exec.Cmd, cpus []int, _ bool) error {
+func startCommand(command *exec.Cmd, cpus []int, _ *networkpath.Veth, _ bool) error {
 	if len(cpus) > 0 {
 		return errors.New("CPU pinning needs Linux")
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/loadtest/report"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
+	"github.com/galewood-learning/galemeet/internal/localcluster/networkpath"
 	"github.com/galewood-learning/galemeet/internal/placement"
 )
 
@@ -43,6 +44,8 @@ type Options struct {
 	Binary string
 	// Progress receives a line every few seconds and at each fault. It may be nil.
 	Progress io.Writer
+	// NetworkPath connects the local cluster to the clients. KindVeth needs an earlier networkpath.EnterClientNamespace.
+	NetworkPath networkpath.Kind
 	// IgnoreEgressLimits removes the scenario's forwarder egress limit.
 	IgnoreEgressLimits bool
 	// PlacementPolicy, if set, replaces the local cluster's default.
@@ -64,6 +67,8 @@ type run struct {
 	plan     *scenario.Plan
 	writer   *history.Writer
 	cores    coreAssignment
+	// veth is nil on loopback.
+	veth *networkpath.Veth
 	// cluster is nil for an external cluster.
 	cluster *localcluster.Cluster
 	// settings and secretsDirectory let a generator reach the cluster.

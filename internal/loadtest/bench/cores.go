@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 )
@@ -48,6 +50,11 @@ func (a coreAssignment) getForwarderCPUs(forwarderIndex int) []int {
 		return a.forwarders
 	}
 	return a.forwarders[forwarderIndex*a.coresPerForwarder:][:a.coresPerForwarder]
+}
+
+// listForwarderCPUSets returns the distinct results of getForwarderCPUs.
+func (a coreAssignment) listForwarderCPUSets() [][]int {
+	return slices.Collect(slices.Chunk(a.forwarders, cmp.Or(a.coresPerForwarder, len(a.forwarders), 1)))
 }
 
 // isComplete reports whether every process has CPUs that the other parts do not use.

@@ -10,10 +10,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galewood-learning/galemeet/internal/affinity"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/loadtest/generator"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
+	"github.com/galewood-learning/galemeet/internal/localcluster/networkpath"
 	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
@@ -24,8 +26,15 @@ const (
 	clusterStartTimeout = 5 * time.Minute
 )
 
-func (r *run) driveLocalCluster(ctx context.Context) error {
+func (r *run) driveLocalCluster(ctx context.Context) (err error) {
 	defer r.pinHarness()()
+	if r.NetworkPath == networkpath.KindVeth {
+		if r.veth, err = networkpath.CreateVeth(networkpath.VethOptions{SenderCPUs: r.cores.listForwarderCPUSets(), ReceiverCPUs: r.cores.harness}); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, r.veth.Close()) }()
+		r.manifest.Notes = append(r.manifest.Notes, networkpath.VethNote)
+	}
 	overflowRequests := make(chan overflowRequest, maxPendingOverflowRequestCount)
 	if err := r.startCluster(ctx, overflowRequests); err != nil {
 		return err
@@ -35,10 +44,10 @@ func (r *run) driveLocalCluster(ctx context.Context) error {
 		return err
 	}
 	r.settings, r.secretsDirectory = getLocalSettings(r.cluster), r.cluster.SecretsDirectory
+	r.settings.ReceivesSegmented = r.veth != nil
 	for _, forwarder := range r.cluster.SelectRole(pki.RoleForwarder) {
 		r.settings.ForwarderNames = append(r.settings.ForwarderNames, forwarder.Name)
 	}
-	var err error
 	if r.workers, err = r.startWorkers(ctx); err != nil {
 		return err
 	}
@@ -60,13 +69,13 @@ func (r *run) driveLocalCluster(ctx context.Context) error {
 		return r.runWorkers(ctx, r.injectFaults, r.startDeferredForwarders, r.sampleNodes,
 			func(ctx context.Context) { r.probeOverflowZones(ctx, overflowRequests) })
 	})
-	r.reportError(errors.Join(r.cluster.GetUnexpectedExits(), r.browsers.GetUnexpectedExits()))
+	r.reportError(errors.Join(r.cluster.GetUnexpectedExits(), r.browsers.GetUnexpectedExits(), r.veth.CheckDelivery()))
 	return err
 }
 
 // pinHarness assigns the cores and moves this process to the harness's. The result undoes that.
 func (r *run) pinHarness() (unpin func()) {
-	available := ListPinnableCPUs()
+	available := affinity.ListCPUs()
 	r.cores = assignCores(r.plan.Scenario.Cluster, available)
 	r.manifest.ForwarderCoreCount, r.manifest.ControlCoreCount = len(r.cores.forwarders), len(r.cores.control)
 	if r.cores.note != "" {
@@ -77,14 +86,14 @@ func (r *run) pinHarness() (unpin func()) {
 	if !r.cores.isComplete() {
 		return func() {}
 	}
-	PinThisProcess(r.cores.harness)
-	return func() { PinThisProcess(available) }
+	affinity.PinProcess(r.cores.harness)
+	return func() { affinity.PinProcess(available) }
 }
 
 func (r *run) startCluster(ctx context.Context, overflowRequests chan<- overflowRequest) (err error) {
 	planned := r.plan.Scenario.Cluster
 	options := localcluster.Options{
-		Binary: r.Binary, Directory: r.HistoryDirectory,
+		Binary: r.Binary, Directory: r.HistoryDirectory, Veth: r.veth,
 		InterZoneRTT: planned.InterZoneRTT, LoadReportDelay: planned.LoadReportDelay, OverflowStartupDelay: planned.OverflowStartupDelay,
 		VolatileDisks: slices.ContainsFunc(r.plan.Scenario.Faults, func(fault scenario.Fault) bool { return fault.Type == scenario.FaultPowerLoss }),
 		ControlCPUs:   r.cores.control, GetForwarderCPUs: r.cores.getForwarderCPUs,

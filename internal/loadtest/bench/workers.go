@@ -133,7 +133,7 @@ func (r *run) startWorker(config workerConfig, cpus []int, processorCount int) (
 	if err != nil {
 		return nil, err
 	}
-	if err := localcluster.StartPinned(worker.command, cpus); err != nil {
+	if err := localcluster.StartPinned(worker.command, cpus, nil); err != nil {
 		return nil, err
 	}
 	go worker.followOutput(output, logFile.Name())

@@ -53,6 +53,9 @@ type Settings struct {
 	// IsLoopback means that the cluster runs on this machine. On Linux each client then uses its
 	// planned 127.x address on shared sockets. Otherwise each client has a socket of its own.
 	IsLoopback bool
+	// ReceivesSegmented makes the generator split the forwarders' messages in place of the kernel. It is for the
+	// network path veth only: on loopback, it would relieve the forwarders (journal/veth-path.md).
+	ReceivesSegmented bool
 	// ForwarderNames lists the forwarders whose egress limit is emulated, equally for all workers.
 	ForwarderNames []string
 	// SharedMemoryPath names the file through which several workers share their queues.

@@ -48,7 +48,6 @@ type clientNetwork interface {
 }
 
 // sharedNetwork serves any number of loopback addresses with a few wildcard sockets.
-// UDP_GRO stays off, so that a forwarder pays for each datagram as it does with real clients.
 type sharedNetwork struct {
 	loop     *loop
 	sockets  []*sharedSocket
@@ -79,6 +78,7 @@ func newSharedNetwork(owner *loop, participants []*scenario.Participant) (*share
 	for range min(max(estimateCost(participants)/socketCost, minSocketCount), maxSocketCount) {
 		socket, err := listenUDP(udp.Options{
 			Address: netip.AddrPortFrom(netip.IPv4Unspecified(), 0), PacketInfo: true, Timestamps: true, BufferBytes: socketBufferBytes,
+			ReceivesSegmented: owner.generator.options.ReceivesSegmented,
 		})
 		if err != nil {
 			return nil, errors.Join(err, network.closeSockets())
@@ -154,7 +154,9 @@ func (n *sharedNetwork) appendMessages(now time.Duration, socket *sharedSocket, 
 				receiver = n.sessions[localAddress{message.Local.As4(), socket.port}]
 			}
 		}
-		n.received = append(n.received, receivedDatagram{payload: message.Payload, remote: message.Remote, receiver: receiver, sendTime: now - message.Age})
+		for payload := range message.ListDatagrams() {
+			n.received = append(n.received, receivedDatagram{payload: payload, remote: message.Remote, receiver: receiver, sendTime: now - message.Age})
+		}
 	}
 }
 

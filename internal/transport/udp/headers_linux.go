@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// controlBytes holds an IPv6 packet information message, a timestamp and an integer.
-const controlBytes = 96
+// controlBytes holds an IPv6 packet information message, a timestamp and two integers.
+const controlBytes = 128
 
 // messageHeader is the kernel's struct mmsghdr.
 type messageHeader struct {
@@ -100,6 +100,8 @@ type controlValues struct {
 	arrivalTime int64
 	// dropCount is the socket's cumulative count of overflows.
 	dropCount uint32
+	// segmentBytes is Message.SegmentBytes.
+	segmentBytes int
 }
 
 func (b *headerBatch) parseControl(index int) (values controlValues) {
@@ -112,6 +114,8 @@ func (b *headerBatch) parseControl(index int) (values controlValues) {
 			values.dropCount = binary.NativeEndian.Uint32(data)
 		case header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMPNS:
 			values.arrivalTime = (*unix.Timespec)(unsafe.Pointer(&data[0])).Nano()
+		case header.Level == unix.IPPROTO_UDP && header.Type == unix.UDP_GRO:
+			values.segmentBytes = int(binary.NativeEndian.Uint32(data))
 		case header.Level == unix.IPPROTO_IP && header.Type == unix.IP_PKTINFO:
 			values.local = netip.AddrFrom4([4]byte(data[8:]))
 		case header.Level == unix.IPPROTO_IPV6 && header.Type == unix.IPV6_PKTINFO:

@@ -4,12 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
+
+// segmentedBufferBytes holds any IP packet. Consecutive buffers of this size start in different sets of the CPU's caches.
+const segmentedBufferBytes = 1<<16 + 9*512
 
 // batchSocket implements Socket with recvmmsg and sendmmsg. Its descriptor is
 // not registered with Go's network poller, because a registered socket runs an
@@ -22,7 +26,7 @@ type batchSocket struct {
 	localAddress netip.AddrPort
 
 	incoming       headerBatch
-	receiveBuffers [BatchSize][MaxDatagramBytes]byte
+	receiveBuffers [][]byte
 	received       [BatchSize]Message
 	// usedHeaderCount is the number of incoming headers that the kernel overwrote in the last call.
 	usedHeaderCount int
@@ -44,6 +48,11 @@ func Listen(options Options) (Socket, error) {
 	}
 	socket := &batchSocket{ipv6: address.Addr().Is6(), usedHeaderCount: BatchSize}
 	socket.sendHeaders = func(headers []messageHeader) (int, unix.Errno) { return socket.callBatch(unix.SYS_SENDMMSG, headers) }
+	bufferBytes := MaxDatagramBytes
+	if options.ReceivesSegmented {
+		bufferBytes = segmentedBufferBytes
+	}
+	socket.receiveBuffers = slices.Collect(slices.Chunk(make([]byte, BatchSize*bufferBytes), bufferBytes))
 	family := unix.AF_INET
 	if socket.ipv6 {
 		family = unix.AF_INET6
@@ -83,6 +92,9 @@ func (s *batchSocket) setOptions(options Options) error {
 	if options.Timestamps {
 		err = errors.Join(err, setOption(unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1))
 	}
+	if options.ReceivesSegmented {
+		err = errors.Join(err, setOption(unix.IPPROTO_UDP, unix.UDP_GRO, 1))
+	}
 	if options.BufferBytes > 0 {
 		// The kernel clamps these to net.core.rmem_max and wmem_max.
 		err = errors.Join(err,
@@ -113,7 +125,7 @@ func (s *batchSocket) bindAddress(address netip.AddrPort) error {
 
 func (s *batchSocket) Receive() ([]Message, error) {
 	for index := range s.usedHeaderCount {
-		s.incoming.prepareReceive(index, s.receiveBuffers[index][:])
+		s.incoming.prepareReceive(index, s.receiveBuffers[index])
 	}
 	s.usedHeaderCount = 0
 	count, errno := s.callBatch(unix.SYS_RECVMMSG, s.incoming.headers[:])
@@ -140,10 +152,11 @@ func (s *batchSocket) Receive() ([]Message, error) {
 			age = 0
 		}
 		messages = append(messages, Message{
-			Payload: s.receiveBuffers[index][:header.length],
-			Remote:  s.incoming.parseAddress(index),
-			Local:   control.local,
-			Age:     age,
+			Payload:      s.receiveBuffers[index][:header.length],
+			Remote:       s.incoming.parseAddress(index),
+			Local:        control.local,
+			Age:          age,
+			SegmentBytes: control.segmentBytes,
 		})
 	}
 	return messages, nil

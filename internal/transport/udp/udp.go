@@ -5,6 +5,7 @@
 package udp
 
 import (
+	"iter"
 	"net/netip"
 	"time"
 )
@@ -20,7 +21,7 @@ const (
 	BatchSize = 64
 )
 
-// Message is one datagram or, when sending with SegmentBytes, several to one destination.
+// Message is one datagram or, with SegmentBytes, several between the same addresses.
 type Message struct {
 	Payload []byte
 	// Remote is the destination on send and the origin on receive. It is never IPv4-mapped.
@@ -30,7 +31,7 @@ type Message struct {
 	Local netip.Addr
 	// Age is how long a received datagram waited in the kernel, if Options.Timestamps is set.
 	Age time.Duration
-	// SegmentBytes, if positive, splits Payload on send into datagrams of this
+	// SegmentBytes, if positive, splits Payload into datagrams of this
 	// size; the last one may be shorter.
 	SegmentBytes int
 }
@@ -44,6 +45,8 @@ type Options struct {
 	PacketInfo bool
 	// Timestamps fills Message.Age on Linux, so that polling does not distort arrival times.
 	Timestamps bool
+	// ReceivesSegmented lets Receive return segmented messages on Linux (UDP_GRO). It needs 4 MB of buffers.
+	ReceivesSegmented bool
 	// BufferBytes sizes the kernel's receive and send buffers. Zero keeps the system default.
 	BufferBytes int
 	// DisableSegmentation sends every datagram on its own, for kernels and
@@ -55,7 +58,7 @@ type Options struct {
 // and Send to one goroutine, which may be the same. Wake, Statistics and
 // LocalAddress are safe from any goroutine. Call Close after all other calls have returned.
 type Socket interface {
-	// Receive returns up to BatchSize queued datagrams, or none. The caller may
+	// Receive returns up to BatchSize queued messages, or none. The caller may
 	// modify them; they are valid until the next call.
 	Receive() ([]Message, error)
 	// Send transmits messages in order and returns how many the kernel accepted.
@@ -84,14 +87,23 @@ type Statistics struct {
 	SendDropCount uint64
 }
 
+// ListDatagrams returns the segments of Payload, or all of it.
+func (m *Message) ListDatagrams() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		remainder, size := m.Payload, m.SegmentBytes
+		for ; size > 0 && len(remainder) > size; remainder = remainder[size:] {
+			if !yield(remainder[:size:size]) {
+				return
+			}
+		}
+		yield(remainder)
+	}
+}
+
 // appendSegments appends one unsegmented Message for each datagram of message.
 func appendSegments(messages []Message, message Message) []Message {
-	remainder, size := message.Payload, message.SegmentBytes
-	message.SegmentBytes = 0
-	for size > 0 && len(remainder) > size {
-		message.Payload, remainder = remainder[:size], remainder[size:]
-		messages = append(messages, message)
+	for payload := range message.ListDatagrams() {
+		messages = append(messages, Message{Payload: payload, Remote: message.Remote, Local: message.Local})
 	}
-	message.Payload = remainder
-	return append(messages, message)
+	return messages
 }
