@@ -60,6 +60,8 @@ type chatRelay struct {
 type chatRequest struct {
 	client    *Client
 	requestID uint64
+	// version is that of the commit, once it has applied.
+	version uint64
 }
 
 func newChatRelay(services *Services, stored *roster.Roster) *chatRelay {
@@ -71,7 +73,7 @@ func (c *chatRelay) submit(now time.Duration, client *Client, message *Message) 
 	if client.claims.Role != signaling.RoleTeacher && !c.allowMessage(message.Chat) {
 		return errChatBusy
 	}
-	err := c.roster.Submit(now, &roster.Request{Origin: client.origin, ID: message.RequestID, Chat: message.Chat, Tag: chatRequest{client, message.RequestID}})
+	err := c.roster.Submit(now, &roster.Request{Origin: client.origin, ID: message.RequestID, Chat: message.Chat, Tag: chatRequest{client: client, requestID: message.RequestID}})
 	if err == nil {
 		c.setCommitCount(c.commitCount + 1)
 	}
@@ -88,9 +90,9 @@ func (c *chatRelay) allowMessage(chat *signaling.Chat) bool {
 	return c.byteLimiter.AllowN(now, byteCount) || shared.byteLimiter.AllowN(now, byteCount)
 }
 
-func (c *chatRelay) finishRequest(request chatRequest, isCommitted bool) {
+func (c *chatRelay) finishRequest(request chatRequest, outcome roster.Outcome) {
 	c.setCommitCount(c.commitCount - 1)
-	if isCommitted {
+	if request.version = outcome.Version; outcome.Err == nil {
 		c.committed = append(c.committed, request)
 	}
 }
@@ -116,7 +118,7 @@ func (c *chatRelay) takeUnsent() []*signaling.ServerMessage {
 
 func (c *chatRelay) sendAcknowledgements() {
 	for _, request := range c.committed {
-		request.client.send(&signaling.ServerMessage{RequestID: request.requestID, Acknowledgement: &signaling.Acknowledgement{RosterVersion: request.client.sentVersion}})
+		request.client.send(&signaling.ServerMessage{RequestID: request.requestID, Acknowledgement: &signaling.Acknowledgement{RosterVersion: request.version}})
 	}
 	c.committed = nil
 }

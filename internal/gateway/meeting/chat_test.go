@@ -187,3 +187,18 @@ func TestMeetingKeepsItsOwnChatBudgetWhenOthersUseUpTheGateways(t *testing.T) {
 		student.sendChat(text)
 	})
 }
+
+func TestChatThatSharesCommitWithLeaveIsAcknowledgedAtItsVersion(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		teacher, student := c.addTeacher(), c.addStudent("a")
+		// Both requests of the student wait for the teacher's commit.
+		teacher.upstream.Deliver(encodeRequest(signaling.ClientMessage{RequestID: 10, Change: &signaling.Change{Hand: new(true)}}))
+		c.advance(commitLatency / 2)
+		student.upstream.Deliver(encodeRequest(signaling.ClientMessage{RequestID: 10, Chat: &signaling.Chat{Text: "goodbye"}}))
+		student.upstream.Deliver(encodeRequest(signaling.ClientMessage{RequestID: 11, Leave: &signaling.Empty{}}))
+		c.advance(time.Second)
+		state, _ := c.store.ReadState()
+		answer := student.findLast(func(message *signaling.ServerMessage) bool { return message.RequestID == 10 })
+		require.Equal(t, state.Chat[0].Version, answer.Acknowledgement.RosterVersion)
+	})
+}

@@ -134,7 +134,7 @@ func (m *Meeting) deliverOutcomes(outcomes []roster.Outcome) {
 				tag.client.send(&signaling.ServerMessage{RequestID: request.ID, Acknowledgement: &signaling.Acknowledgement{RosterVersion: outcome.Version}})
 			}
 		case chatRequest:
-			if m.chat.finishRequest(tag, outcome.Err == nil); outcome.Err != nil {
+			if m.chat.finishRequest(tag, outcome); outcome.Err != nil {
 				m.sendError(tag.client, request.ID, outcome.Err)
 			} else {
 				m.broadcast.isPending = true
