@@ -59,7 +59,15 @@ meeting_groups:
 - {name: tutoring_8, meeting_count: 4000, size: [2, 2, 2], publisher_share: 0.001, layout_shares: {speaker_only: 1}, arrival_cdf: [[32400, 0], [32490, 1]], departure_unit: meeting, departure_cdf: [[35100, 0], [35400, 1]]}
 - {name: lectures_8, meeting_count: 100, size: [60, 150, 450], publisher_share: 0.001, layout_shares: {speaker_only: 1}, arrival_cdf: [[32400, 0], [32490, 1]], departure_unit: meeting, departure_cdf: [[35100, 0], [35400, 1]]}
 - {name: assemblies_8, meeting_count: 8, size: [500, 2400, 3000], declared_size: 2500, publisher_share: 0.0001, layout_shares: {speaker_only: 1}, arrival_cdf: [[32400, 0], [32490, 1]], departure_unit: meeting, departure_cdf: [[35100, 0], [35400, 1]]}
-churn: {abrupt_leave_share: 0.3}
+# Per 45 minutes: 8 microphone toggles, 2 camera toggles, 4 hand toggles, 4 chat messages and 2 moderations.
+churn:
+  abrupt_leave_share: 0.3
+  microphone_toggles_per_participant_minute: 0.178
+  camera_toggles_per_participant_minute: 0.044
+  hand_toggles_per_participant_minute: 0.089
+  chat_messages_per_participant_minute: 0.089
+  moderations_per_participant_minute: 0.044
+  change_after_join_share: 1
 faults:
 - {at_s: 3640, type: kill, target: forwarder_with_most_viewers, restart_after_s: 60}
 - {at_s: 7235, type: kill, target: global_controller_leader, restart_after_s: 60}

@@ -51,7 +51,7 @@ func (c *Checker) checkAnswers(session *history.Session) {
 }
 
 // checkEvictions runs the part of check 2 that the store's log cannot show: an evicted client closes its
-// connection, so its later expiry looks legitimate. No scenario has a moderator or two sessions of one
+// connection, so its later expiry looks legitimate. No scenario has a removal or two sessions of one
 // participant at once, so only an outage of the session's own link permits an eviction.
 func (c *Checker) checkEvictions(session *history.Session) {
 	for _, eviction := range session.Evictions {

@@ -89,11 +89,13 @@ type Checker struct {
 	// capacityRefusals are the attempts that were refused for capacity.
 	capacityRefusals []capacityRefusal
 	coverage         coverage
+	// commitCounts has the roster commits, and changeCounts the acknowledged changes, moderations and chat messages.
+	commitCounts, changeCounts countsBySecond
 }
 
 // New returns a checker of the run that scorer describes.
 func New(scorer *score.Scorer) *Checker {
-	c := &Checker{scorer: scorer, tolerance: scorer.Manifest.ClockTolerance}
+	c := &Checker{scorer: scorer, tolerance: scorer.Manifest.ClockTolerance, commitCounts: countsBySecond{}, changeCounts: countsBySecond{}}
 	for index, promise := range promises {
 		c.Results[index] = Result{Check: Check(index + 1), Promise: promise, TypeCounts: map[string]int{}}
 	}
@@ -121,6 +123,7 @@ func (c *Checker) CheckRun(summary *score.Summary) {
 	c.checkBaseLayers(summary)
 	c.checkDownshifts(summary)
 	c.checkOverflow(summary)
+	c.addThroughputMetrics(summary)
 	summary.Metrics["overload_base_layer_freeze_count"] = float64(c.getResult(CheckBaseLayer).ViolationCount)
 	for index := range c.Results {
 		result := &c.Results[index]
@@ -145,6 +148,8 @@ func (c *Checker) Merge(other *Checker) {
 	}
 	c.capacityRefusals = append(c.capacityRefusals, other.capacityRefusals...)
 	c.coverage.merge(other.coverage)
+	c.commitCounts.addCounts(other.commitCounts)
+	c.changeCounts.addCounts(other.changeCounts)
 }
 
 func (c *Checker) getResult(check Check) *Result { return &c.Results[check-1] }

@@ -16,59 +16,25 @@ import (
 // before its removal did not expire, whatever it noticed afterwards.
 const minDisconnection = time.Second
 
-// request is one roster request with all its attempts.
-type request struct {
-	session   *history.Session
-	operation history.Operation
-	id        uint64
-	state     signaling.MemberState
-	start     time.Duration
-	// mayApply is false if every attempt was refused.
-	mayApply bool
-	// acknowledgement is nil if no attempt was acknowledged.
-	acknowledgement *history.Attempt
-}
-
-// listRequests groups a session's roster attempts by request, in the order of sending.
-func listRequests(session *history.Session) []*request {
-	var requests []*request
-	for index, attempt := range session.Attempts {
-		if attempt.Operation > history.OperationChange {
-			continue
-		}
-		position := slices.IndexFunc(requests, func(r *request) bool { return r.id == attempt.RequestID && r.operation == attempt.Operation })
-		if position < 0 {
-			position = len(requests)
-			requests = append(requests, &request{session: session, operation: attempt.Operation, id: attempt.RequestID, state: attempt.State, start: attempt.Start})
-		}
-		r := requests[position]
-		r.mayApply = r.mayApply || score.MayApply(attempt)
-		if attempt.Outcome == history.OutcomeAcknowledged && r.acknowledgement == nil {
-			r.acknowledgement = &session.Attempts[index]
-		}
-	}
-	return requests
-}
-
 // checkRosters runs checks 1 to 3. The store's versions give a total order of the writes, so
-// linearizability needs no search: every stored change must be the effect of exactly one request,
+// linearizability needs no search: every stored change must be the effect of its own requests,
 // every acknowledged request must have its effect, and the order must respect real time.
 func (c *Checker) checkRosters(meeting *history.Meeting, tally *score.Tally) {
 	log, sightings := c.replayRosters(meeting), listSightings(meeting)
 	hasLog := !c.scorer.Manifest.IsExternalCluster
+	grouped := groupRequests(meeting)
+	c.countObservations(CheckAcknowledgement, len(grouped.all))
 	for _, member := range meeting.Members {
-		var requests []*request
-		for _, session := range member.Sessions {
-			requests = append(requests, listRequests(meeting.FindSession(session.ID))...)
-		}
-		c.countObservations(CheckAcknowledgement, len(requests))
+		id := member.GetIdentity()
+		requests := grouped.byParticipant[id]
 		if !hasLog {
-			c.checkAcknowledgedOrder(requests, sightings)
+			c.checkAcknowledgedOrder(requests.own, sightings)
 			continue
 		}
-		c.checkAcknowledgedEffects(member.GetIdentity(), requests, log)
-		c.explainChanges(meeting, requests, log.changes[member.GetIdentity()], sightings)
-		delete(log.changes, member.GetIdentity())
+		c.checkAcknowledgedEffects(id, requests, log)
+		c.checkAcknowledgedModerations(id, requests, log)
+		c.explainChanges(meeting, requests, log.changes[id], sightings)
+		delete(log.changes, id)
 	}
 	for id, changes := range log.changes {
 		if c.scorer.Manifest.BrowserCount > 0 && strings.HasPrefix(id, history.BrowserIDPrefix) {
@@ -78,63 +44,85 @@ func (c *Checker) checkRosters(meeting *history.Meeting, tally *score.Tally) {
 	}
 	c.checkViews(meeting, log, hasLog)
 	c.checkConvergence(meeting, listWrites(meeting, log, sightings), tally)
+	c.checkChat(meeting, grouped.chat, sightings, hasLog)
+	c.measureWrites(meeting, grouped.all, tally)
 }
 
-// checkAcknowledgedEffects checks that the store holds each acknowledged request at its version.
-func (c *Checker) checkAcknowledgedEffects(id string, requests []*request, log *rosterLog) {
+// checkAcknowledgedEffects checks that the store holds each acknowledged request of the participant with id at its version.
+func (c *Checker) checkAcknowledgedEffects(id string, requests participantRequests, log *rosterLog) {
 	var memberIndex uint32
-	for _, r := range requests {
-		if r.acknowledgement == nil {
-			continue
-		}
-		version, subject, name := r.acknowledgement.RosterVersion, describeSession(r.session.ID), r.operation
-		if r.operation == history.OperationJoin {
+	for _, r := range requests.own {
+		if r.Operation == history.OperationJoin && r.acknowledgement != nil {
 			memberIndex = r.acknowledgement.MemberIndex
 		}
-		if version > log.getLatestVersion() {
-			c.reportViolation(CheckDurability, r.acknowledgement.End, subject, "the %s was acknowledged at roster version %d, but the store's last version is %d", name, version, log.getLatestVersion())
-			continue
-		}
-		if len(log.versions) > 0 {
-			if _, _, isKnown := log.findDigest(version); !isKnown {
-				continue
-			}
-		}
-		member := log.findMember(id, version)
-		isPresent := member.ID != "" && member.Index == memberIndex
-		if isPresent == (r.operation == history.OperationLeave) || isPresent && member.MemberState != r.state {
-			c.reportViolation(CheckAcknowledgement, r.acknowledgement.End, subject, "the %s was acknowledged at roster version %d, at which the store has the entry %+v", name, version, member)
+		entry, isKnown := c.findAcknowledgedEntry(id, r, log)
+		isPresent := entry.ID != "" && entry.Index == memberIndex
+		if isKnown && (isPresent == (r.Operation == history.OperationLeave) || isPresent && !c.hasEffect(r, entry, requests.moderations)) {
+			c.reportMissingEffect(r, entry)
 		}
 	}
 }
 
-// explainChanges matches each stored change of one participant with a request. A request explains
-// one change at most, and only after the requests that were sent before it.
-func (c *Checker) explainChanges(meeting *history.Meeting, requests []*request, changes []memberChange, sightings sightingList) {
+// findAcknowledgedEntry returns the entry of id at the version of r's acknowledgement, which the store must have reached.
+// isKnown is false without an acknowledgement, and if the log lacks that version.
+func (c *Checker) findAcknowledgedEntry(id string, r *request, log *rosterLog) (entry signaling.Member, isKnown bool) {
+	if r.acknowledgement == nil {
+		return entry, false
+	}
+	version := r.acknowledgement.RosterVersion
+	if version > log.getLatestVersion() {
+		c.reportViolation(CheckDurability, r.acknowledgement.End, describeSession(r.session.ID), "the %s was acknowledged at roster version %d, but the store's last version is %d", r.Operation, version, log.getLatestVersion())
+		return entry, false
+	}
+	if isKnown = len(log.versions) == 0; !isKnown {
+		_, _, isKnown = log.findDigest(version)
+	}
+	return log.findMember(id, version), isKnown
+}
+
+func (c *Checker) reportMissingEffect(r *request, entry signaling.Member) {
+	c.reportViolation(CheckAcknowledgement, r.acknowledgement.End, describeSession(r.session.ID), "the %s was acknowledged at roster version %d, at which the store has the entry %+v", r.Operation, r.acknowledgement.RosterVersion, entry)
+}
+
+// explainChanges matches each stored change of one participant with its requests. A request explains
+// one change at most, and only after the requests that its sender sent before it.
+func (c *Checker) explainChanges(meeting *history.Meeting, requests participantRequests, changes []memberChange, sightings sightingList) {
 	// owner is the session that the participant's entry belongs to.
 	var owner *history.Session
 	remaining := requests
 	for _, change := range changes {
-		operation := history.OperationChange
-		if change.after.ID == "" {
-			operation = history.OperationLeave
-		} else if change.after.Index != change.before.Index {
-			operation = history.OperationJoin
+		if change.after.Microphone && change.after.Permission == signaling.PermissionMuted {
+			c.reportViolation(CheckAcknowledgement, change.at, describeMeeting(meeting), "roster version %d has the microphone of the muted member %s on", change.version, change.after.ID)
 		}
-		isCandidate := func(r *request) bool {
-			return r.operation == operation && r.start <= change.at+c.tolerance && r.canCause(change, owner)
+		operation := change.getOperation()
+		isCandidate := func(r *request) bool { return r.Start <= change.at+c.tolerance && r.canCause(change, owner) }
+		var own, moderation *request
+		if operation == history.OperationChange {
+			own, moderation = explainUpdate(change, remaining, owner, change.at+c.tolerance)
+		} else if index := findCause(remaining.own, isCandidate); index >= 0 {
+			own, owner = remaining.own[index], remaining.own[index].session
 		}
-		if index := findCause(remaining, isCandidate); index >= 0 {
-			r := remaining[index]
-			owner, remaining = r.session, remaining[index+1:]
-			if seen := sightings.findHighestBefore(r.start - c.tolerance); seen >= change.version {
-				c.reportViolation(CheckAcknowledgement, r.start, describeSession(r.session.ID), "not linearizable: the %s took effect at roster version %d, but version %d was seen before it was sent", operation, change.version, seen)
-			}
-		} else if operation == history.OperationLeave {
+		switch {
+		case own != nil || moderation != nil:
+			remaining = participantRequests{listSuccessors(remaining.own, own), listSuccessors(remaining.moderations, moderation)}
+			c.checkRealTimeOrder(own, change.version, sightings)
+			c.checkRealTimeOrder(moderation, change.version, sightings)
+		case operation == history.OperationLeave:
 			c.checkExpiry(owner, change)
-		} else if !change.followsGap {
-			c.reportViolation(CheckAcknowledgement, change.at, describeMeeting(meeting), "roster version %d applies a %s of member %s %s", change.version, operation, change.after.ID, describeMissingCause(requests, isCandidate))
+		case !change.followsGap:
+			cause := describeMissingCause(slices.Concat(requests.own, requests.moderations), isCandidate)
+			c.reportViolation(CheckAcknowledgement, change.at, describeMeeting(meeting), "roster version %d applies a %s of member %s %s", change.version, operation, change.after.ID, cause)
 		}
+	}
+}
+
+// checkRealTimeOrder checks that nobody saw version, at which r took effect, before r was sent. r may be nil.
+func (c *Checker) checkRealTimeOrder(r *request, version uint64, sightings sightingList) {
+	if r == nil {
+		return
+	}
+	if seen := sightings.findHighestBefore(r.Start - c.tolerance); seen >= version {
+		c.reportViolation(CheckAcknowledgement, r.Start, describeSession(r.session.ID), "not linearizable: the %s took effect at roster version %d, but version %d was seen before it was sent", r.Operation, version, seen)
 	}
 }
 
@@ -142,7 +130,7 @@ func (c *Checker) explainChanges(meeting *history.Meeting, requests []*request, 
 // takes precedence, because it is known to have been applied.
 func findCause(requests []*request, isCandidate func(*request) bool) int {
 	if index := slices.IndexFunc(requests, func(r *request) bool {
-		return r.operation == history.OperationJoin && r.acknowledgement != nil && isCandidate(r)
+		return r.Operation == history.OperationJoin && r.acknowledgement != nil && isCandidate(r)
 	}); index >= 0 {
 		return index
 	}
@@ -151,11 +139,15 @@ func findCause(requests []*request, isCandidate func(*request) bool) int {
 
 // canCause reports whether the request has the content of change, and no acknowledgement against it.
 func (r *request) canCause(change memberChange, owner *history.Session) bool {
-	if r.operation == history.OperationJoin {
-		return r.acknowledgement == nil || r.acknowledgement.MemberIndex == change.after.Index
+	operation := change.getOperation()
+	if operation == history.OperationJoin {
+		return r.Operation == operation && (r.acknowledgement == nil || r.acknowledgement.MemberIndex == change.after.Index)
 	}
 	isInTime := r.acknowledgement == nil || r.acknowledgement.RosterVersion >= change.version || change.followsGap
-	return r.session == owner && isInTime && (r.operation == history.OperationLeave || r.state == change.after.MemberState)
+	if operation == history.OperationLeave {
+		return isInTime && r.Operation == operation && r.session == owner
+	}
+	return isInTime && r.canUpdateEntryOf(owner) && change.isResultOf(r, nil)
 }
 
 func describeMissingCause(requests []*request, isCandidate func(*request) bool) string {
@@ -194,8 +186,8 @@ func (c *Checker) checkExpiry(owner *history.Session, change memberChange) {
 // always changes the roster, so its version must exceed every version seen before it was sent.
 func (c *Checker) checkAcknowledgedOrder(requests []*request, sightings sightingList) {
 	for _, r := range requests {
-		if seen := sightings.findHighestBefore(r.start - c.tolerance); r.operation == history.OperationJoin && r.acknowledgement != nil && seen >= r.acknowledgement.RosterVersion {
-			c.reportViolation(CheckAcknowledgement, r.start, describeSession(r.session.ID), "not linearizable: the join was acknowledged at roster version %d, but version %d was seen before it was sent", r.acknowledgement.RosterVersion, seen)
+		if seen := sightings.findHighestBefore(r.Start - c.tolerance); r.Operation == history.OperationJoin && r.acknowledgement != nil && seen >= r.acknowledgement.RosterVersion {
+			c.reportViolation(CheckAcknowledgement, r.Start, describeSession(r.session.ID), "not linearizable: the join was acknowledged at roster version %d, but version %d was seen before it was sent", r.acknowledgement.RosterVersion, seen)
 		}
 	}
 }

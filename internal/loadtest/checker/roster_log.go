@@ -39,6 +39,17 @@ type memberChange struct {
 	followsGap    bool
 }
 
+// getOperation returns OperationLeave, OperationJoin or, for any update of a present member, OperationChange.
+func (c *memberChange) getOperation() history.Operation {
+	switch {
+	case c.after.ID == "":
+		return history.OperationLeave
+	case c.after.Index != c.before.Index:
+		return history.OperationJoin
+	}
+	return history.OperationChange
+}
+
 // replayRosters replays the store's log in the order of observation. A committed version never
 // changes and never disappears, so a record that contradicts an earlier one is lost data.
 func (c *Checker) replayRosters(meeting *history.Meeting) *rosterLog {

@@ -13,7 +13,7 @@ import (
 // attemptLog records the attempts of a session's requests, and drops the planned acknowledgements.
 type attemptLog struct {
 	openAttempts []history.Attempt
-	// requestedState is the member's state once the latest roster request is applied.
+	// requestedState has the microphone of the join, and the camera and the screen of the latest request.
 	requestedState     signaling.MemberState
 	rosterRequestCount int
 	// droppedRequestID is the request whose next acknowledgement is discarded, or 0.
@@ -22,35 +22,43 @@ type attemptLog struct {
 	droppedAttempt history.Attempt
 }
 
-func getOperation(request *signaling.ClientMessage) history.Operation {
-	switch {
+// describeRequest returns the operation and the arguments of request. Each change of the generator has one field.
+func (s *session) describeRequest(request *signaling.ClientMessage) history.Attempt {
+	switch change := request.Change; {
 	case request.Join != nil && request.Join.Resume:
-		return history.OperationResume
+		return history.Attempt{Operation: history.OperationResume}
 	case request.Join != nil:
-		return history.OperationJoin
+		return history.Attempt{Operation: history.OperationJoin, State: s.requestedState}
 	case request.Leave != nil:
-		return history.OperationLeave
-	case request.Change != nil:
-		return history.OperationChange
+		return history.Attempt{Operation: history.OperationLeave}
+	case request.Moderate != nil:
+		return history.Attempt{Operation: history.OperationModerate, Action: request.Moderate.Action, TargetID: request.Moderate.ParticipantID}
+	case request.Chat != nil:
+		return history.Attempt{Operation: history.OperationChat, ChatDigest: history.HashChat(s.plan.Participant.GetIdentity(), request.Chat.Text)}
+	case change == nil:
+		return history.Attempt{Operation: history.OperationRehome}
+	case change.Microphone != nil:
+		return history.Attempt{Operation: history.OperationMicrophone, IsOn: *change.Microphone}
+	case change.Hand != nil:
+		return history.Attempt{Operation: history.OperationHand, IsOn: *change.Hand}
+	case change.Camera != nil:
+		s.requestedState.Camera = *change.Camera
+	case change.Screen != nil:
+		s.requestedState.Screen = *change.Screen
 	}
-	return history.OperationRehome
+	return history.Attempt{Operation: history.OperationChange, State: s.requestedState}
 }
 
 func (s *session) observeAttemptStart(now time.Duration, started client.AttemptStartedEvent) {
-	request, operation := started.Request, getOperation(started.Request)
-	if operation <= history.OperationChange && started.Attempt == 1 {
+	attempt := s.describeRequest(started.Request)
+	attempt.RequestID, attempt.Start = started.Request.RequestID, now
+	if attempt.Operation.IsWrite() && started.Attempt == 1 {
 		if s.plan.DropsAcknowledgement(s.rosterRequestCount) {
-			s.droppedRequestID = request.RequestID
+			s.droppedRequestID = attempt.RequestID
 		}
 		s.rosterRequestCount++
 	}
-	if request.Change != nil && request.Change.Camera != nil {
-		s.requestedState.Camera = *request.Change.Camera
-	}
-	if request.Change != nil && request.Change.Screen != nil {
-		s.requestedState.Screen = *request.Change.Screen
-	}
-	s.openAttempts = append(s.openAttempts, history.Attempt{Operation: operation, RequestID: request.RequestID, Start: now, State: s.requestedState})
+	s.openAttempts = append(s.openAttempts, attempt)
 }
 
 // takeAttempt removes and returns the open attempt of a request.
@@ -65,6 +73,9 @@ func (s *session) takeAttempt(requestID uint64) (attempt history.Attempt, isOpen
 }
 
 func (s *session) observeAttemptEnd(now time.Duration, ended client.AttemptEndedEvent) {
+	if ended.Final {
+		s.churn.finishRequest(ended.Request.RequestID)
+	}
 	attempt, isOpen := s.takeAttempt(ended.Request.RequestID)
 	if !isOpen {
 		// dropAcknowledgement has recorded the attempt, but the answer to an earlier one can still complete it.

@@ -44,6 +44,10 @@ func (s *session) ObserveEvent(now time.Duration, observed client.Event) {
 		s.writeRecord(&history.Connection{At: now})
 	case client.RosterEvent:
 		s.observeRoster(now, observed)
+	case client.ChatEvent:
+		s.writeRecord(&history.ChatView{At: now, Digest: history.HashChat(observed.ParticipantID, observed.Text)})
+	case client.ChatGapEvent:
+		s.writeRecord(&history.ChatView{At: now})
 	case client.AssignmentEvent:
 		s.observeAssignment(now, observed.Assignment)
 	case client.ReservationEvent:

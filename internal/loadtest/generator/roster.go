@@ -18,6 +18,8 @@ type rosterView struct {
 	// browserHashes has those of the browsers, by ID.
 	browserHashes map[string]uint64
 	digest        uint64
+	// ownEntry is the entry of the session's participant.
+	ownEntry signaling.Member
 	// cameras has the members whose camera is on.
 	cameras map[*scenario.Participant]cameraSource
 	// sourceSessions maps the member index of every publisher so far to its session.
@@ -84,6 +86,9 @@ func (s *session) replaceMember(id string, member *signaling.Member) (isPublishe
 	}
 	s.digest += hash - s.memberHashes[participant.MemberIndex]
 	s.memberHashes[participant.MemberIndex] = hash
+	if participant == s.plan.Participant && member != nil {
+		s.ownEntry = *member
+	}
 	if len(participant.Camera) == 0 && !participant.IsHost() && !participant.IsNoisy {
 		return false
 	}

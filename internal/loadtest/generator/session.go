@@ -45,6 +45,7 @@ type session struct {
 	connectionID, backupID client.ConnectionID
 	// deferredCount is the number of the session's entries in loop.deferredTasks.
 	deferredCount int
+	churn         rosterChurn
 	publisher
 	observations
 }
@@ -97,6 +98,7 @@ func startSession(owner *loop, planned *scenario.Session) (err error) {
 	s.scheduleAddressChanges()
 	s.startPublisher()
 	s.startViewer()
+	s.startRosterChurn()
 	if planned.End < owner.plan.Scenario.Duration {
 		s.scheduleTask(planned.End, s.leaveMeeting)
 	}

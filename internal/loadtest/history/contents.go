@@ -9,6 +9,7 @@ type Session struct {
 	Connections         []Connection
 	Evictions           []Eviction
 	RosterViews         []RosterView
+	ChatViews           []ChatView
 	AssignmentViews     []AssignmentView
 	OpenedTransports    []TransportOpened
 	ClosedTransports    []TransportClosed
@@ -40,6 +41,7 @@ type Meeting struct {
 	Sessions    []*Session
 	Assignments []StoredAssignment
 	Rosters     []StoredRoster
+	Chat        []StoredChat
 }
 
 // Run holds the records that belong to no meeting.

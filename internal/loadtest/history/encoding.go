@@ -51,6 +51,8 @@ const (
 	kindScreenPicture
 	kindSentBytes
 	kindUplinkTransmission
+	kindChatView
+	kindStoredChat
 	kindCount
 )
 
@@ -88,6 +90,8 @@ var recordConstructors = [kindCount]func() record{
 	kindScreenPicture:      func() record { return new(ScreenPicture) },
 	kindSentBytes:          func() record { return new(SentBytes) },
 	kindUplinkTransmission: func() record { return new(UplinkTransmission) },
+	kindChatView:           func() record { return new(ChatView) },
+	kindStoredChat:         func() record { return new(StoredChat) },
 }
 
 func (*Attempt) getKind() recordKind            { return kindAttempt }
@@ -134,7 +138,12 @@ func (r *Attempt) codeFields(c *codec) {
 	codeInteger(c, &r.RedirectCount)
 	codeInteger(c, &r.RosterVersion)
 	codeInteger(c, &r.MemberIndex)
-	codeMemberState(c, &r.State)
+	hasArguments := r.Action != "" || r.ChatDigest != 0
+	if c.codeFlags(&r.State.Microphone, &r.State.Camera, &r.State.Screen, &r.IsOn, &hasArguments); hasArguments {
+		codeString(c, &r.Action)
+		codeString(c, &r.TargetID)
+		codeInteger(c, &r.ChatDigest)
+	}
 }
 
 func (r *Connection) codeFields(c *codec) {
@@ -398,11 +407,7 @@ func codeMember(c *codec, member *signaling.Member) {
 	codeInteger(c, &member.Index)
 	codeString(c, &member.Name)
 	codeString(c, &member.Role)
-	codeMemberState(c, &member.MemberState)
+	c.codeFlags(&member.Microphone, &member.Camera, &member.Screen, &member.AskedToSpeak, &member.Spotlighted)
 	codeString(c, &member.Permission)
 	codeInteger(c, &member.HandOrder)
-}
-
-func codeMemberState(c *codec, state *signaling.MemberState) {
-	c.codeFlags(&state.Microphone, &state.Camera, &state.Screen)
 }

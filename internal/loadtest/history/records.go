@@ -32,20 +32,28 @@ type MeetingRecord interface {
 // Operation is the kind of a signaling request.
 type Operation uint8
 
-// The operations. Only the first three change the roster.
+// The operations.
 const (
 	OperationJoin Operation = iota
 	OperationLeave
+	// OperationChange switches the camera or the screen.
 	OperationChange
 	// OperationResume is a join with resume set, on a new WebSocket.
 	OperationResume
 	// OperationRehome is an offer for a replacement transport.
 	OperationRehome
+	OperationMicrophone
+	OperationHand
+	OperationModerate
+	OperationChat
 )
+
+// IsWrite reports whether the operation's acknowledgement promises a commit.
+func (o Operation) IsWrite() bool { return o != OperationResume && o != OperationRehome }
 
 // String returns the name of the operation.
 func (o Operation) String() string {
-	return getName(int(o), "join", "leave", "change", "resume", "re-homing offer")
+	return getName(int(o), "join", "leave", "change", "resume", "re-homing offer", "microphone change", "hand change", "moderation", "chat message")
 }
 
 func getName(index int, names ...string) string {
@@ -88,8 +96,15 @@ type Attempt struct {
 	// RosterVersion and, for a join, MemberIndex come from the acknowledgement.
 	RosterVersion uint64
 	MemberIndex   uint32
-	// State is the member's whole state once the join or change is applied.
+	// State has the sources of OperationJoin, and the camera and the screen after OperationChange.
 	State signaling.MemberState
+	// IsOn is the value of OperationMicrophone and OperationHand.
+	IsOn bool
+	// Action and TargetID, a participant ID, are set for OperationModerate.
+	Action   signaling.Action
+	TargetID string
+	// ChatDigest is the result of HashChat for OperationChat.
+	ChatDigest uint64
 }
 
 // Connection records that a WebSocket's join or resume was acknowledged, or that it ended.

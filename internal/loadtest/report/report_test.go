@@ -72,6 +72,7 @@ func synthesizeEventfulRun(t *testing.T) *historytest.Fixture {
 	t.Helper()
 	f := historytest.Synthesize(t, strings.NewReplacer("meeting_count: 1", "meeting_count: 6", "name: class\n", "name: a <b>class</b>\n").Replace(historytest.Class)+`
 events: [{at_s: 15, type: promote_viewer_to_speaker}, {at_s: 12, type: share_screen, duration_s: 2.5}]
+churn: {surge_s: [1, 10], surge_factor: 2}
 fault_exclusion_ms: 900
 faults: [{at_s: 36, type: kill, target: forwarder_with_most_viewers}]
 link_changes:
@@ -88,6 +89,7 @@ link_changes:
 	moved.AssignmentViews[0].Forwarders = []history.Forwarder{historytest.FirstForwarder, historytest.SecondForwarder}
 	moved.OpenedTransports = append(moved.OpenedTransports, history.TransportOpened{At: 12 * time.Second, TransportID: 2, Forwarder: historytest.SecondForwarder.Incarnation, IsPlanned: true})
 	f.GetSession(35).Attempts[0].Outcome = history.OutcomeRefused
+	moved.Attempts = append(moved.Attempts, history.Attempt{Operation: history.OperationModerate}, history.Attempt{Operation: history.OperationChat})
 	f.GetSession(35).SentBytes.MediaBytes = 1000
 	f.GetSession(5).LinkSamples = []history.LinkSample{{Interval: historytest.MakePeriod(5, 6), Uplink: history.LinkCounters{OfferedPacketCount: 20}}}
 	f.Manifest.BrowserCount = 2

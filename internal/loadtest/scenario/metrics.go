@@ -48,8 +48,8 @@ var scalarMetrics = []string{
 
 // ListMetricNames returns the name of every metric that a pass criterion may bound, sorted.
 func ListMetricNames() []string {
-	names := slices.Concat(scalarMetrics, PopulationMetrics)
-	for unit, distributions := range map[string][]string{"_ms": durationDistributions, "": countDistributions} {
+	names := slices.Concat(scalarMetrics, rosterMetrics, PopulationMetrics)
+	for unit, distributions := range map[string][]string{"_ms": slices.Concat(durationDistributions, rosterDistributions), "": countDistributions} {
 		for _, name := range distributions {
 			names = append(names, name+unit)
 			for _, percentile := range Percentiles {

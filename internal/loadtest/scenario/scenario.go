@@ -206,6 +206,8 @@ type MeetingGroup struct {
 	NoisyMicrophoneShare float64 `key:"noisy_microphone_share,share"`
 	// HostRateFactor multiplies the rates of the host's camera. It is 0 if the scenario omits it.
 	HostRateFactor float64 `key:"host_rate_factor,positive"`
+	// RosterChurnFactor multiplies the rates of RosterChurn. Nil means 1.
+	RosterChurnFactor *float64 `key:"roster_churn_factor"`
 }
 
 // Churn holds the rates of the Poisson processes that run during a meeting. A zero disables one.
@@ -218,6 +220,7 @@ type Churn struct {
 	MeanSpeakerChangeInterval   time.Duration `key:"mean_speaker_change_interval_s"`
 	AbruptLeaveShare            float64       `key:"abrupt_leave_share,share"`
 	DroppedAcknowledgementShare float64       `key:"dropped_acknowledgement_share,share"`
+	RosterChurn                 `key:",inline"`
 }
 
 // Types of link change.

@@ -75,6 +75,7 @@ func (v *validator) validate() {
 	v.validateMedia()
 	v.validateLinks()
 	v.validateChurn()
+	v.validateRosterChurn()
 	v.groupNames = collectNames(s.MeetingGroups, func(group MeetingGroup) string { return group.Name })
 	v.checkNames("meeting_groups", v.groupNames)
 	for index := range s.MeetingGroups {

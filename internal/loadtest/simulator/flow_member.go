@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -17,11 +18,12 @@ import (
 const (
 	reconnectDelay = 100 * time.Millisecond
 	// tokenLifetime outlasts any scenario.
-	tokenLifetime                 = 365 * 24 * time.Hour
-	joinRequestID, leaveRequestID = 1, 2
+	tokenLifetime = 365 * 24 * time.Hour
+	// The other requests have the IDs between these.
+	joinRequestID, leaveRequestID = 1, math.MaxInt32
 )
 
-// member is the client of one session in flow mode. It joins, resumes and leaves, and keeps no roster.
+// member is the client of one session in flow mode. It joins, resumes, changes and leaves, and keeps no roster.
 type member struct {
 	run     *flowRun
 	session *session
@@ -32,6 +34,9 @@ type member struct {
 	// forwarder is the incarnation that holds the reservation.
 	forwarder           uint64
 	isJoined, isLeaving bool
+	// isConnectionJoined means that the join or resume of connection is acknowledged.
+	isConnectionJoined bool
+	memberChanges
 }
 
 // memberConnection is the client's end of one connection.
@@ -40,15 +45,18 @@ type memberConnection struct {
 	sequence uint32
 }
 
-// isBroadcast recognizes the roster updates and assignments, which are most of a gateway's messages and of no use to a member.
+// isBroadcast recognizes the roster updates, chat and assignments, which are most of a gateway's messages and of no use to a member.
 func isBroadcast(payload []byte) bool {
-	return bytes.HasPrefix(payload, []byte(`{"delta"`)) || bytes.HasPrefix(payload, []byte(`{"assignment"`)) || bytes.HasPrefix(payload, []byte(`{"roster"`))
+	return slices.ContainsFunc([]string{`{"delta"`, `{"assignment"`, `{"roster"`, `{"chat"`}, func(prefix string) bool { return bytes.HasPrefix(payload, []byte(prefix)) })
 }
 
 func (r *flowRun) startSession(s *session) {
 	s.member = &member{run: r, session: s, id: strconv.Itoa(s.meeting.sessionCount)}
 	s.meeting.sessionCount++
+	s.member.lastRequestID = joinRequestID
 	s.member.connectGateway()
+	s.member.scheduleRosterAction()
+	s.member.scheduleCameraToggle(s.cameraToggleTimes)
 }
 
 // selectGateway returns a random gateway of the origin zone, or else of the first zone that has one, or nil.
@@ -95,7 +103,7 @@ func (m *member) sendMessage(message *signaling.ClientMessage) {
 func (m *member) closeConnection() {
 	if m.connection != nil {
 		m.connection.HandleClose(false)
-		m.connection = nil
+		m.connection, m.isConnectionJoined = nil, false
 	}
 }
 
@@ -107,6 +115,7 @@ func (m *member) reconnect(delay time.Duration) {
 // leaveMeeting leaves a member that disappears, or whose request fails, to the gateway's timeout.
 func (m *member) leaveMeeting() {
 	m.isLeaving, m.session.member = true, nil
+	m.recordUnansweredRequests()
 	if m.isJoined {
 		m.run.memberCount--
 	}
@@ -129,16 +138,19 @@ func (c memberConnection) HandleClose(bool) {
 
 func (c memberConnection) HandlePayload(payload []byte) {
 	var message struct {
-		RequestID   uint64                 `json:"request_id"`
-		Joined      *signaling.Joined      `json:"joined"`
-		Reservation *signaling.Reservation `json:"reservation"`
-		Error       *signaling.Error       `json:"error"`
+		RequestID       uint64                     `json:"request_id"`
+		Joined          *signaling.Joined          `json:"joined"`
+		Reservation     *signaling.Reservation     `json:"reservation"`
+		Acknowledgement *signaling.Acknowledgement `json:"acknowledgement"`
+		Error           *signaling.Error           `json:"error"`
 	}
 	_ = json.Unmarshal(payload, &message) // A meeting has encoded it.
 	switch {
 	case !c.isCurrent():
 	case message.RequestID == leaveRequestID:
 		c.closeConnection()
+	case message.RequestID > joinRequestID:
+		c.handleAnswer(message.RequestID, message.Acknowledgement, message.Error)
 	case message.Error != nil && message.Error.RetryAfterMs > 0:
 		c.reconnect(time.Duration(message.Error.RetryAfterMs) * time.Millisecond)
 	case message.Error != nil && !c.isLeaving:
@@ -147,9 +159,11 @@ func (c memberConnection) HandlePayload(payload []byte) {
 	case message.Reservation != nil:
 		c.forwarder = message.Reservation.Forwarder
 	case message.Joined != nil:
-		if c.forwarder = message.Joined.Forwarder; !c.isJoined {
+		if c.forwarder, c.isConnectionJoined = message.Joined.Forwarder, true; !c.isJoined {
 			c.recordAdmission()
 		}
+		c.sendIfPending(c.pendingChat)
+		c.sendIfPending(c.pendingChange)
 	}
 }
 

@@ -1,6 +1,8 @@
 package simulator
 
 import (
+	"fmt"
+
 	"github.com/galewood-learning/galemeet/internal/loadtest/generator"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 	"github.com/galewood-learning/galemeet/internal/loadtest/score"
@@ -33,7 +35,22 @@ func (r *flowRun) computeMetrics() map[string]float64 {
 	}
 	r.addSessionMetrics(metrics)
 	r.addMeetingMetrics(metrics)
+	r.addLatencyMetrics(metrics)
 	return metrics
+}
+
+func (r *flowRun) addLatencyMetrics(metrics map[string]float64) {
+	for _, s := range r.workload.sessions {
+		if s.member != nil {
+			s.member.recordUnansweredRequests()
+		}
+	}
+	metrics["roster_change_count"] = float64(r.changeCount)
+	for name, latencies := range r.latencies {
+		for _, percentile := range []int{50, 99} {
+			metrics[fmt.Sprintf("%s_acknowledgement_p%d_ms", name, percentile)] = score.ConvertToMilliseconds(latencies.GetPercentile(float64(percentile)))
+		}
+	}
 }
 
 func (r *flowRun) addSessionMetrics(metrics map[string]float64) {

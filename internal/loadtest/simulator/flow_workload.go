@@ -15,7 +15,7 @@ import (
 // maxConcurrentPlanCount bounds the memory of the plans, which are far larger than a workload.
 const maxConcurrentPlanCount = 4
 
-// plannedMeeting and session are the plan, reduced to what placement sees.
+// plannedMeeting and session are the plan, reduced to what the control plane sees.
 type plannedMeeting struct {
 	id, groupName, originZone string
 	declaredSize, plannedSize int
@@ -28,6 +28,9 @@ type session struct {
 	meeting    *plannedMeeting
 	slotLayers []uint32
 	start, end time.Duration
+	actions    scenario.RosterActionStream
+	// cameraToggleTimes is ascending.
+	cameraToggleTimes []time.Duration
 	// member is set from start until end.
 	member *member
 	// isAbruptLeave is false before a rejoin, which would replace the member at once.
@@ -108,8 +111,16 @@ func (w *workload) addPlan(plan *scenario.Plan) {
 				w.sessions = append(w.sessions, &session{
 					meeting: added, slotLayers: layouts[participant.Layout], start: presence.Start, end: presence.End, isHost: participant.IsHost(),
 					isAbruptLeave: presence.IsAbruptLeave && index == len(participant.Sessions)-1,
+					actions:       plan.NewRosterActionStream(presence), cameraToggleTimes: listCameraToggles(presence),
 				})
 			}
 		}
 	}
+}
+
+func listCameraToggles(planned *scenario.Session) (times []time.Duration) {
+	for _, interval := range planned.Participant.Camera.Intersect(planned.Interval) {
+		times = append(times, interval.Start, interval.End)
+	}
+	return slices.DeleteFunc(times, func(at time.Duration) bool { return at == planned.Start || at == planned.End })
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 )
 
@@ -19,6 +20,10 @@ type flowRun struct {
 	longestJoin                                                            time.Duration
 	samples                                                                []Sample
 	sampledAdmissionCount                                                  int
+	// changeCount counts the acknowledged changes, moderations and chat messages.
+	changeCount int
+	// latencies is keyed by the kind of request.
+	latencies map[string]*history.Histogram
 }
 
 // Sample holds the maxima of one interval of the run.
@@ -40,7 +45,7 @@ func RunFlows(ctx context.Context, options Options) (*FlowResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &flowRun{cluster: c}
+	r := &flowRun{cluster: c, latencies: map[string]*history.Histogram{}}
 	if r.workload, err = buildWorkload(ctx, options); err != nil {
 		return nil, err
 	}

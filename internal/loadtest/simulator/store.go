@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
@@ -139,11 +140,27 @@ func (s *store) Commit(meetingID string, ownerEpoch uint64, commit *roster.Commi
 			status, version := stored.Apply(ownerEpoch, commit)
 			if version == s.version {
 				s.recordRoster(meetingID, history.StoredRoster{Version: version}, commit.Participants)
+				if commit.Chat != nil && s.cluster.hasMedia {
+					s.writeRecord(meetingID, history.NewStoredChat(s.cluster.GetTime(), version, commit.Chat.Messages))
+				}
 				s.storeMemberCount(meetingID, commit.MemberCount)
 			}
 			handleResult(status, version)
 		}
 	})
+}
+
+// hasRequest reports whether the store has applied request, the latest of its kind from participantID, by version.
+func (s *store) hasRequest(meetingID, participantID string, request *signaling.ClientMessage, version uint64) bool {
+	stored := s.rosters[meetingID]
+	switch {
+	case stored == nil:
+		return false
+	case request.Chat != nil:
+		return stored.CountChatMessages(participantID, request.Chat.Text, version) == 1
+	}
+	sender := stored.FindParticipant(participantID)
+	return sender != nil && sender.Session.LastRequestID == request.RequestID && sender.Session.LastRequestVersion == version
 }
 
 func (s *store) storeMemberCount(meetingID string, memberCount int) {

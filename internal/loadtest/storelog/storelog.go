@@ -123,7 +123,7 @@ func (r *Recorder) recordEntries(entries []store.Entry, isSnapshot bool) error {
 		}
 	}
 	for _, entry := range entries {
-		errs = append(errs, addParticipant(rosters, entry))
+		errs = append(errs, addParticipant(rosters, entry), r.recordChat(now, entry))
 	}
 	for meetingID, roster := range rosters {
 		if meeting := r.meetings[meetingID]; meeting != nil {
@@ -147,6 +147,14 @@ func addParticipant(rosters map[string]*history.StoredRoster, entry store.Entry)
 		roster.Removed = append(roster.Removed, participant.ID)
 	}
 	return nil
+}
+
+func (r *Recorder) recordChat(now time.Duration, entry store.Entry) error {
+	meetingID, batch, err := rosterstore.DecodeChatEntry(entry)
+	if batch != nil && r.meetings[meetingID] != nil {
+		r.writer.WriteMeeting(r.meetings[meetingID], history.NewStoredChat(now, batch.Version, batch.Messages))
+	}
+	return err
 }
 
 func (r *Recorder) recordAssignment(meetingID string, entry store.Entry, record history.StoredAssignment) error {

@@ -135,6 +135,15 @@ func DecodeEntry(entry store.Entry) (meetingID string, participant *roster.Parti
 	return meetingID, participant, err
 }
 
+// DecodeChatEntry is DecodeEntry for a chat record.
+func DecodeChatEntry(entry store.Entry) (meetingID string, batch *roster.ChatBatch, err error) {
+	meetingID, suffix, _ := store.ParseRosterKey(entry.Key)
+	if encodedID, isChat := strings.CutPrefix(suffix, chatPrefix); isChat && !entry.IsDeleted {
+		batch, err = decodeChat(encodedID, entry.Value, entry.Version)
+	}
+	return meetingID, batch, err
+}
+
 // Commit makes one attempt of commit. handleResult gets the arguments of
 // roster.Roster.FinishCommit. It is called exactly once and must not block.
 func (s *Store) Commit(meetingID string, ownerEpoch uint64, commit *roster.Commit, handleResult func(roster.CommitStatus, uint64)) {

@@ -55,6 +55,27 @@ func (s *Store) ReadState() (roster.State, uint64) {
 	return state, s.ownerEpoch
 }
 
+// FindParticipant returns the stored record of participantID, or nil.
+func (s *Store) FindParticipant(participantID string) *roster.Participant {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.participants[participantID]
+}
+
+// CountChatMessages returns how many stored messages up to lastVersion have participantID and text.
+func (s *Store) CountChatMessages(participantID, text string, lastVersion uint64) (count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, batch := range s.chat {
+		for index := range batch.Messages {
+			if message := &batch.Messages[index]; batch.Version <= lastVersion && message.ParticipantID == participantID && message.Text == text {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // ListEvents returns the events of all applied commits.
 func (s *Store) ListEvents() []roster.Event {
 	s.mutex.Lock()

@@ -28,6 +28,7 @@ func (f *Fixture) WriteDirectory(t testing.TB) string {
 		write := func(record history.MeetingRecord) { writer.WriteMeeting(meeting.Meeting, record) }
 		writeAll(meeting.Assignments, write)
 		writeAll(meeting.Rosters, write)
+		writeAll(meeting.Chat, write)
 		for _, session := range meeting.Sessions {
 			writeSession(writer, session)
 		}
@@ -42,6 +43,7 @@ func writeSession(writer *history.Writer, session *history.Session) {
 	writeAll(session.Connections, write)
 	writeAll(session.Evictions, write)
 	writeAll(session.RosterViews, write)
+	writeAll(session.ChatViews, write)
 	writeAll(session.AssignmentViews, write)
 	writeAll(session.OpenedTransports, write)
 	writeAll(session.ClosedTransports, write)
