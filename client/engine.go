@@ -34,7 +34,7 @@ func NewEngine(config Config, host Host, observer Observer) (*Engine, error) {
 		host: host, observer: observer, scheduledDeadline: never, config: config,
 		random: rand.New(cmp.Or[rand.Source](config.Random, system.Real{})), closeSession: e.closeSession,
 	}
-	e.meeting = meetingReplica{environment: &e.environment, connection: &e.membership.connection}
+	e.meeting = meetingReplica{environment: &e.environment, connection: &e.membership.connection, lessonID: config.LessonID}
 	e.media = mediaConnection{environment: &e.environment, gateway: &e.membership, meeting: &e.meeting, offerDeadline: never, addressChangeDeadline: never, recoveryDeadline: never}
 	e.membership.initialize(&e.environment, &e.meeting, &e.media)
 	return e, nil

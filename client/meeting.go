@@ -27,7 +27,7 @@ type meetingReplica struct {
 	chat          chatState
 	// memberIndex is zero until the join is acknowledged.
 	memberIndex uint32
-	// lessonID is that of the acknowledged join, and before it that of the last timetable.
+	// lessonID is that of the acknowledged join, and before it that of the last timetable or Config.LessonID.
 	lessonID        int64
 	isResyncPending bool
 }

@@ -156,7 +156,7 @@ func (m *membership) sendJoin(now time.Duration) {
 		join.Speaker, join.LessonID = m.meeting.speaker, m.meeting.lessonID
 		join.Transports, join.SilentForwarder = m.media.listAnsweredTransports(), m.media.findSilentForwarder().Incarnation
 	} else {
-		join.RequestedLessonID = cmp.Or(m.meeting.lessonID, m.config.LessonID)
+		join.RequestedLessonID = m.meeting.lessonID
 		if !m.config.DisableMedia {
 			join.Offer = m.media.buildOffer()
 		}

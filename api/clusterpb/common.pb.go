@@ -269,9 +269,14 @@ type Assignment struct {
 	MemberKbps uint64 `protobuf:"varint,18,opt,name=member_kbps,json=memberKbps,proto3" json:"member_kbps,omitempty"`
 	// Stored lessons of the meeting, in order of their start: this assignment's own with its previous and next, and if the
 	// result of lesson.Resolve is none of them, that one with its previous and next. Only the own one has a policy.
-	Lessons       []*Lesson `protobuf:"bytes,19,rep,name=lessons,proto3" json:"lessons,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lessons []*Lesson `protobuf:"bytes,19,rep,name=lessons,proto3" json:"lessons,omitempty"`
+	// For a key without a lesson ID: the lesson that ran when a schedule was last added, or zero.
+	// A stored lesson with this ID is the assignment's own.
+	UnscheduledLessonId int64 `protobuf:"varint,20,opt,name=unscheduled_lesson_id,json=unscheduledLessonId,proto3" json:"unscheduled_lesson_id,omitempty"`
+	// For a key with a lesson ID: an unscheduled lesson of the meeting has members, and so may be the open one.
+	HasUnscheduledMembers bool `protobuf:"varint,21,opt,name=has_unscheduled_members,json=hasUnscheduledMembers,proto3" json:"has_unscheduled_members,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -393,6 +398,20 @@ func (x *Assignment) GetLessons() []*Lesson {
 		return x.Lessons
 	}
 	return nil
+}
+
+func (x *Assignment) GetUnscheduledLessonId() int64 {
+	if x != nil {
+		return x.UnscheduledLessonId
+	}
+	return 0
+}
+
+func (x *Assignment) GetHasUnscheduledMembers() bool {
+	if x != nil {
+		return x.HasUnscheduledMembers
+	}
+	return false
 }
 
 // Lesson is lesson.Lesson.
@@ -1152,7 +1171,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\n" +
 	"public_url\x18\a \x01(\tR\tpublicUrl\x12#\n" +
 	"\rcapacity_kbps\x18\b \x01(\x04R\fcapacityKbps\x12\x18\n" +
-	"\aversion\x18( \x01(\tR\aversionJ\x04\b)\x10*\"\x89\x04\n" +
+	"\aversion\x18( \x01(\tR\aversionJ\x04\b)\x10*\"\xf5\x04\n" +
 	"\n" +
 	"Assignment\x12\x1d\n" +
 	"\n" +
@@ -1174,7 +1193,9 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\areserve\x18\x1e \x01(\v2\x1c.galemeet.cluster.v1.ReserveR\areserve\x12\x1f\n" +
 	"\vmember_kbps\x18\x12 \x01(\x04R\n" +
 	"memberKbps\x125\n" +
-	"\alessons\x18\x13 \x03(\v2\x1b.galemeet.cluster.v1.LessonR\alessonsJ\x04\b\x10\x10\x11\"\xad\x01\n" +
+	"\alessons\x18\x13 \x03(\v2\x1b.galemeet.cluster.v1.LessonR\alessons\x122\n" +
+	"\x15unscheduled_lesson_id\x18\x14 \x01(\x03R\x13unscheduledLessonId\x126\n" +
+	"\x17has_unscheduled_members\x18\x15 \x01(\bR\x15hasUnscheduledMembersJ\x04\b\x10\x10\x11\"\xad\x01\n" +
 	"\x06Lesson\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12\"\n" +

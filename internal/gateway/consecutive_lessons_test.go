@@ -95,7 +95,8 @@ func (c *testCluster) addRoomLesson(t *testing.T, startTime time.Time, policy st
 func TestOpenLessonKeepsItsMembersThroughMoveAndNextStart(t *testing.T) {
 	const policy = `{"open_without_teacher":true}`
 	c := startLessonCluster(t)
-	firstID := c.addRoomLesson(t, time.Now().Add(-10*time.Minute), policy)
+	firstStartTime := time.Now().Add(-10 * time.Minute)
+	firstID := c.addRoomLesson(t, firstStartTime, policy)
 	teacher, student := c.newProtocolClient(t, "teacher", signaling.RoleTeacher), c.newProtocolClient(t, "student", signaling.RoleStudent)
 	require.NotNil(t, teacher.sendJoin(0).Joined)
 	require.NotNil(t, student.sendJoin(1).Joined)
@@ -104,6 +105,7 @@ func TestOpenLessonKeepsItsMembersThroughMoveAndNextStart(t *testing.T) {
 	} {
 		require.Nil(t, teacher.sendRequest(message).Error)
 	}
+	require.Contains(t, c.callAPI(t, http.StatusBadRequest, http.MethodDelete, "/v1/schedules/room?start_time="+firstStartTime.UTC().Format(time.RFC3339), ""), "PATCH")
 	movedTime := time.Now().Add(-2 * time.Minute).Truncate(time.Second)
 	c.callAPI(t, http.StatusOK, http.MethodPatch, fmt.Sprint("/v1/schedules/room/", firstID), `{"start_time":"`+movedTime.Format(time.RFC3339)+`"}`)
 	require.Nil(t, student.readUntil(func(message *signaling.ServerMessage) bool {
@@ -124,6 +126,9 @@ func TestOpenLessonKeepsItsMembersThroughMoveAndNextStart(t *testing.T) {
 	early.join.RequestedLessonID = 1
 	require.Equal(t, secondID, early.sendJoin(1).Joined.LessonID, "a requested lesson that does not exist leads to the open one")
 	time.Sleep(time.Until(startTime.Add(time.Second)))
+	for _, member := range []*protocolClient{early, student} {
+		require.Nil(t, member.sendRequest(signaling.ClientMessage{Chat: &signaling.Chat{Text: "present"}}).Error, "the start ended a connection")
+	}
 	early.join.Resume, early.join.RequestedLessonID, student.join.Resume = true, 0, true
 	require.Equal(t, secondID, early.sendJoin(0).Joined.LessonID)
 	require.Equal(t, firstID, student.sendJoin(0).Joined.LessonID)
@@ -139,6 +144,7 @@ func TestConsecutiveLessonsShareNothing(t *testing.T) {
 		require.Nil(t, teacher.sendRequest(signaling.ClientMessage{Moderate: &moderate}).Error)
 	}
 
+	require.Equal(t, signaling.CodeLocked, c.newProtocolClient(t, "newcomer", signaling.RoleStudent).sendJoin(2).Error.Code)
 	secondID := c.addRoomLesson(t, time.Now().Add(time.Minute), "{}")
 	teacher.join.Resume, student.join.Resume = true, true
 	for !teacher.sendJoin(0).Timetable.NextIsOpen {
@@ -174,4 +180,30 @@ func TestConsecutiveLessonsShareNothing(t *testing.T) {
 		require.Equal(t, firstID, student.sendJoin(gatewayIndex).Joined.LessonID, "a cached route needs no global leader")
 		require.Equal(t, secondID, nextTeacher.sendJoin(gatewayIndex).Joined.LessonID)
 	}
+}
+
+func TestAddedScheduleAdoptsRunningLessonWhoseTeacherThenTakesNextClass(t *testing.T) {
+	c := startLessonCluster(t)
+	teacher := c.newProtocolClient(t, "teacher", signaling.RoleTeacher)
+	lessonID := teacher.sendJoin(0).Joined.LessonID
+	c.addRoomLesson(t, time.Now().Add(-5*time.Minute), `{"mute_all":true,"banned_ids":["banned"]}`)
+	c.callAPI(t, http.StatusOK, http.MethodGet, fmt.Sprint("/v1/schedules/room/", lessonID), "")
+	require.Nil(t, teacher.readUntil(func(message *signaling.ServerMessage) bool { return message.Bans != nil }).Error)
+	for gatewayIndex := range lessonGatewayCount {
+		answer := c.newProtocolClient(t, fmt.Sprint("student-", gatewayIndex), signaling.RoleStudent).sendJoin(gatewayIndex)
+		require.Equal(t, lessonID, answer.Joined.LessonID)
+		require.True(t, answer.Roster.Settings.MuteAll)
+		require.Equal(t, signaling.CodeBanned, c.newProtocolClient(t, "banned", signaling.RoleStudent).sendJoin(gatewayIndex).Error.Code)
+	}
+
+	require.Nil(t, teacher.sendRequest(signaling.ClientMessage{Moderate: &signaling.Moderate{Action: signaling.ActionLock}}).Error)
+	nextID := c.addRoomLesson(t, time.Now().Add(time.Minute), "{}")
+	offer := teacher.readUntil(func(message *signaling.ServerMessage) bool {
+		return message.Timetable != nil && message.Timetable.NextIsOpen
+	})
+	nextStudent := c.newProtocolClient(t, "next-student", signaling.RoleStudent)
+	require.NotNil(t, nextStudent.sendJoin(1).Waiting)
+	teacher.join.SessionID, teacher.join.RequestedLessonID = "second", offer.Timetable.Next.ID
+	require.Equal(t, nextID, teacher.sendJoin(2).Joined.LessonID)
+	require.Equal(t, nextID, nextStudent.readAnswer().Joined.LessonID)
 }

@@ -71,6 +71,8 @@ type joinRequest struct {
 	silentForwarder *atomic.Uint64
 	// silenceReports paces the lookups with the client's report, which other members' joins cannot share.
 	silenceReports rate.Sometimes
+	// searchedKeys has the assignments that are known to lack the session.
+	searchedKeys []string
 }
 
 // parseJoin returns the request's ID also with an error.
@@ -161,8 +163,8 @@ func (r *router) resolveJoin(ctx context.Context, join *joinRequest) (*clusterpb
 
 // attachResolved follows the global leader's response. If that lists other lessons, the one with the session of join is preferred.
 func (r *router) attachResolved(ctx context.Context, connection meeting.Connection, join *joinRequest, response *clusterpb.AssignmentResponse) (proxy.Upstream, error) {
-	for _, other := range response.OtherAssignments {
-		if upstream, err := r.attachAssigned(ctx, connection, join, other, ""); err == nil || errors.Is(err, proxy.ErrUnanswered) || ctx.Err() != nil {
+	if join.getLessonID() == 0 && len(response.OtherAssignments) > 0 {
+		if upstream, err := r.attachToSession(ctx, connection, join, response); upstream != nil || err != nil {
 			return upstream, err
 		}
 	}

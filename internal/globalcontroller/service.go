@@ -196,6 +196,13 @@ func (r *replica) SetDrain(ctx context.Context, request *clusterpb.SetDrainReque
 }
 
 func (r *replica) SetSchedule(ctx context.Context, request *clusterpb.SetScheduleRequest) (*clusterpb.SetScheduleResponse, error) {
+	current, err := r.getServingTerm(ctx, apiRoles...)
+	if err == nil {
+		err = current.reportUnscheduledLessons(ctx, request)
+	}
+	if err != nil {
+		return nil, err
+	}
 	response, err := callLeaderInOrder[clusterpb.SetScheduleResponse](ctx, r, request.Ticket, listScheduleTargets(request), func(leader *core.Leader, reply func(error)) {
 		leader.SetSchedule(time.Now(), request, reply)
 	})

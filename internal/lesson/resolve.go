@@ -32,8 +32,13 @@ func ComputeBoundary(startUnixMs, endUnixMs, nextStartUnixMs int64) int64 {
 }
 
 // KeepsUnscheduled reports whether an unscheduled lesson that has members takes the newcomers at unixMs,
-// instead of the result of Resolve. It does until assumedBreak before that lesson's start.
+// instead of the result of Resolve. It does until assumedBreak before the first start.
 func KeepsUnscheduled(lessons []Lesson, unixMs int64) bool {
-	current := Find(lessons, Resolve(lessons, unixMs))
-	return current == nil || unixMs < current.StartUnixMs-assumedBreak.Milliseconds()
+	return len(lessons) == 0 || unixMs < lessons[0].StartUnixMs-assumedBreak.Milliseconds()
+}
+
+// CanAdopt reports whether a schedule with startUnixMs that is added at unixMs describes
+// the unscheduled lesson that began at beginUnixMs, and not the next one.
+func CanAdopt(startUnixMs, beginUnixMs, unixMs int64) bool {
+	return startUnixMs <= max(unixMs, beginUnixMs+assumedBreak.Milliseconds())
 }

@@ -19,11 +19,14 @@ func (d *draft) checkJoin(origin Origin, join *Join) *signaling.Error {
 		return ReasonReplaced.ToError()
 	case d.isLessonEnded(participant, join):
 		return ReasonMeetingEnded.ToError()
-	case participant.isRestrictedAs(RestrictionBan, join.Member.Role) || slices.Contains(d.getStartPolicy().BannedIDs, origin.ParticipantID):
+	case participant.isRestrictedAs(RestrictionBan, join.Member.Role), join.IsEarly && participant.isRestrictedAs(RestrictionEarlyJoin, join.Member.Role):
 		return ReasonBanned.ToError()
 	}
 	if err := d.checkLobbyEntry(participant, origin.SessionID, join); err != nil {
 		return err
+	}
+	if slices.Contains(d.getStartPolicy().BannedIDs, origin.ParticipantID) {
+		return ReasonBanned.ToError()
 	}
 	if err := d.checkRejoin(participant, origin.SessionID, join); err != nil {
 		return err

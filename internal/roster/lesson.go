@@ -25,7 +25,8 @@ func (r *Roster) GetLesson() Lesson { return r.head.Lesson }
 
 // HasLessonState reports whether a member could tell this roster from that of a new meeting.
 func (r *Roster) HasLessonState() bool {
-	if r.head.IsEnded || r.head.Settings != (signaling.Settings{}) || len(r.chat.batches) > 0 {
+	// A lesson with a policy either has its restrictions, or a teacher has lifted them.
+	if r.head.IsEnded || r.head.Lesson.ActionDigests != "" || r.head.Settings != (signaling.Settings{}) || len(r.chat.batches) > 0 {
 		return true
 	}
 	for participant := range r.listRecords() {

@@ -29,7 +29,10 @@ var participantActions = map[signaling.Action]func(*draft, *Participant, Authori
 		d.evictParticipant(p, ReasonBanned)
 		p.imposeRestriction(RestrictionBan, actor)
 	},
-	signaling.ActionUnban: func(_ *draft, p *Participant, actor Authority) { p.liftRestriction(RestrictionBan, actor) },
+	signaling.ActionUnban: func(_ *draft, p *Participant, actor Authority) {
+		p.liftRestriction(RestrictionBan, actor)
+		p.liftRestriction(RestrictionEarlyJoin, actor)
+	},
 }
 
 // actionsOnTeachers are those that a teacher may apply to a teacher.

@@ -98,11 +98,14 @@ func (j *Join) getSeenVersion(latest *Session) uint64 {
 
 // isLessonEnded reports whether the lesson that the token or an automatic rejoin names has been ended. participant may be nil.
 func (d *draft) isLessonEnded(participant *Participant, join *Join) bool {
+	if join.TokenLessonID != 0 && join.TokenLessonID != d.head.Lesson.ID && join.TokenLessonID != d.roster.schedule.lessonID {
+		return true
+	}
 	if d.roster.schedule.lessonID != 0 {
 		// A scheduled lesson keeps its ID when a teacher restarts it.
 		return join.LessonID != 0 && d.head.Stops.Session > join.getSeenVersion(participant.findLatestSession())
 	}
-	return join.LessonID != 0 && join.LessonID <= d.head.ClosedLessonID || join.TokenLessonID != 0 && join.TokenLessonID != d.head.Lesson.ID
+	return join.LessonID != 0 && join.LessonID <= d.head.ClosedLessonID
 }
 
 // checkRejoin refuses an automatic rejoin that would undo a removal or displace a later session. participant may be nil.

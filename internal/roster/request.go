@@ -58,6 +58,8 @@ type Join struct {
 	NeedsTeacher bool
 	// NeedsAdmission keeps the participant in the lobby until it is admitted, whatever the settings.
 	NeedsAdmission bool
+	// IsEarly is set before the scheduled start.
+	IsEarly bool
 	// TokenLessonID, unless it is zero, is the only lesson that the token permits.
 	TokenLessonID int64
 	// ExpiresAt, unless it is zero, is when the token stops starting sessions.

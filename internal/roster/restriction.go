@@ -9,6 +9,8 @@ type RestrictionKind uint32
 const (
 	RestrictionBan RestrictionKind = iota
 	RestrictionMute
+	// RestrictionEarlyJoin denies joins before the scheduled start. It is a ban of the previous lesson in store format 2.
+	RestrictionEarlyJoin
 	RestrictionKindCount
 )
 

@@ -78,7 +78,7 @@ func (m *Meeting) checkEmptiness() {
 // isPreparedEarly reports whether the running lesson has state, and restrictedTimeout has not passed since its scheduled start.
 func (m *Meeting) isPreparedEarly() bool {
 	startTime := time.UnixMilli(m.timetable.announced.Lesson.StartUnixMs)
-	return m.roster.GetLesson().ID != 0 && m.services.System.ReadWallClock().Before(startTime.Add(restrictedTimeout)) && m.scheduledID != 0 && m.roster.HasLessonState()
+	return m.roster.GetLesson().ID != 0 && m.services.System.ReadWallClock().Before(startTime.Add(restrictedTimeout)) && m.getScheduledID() != 0 && m.roster.HasLessonState()
 }
 
 func (m *Meeting) cancelEnding() {

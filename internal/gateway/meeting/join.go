@@ -47,6 +47,10 @@ func (m *Meeting) startJoin(client *Client) {
 		m.refuseJoin(client, ErrTokenExpired)
 		return
 	}
+	if s == nil && m.isMisrouted(client) {
+		m.redirectClient(client)
+		return
+	}
 	if s == nil {
 		s = &session{key: key}
 		m.sessions.add(s)
@@ -169,13 +173,14 @@ func (m *Meeting) describeJoin(s *session) *roster.Join {
 		SlotLayers:   join.SlotLayers,
 		HasMedia:     join.Offer != nil,
 		NeedsTeacher: claims.Lobby,
-		// A client can name any lesson, but its token is only for the open one.
-		NeedsAdmission: claims.LessonID == 0 && GetNamedLessonID(claims, join) != 0 && !m.isOpen(),
+		// A client can name any lesson, but its token is only for the open one. For a new join that names none, the routing has decided.
+		NeedsAdmission: claims.LessonID == 0 && (GetNamedLessonID(claims, join) != 0 || s.client.hasWaited) && !m.isOpen(),
+		IsEarly:        m.services.System.ReadWallClock().UnixMilli() < m.timetable.announced.Lesson.StartUnixMs,
 		TokenLessonID:  claims.LessonID,
 		ExpiresAt:      claims.ExpiresAt,
 	}
 	// A rejoin whose lesson is gone is a newcomer to another scheduled one.
-	if m.scheduledID == 0 || m.scheduledID == join.LessonID {
+	if m.getScheduledID() == 0 || m.getScheduledID() == join.LessonID {
 		description.LessonID, description.RosterVersion = join.LessonID, join.RosterVersion
 	}
 	return description

@@ -6,7 +6,6 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarding"
-	"github.com/galewood-learning/galemeet/internal/lesson"
 )
 
 // SetAssignment applies a committed assignment, unless the meeting has seen a newer one.
@@ -35,7 +34,7 @@ func (m *Meeting) applyAssignment(assignment *clusterpb.Assignment) {
 
 // setAssignment separates the lessons, whose titles and participant IDs the forwarders do not need.
 func (m *Meeting) setAssignment(assignment *clusterpb.Assignment) {
-	m.lessons.Store(new(lesson.DecodeAll(assignment.Lessons)))
+	m.lessons.Store(decodeLessons(assignment))
 	if m.assignment = assignment; len(assignment.Lessons) > 0 {
 		m.assignment = proto.CloneOf(assignment)
 		m.assignment.Lessons = nil

@@ -17,7 +17,6 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarding"
-	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
 )
@@ -43,12 +42,10 @@ type Meeting struct {
 	onStop func(*Meeting)
 	// isRejecting is set once the meeting ends or stops.
 	isRejecting atomic.Bool
-	// scheduledID is the lesson ID in id, which is a key of lesson.FormatKey. runningID is the committed roster.Lesson.ID.
-	scheduledID int64
-	runningID   atomic.Int64
-	hasMembers  atomic.Bool
-	// lessons has those of the assignment.
-	lessons atomic.Pointer[[]lesson.Lesson]
+	// runningID is the committed roster.Lesson.ID.
+	runningID  atomic.Int64
+	hasMembers atomic.Bool
+	lessons    atomic.Pointer[assignedLessons]
 	// loaded is closed when the roster is loaded.
 	loaded chan struct{}
 
@@ -95,7 +92,6 @@ func Start(services *Services, assignment *clusterpb.Assignment, isNew bool, onS
 		newestClients: map[string]*Client{},
 		loaded:        make(chan struct{}),
 	}
-	_, m.scheduledID = lesson.ParseKey(m.id)
 	m.setAssignment(assignment)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.executor = newExecutor(services, m.flush, m.stopAfterPanic)

@@ -109,7 +109,7 @@ func (m *Meeting) buildReply(call *Call, outcome roster.Outcome) *Reply {
 		lobby := m.roster.GetLobby()
 		lobby.Version = 0 // The HTTP API takes no lobby_version.
 		return &Reply{Meeting: &Description{
-			meetingID, m.services.GatewayName, describeAssignment(m.assignment), m.roster.GetSnapshot(), lobby, *m.roster.ListBans(), cmp.Or(m.scheduledID, m.roster.GetLesson().ID),
+			meetingID, m.services.GatewayName, describeAssignment(m.assignment), m.roster.GetSnapshot(), lobby, *m.roster.ListBans(), cmp.Or(m.getScheduledID(), m.roster.GetLesson().ID),
 		}}
 	}
 }

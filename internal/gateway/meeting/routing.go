@@ -17,9 +17,9 @@ func GetNamedLessonID(claims *auth.Claims, join *signaling.Join) int64 {
 // can only continue a session; if it names no lesson, the call may then block until the roster is loaded or ctx ends.
 func (m *Meeting) IsTargetOf(ctx context.Context, claims *auth.Claims, join *signaling.Join, needsSession bool) bool {
 	if lessonID := GetNamedLessonID(claims, join); lessonID != 0 {
-		return lessonID == cmp.Or(m.scheduledID, m.runningID.Load())
+		return lessonID == m.getScheduledID() || lessonID == m.runningID.Load()
 	}
-	if !needsSession || m.scheduledID == 0 && m.isOpen() {
+	if !needsSession || m.getScheduledID() == 0 && len(m.lessons.Load().all) == 0 {
 		return m.isOpen()
 	}
 	results, loaded := make(chan bool, 1), m.loaded

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/lesson"
 )
@@ -11,7 +12,7 @@ import (
 const (
 	// minRedirectAge paces the redirects of a client that names no lesson, while the clocks of this gateway and of the global leader disagree.
 	minRedirectAge = 2 * time.Second
-	// cancellationTimeout is how long the lobby of a deleted lesson waits for a replacement to be stored.
+	// cancellationTimeout is how long those whose token names a deleted lesson wait for it to be stored again.
 	cancellationTimeout = time.Minute
 )
 
@@ -30,26 +31,46 @@ type timetableState struct {
 	storedTime time.Duration
 }
 
+// assignedLessons has the scheduled lessons of an assignment. It is immutable.
+type assignedLessons struct {
+	all []lesson.Lesson
+	// ownID is zero for the unscheduled use of the meeting ID. all lacks that lesson after its deletion.
+	ownID int64
+	// hasUnscheduledMembers describes another assignment.
+	hasUnscheduledMembers bool
+}
+
+func decodeLessons(assignment *clusterpb.Assignment) *assignedLessons {
+	lessons := &assignedLessons{all: lesson.DecodeAll(assignment.Lessons), ownID: assignment.UnscheduledLessonId, hasUnscheduledMembers: assignment.HasUnscheduledMembers}
+	if lesson.Find(lessons.all, lessons.ownID) == nil {
+		_, lessons.ownID = lesson.ParseKey(assignment.MeetingId)
+	}
+	return lessons
+}
+
+// getScheduledID returns assignedLessons.ownID. It is safe for concurrent use.
+func (m *Meeting) getScheduledID() int64 { return m.lessons.Load().ownID }
+
 // findOpenLesson returns the lesson to which a token without one leads now, or nil for the unscheduled one.
 // It is safe for concurrent use.
 func (m *Meeting) findOpenLesson() *lesson.Lesson {
-	lessons, unixMs := *m.lessons.Load(), m.services.System.ReadWallClock().UnixMilli()
-	if m.scheduledID == 0 && m.hasMembers.Load() && lesson.KeepsUnscheduled(lessons, unixMs) {
+	lessons, unixMs := m.lessons.Load(), m.services.System.ReadWallClock().UnixMilli()
+	if (lessons.hasUnscheduledMembers || lessons.ownID == 0 && m.hasMembers.Load()) && lesson.KeepsUnscheduled(lessons.all, unixMs) {
 		return nil
 	}
-	return lesson.Find(lessons, lesson.Resolve(lessons, unixMs))
+	return lesson.Find(lessons.all, lesson.Resolve(lessons.all, unixMs))
 }
 
 // isOpen reports whether findOpenLesson is this roster's lesson.
-func (m *Meeting) isOpen() bool { return describeLesson(m.findOpenLesson()).ID == m.scheduledID }
+func (m *Meeting) isOpen() bool { return describeLesson(m.findOpenLesson()).ID == m.getScheduledID() }
 
 // applySchedule gives the roster its policy. A deleted lesson has the default one, which lifts nothing.
 func (m *Meeting) applySchedule() {
 	var policy signaling.LessonPolicy
-	if own := lesson.Find(*m.lessons.Load(), m.scheduledID); own != nil {
+	if own := lesson.Find(m.lessons.Load().all, m.getScheduledID()); own != nil {
 		policy = own.Policy
 	}
-	m.roster.SetSchedule(m.scheduledID, policy)
+	m.roster.SetSchedule(m.getScheduledID(), policy)
 	m.announceTimetable()
 }
 
@@ -61,9 +82,13 @@ func describeLesson(scheduled *lesson.Lesson) signaling.Lesson {
 }
 
 func (m *Meeting) buildTimetable() signaling.Timetable {
-	lessons := *m.lessons.Load()
-	timetable := signaling.Timetable{Lesson: signaling.Lesson{ID: m.scheduledID}}
-	if index := slices.IndexFunc(lessons, func(candidate lesson.Lesson) bool { return candidate.ID == m.scheduledID }); index >= 0 {
+	lessons := m.lessons.Load().all
+	timetable := signaling.Timetable{Lesson: signaling.Lesson{ID: m.getScheduledID()}}
+	if timetable.Lesson.ID == 0 && len(lessons) > 0 {
+		// A waiting client that reconnects after another lesson has opened must name this one.
+		timetable.Lesson.ID = m.roster.GetLesson().ID
+	}
+	if index := slices.IndexFunc(lessons, func(candidate lesson.Lesson) bool { return candidate.ID == m.getScheduledID() }); index >= 0 {
 		timetable.Lesson, timetable.Next = describeLesson(&lessons[index]), describeLesson(lesson.FindNext(lessons, lessons[index].StartUnixMs))
 		if index > 0 {
 			timetable.Previous = describeLesson(&lessons[index-1])
@@ -104,24 +129,39 @@ func (m *Meeting) announceTimetable() {
 	}
 }
 
-// redirectLobby sends those who wait without a teacher to the lesson that has opened, and refuses the others if theirs was deleted.
+// redirectLobby sends those who wait without a teacher to the lesson that has opened, unless they would be the first in an
+// unscheduled one. It refuses those whose token names a deleted lesson.
 func (m *Meeting) redirectLobby() {
-	if m.scheduledID == 0 || lesson.Find(*m.lessons.Load(), m.scheduledID) != nil {
+	lessons := m.lessons.Load()
+	if lessons.ownID == 0 || lesson.Find(lessons.all, lessons.ownID) != nil {
 		m.timetable.storedTime = m.now
 	}
 	if len(m.lobby.sessions) == 0 || m.roster.HasTeacher() || m.isOpen() {
 		return
 	}
-	open := m.findOpenLesson()
+	hasDestination := m.findOpenLesson() != nil || lessons.hasUnscheduledMembers
 	for _, s := range slices.Clone(m.lobby.sessions) {
 		switch client := s.client; {
 		case m.now-client.source.OpenTime < minRedirectAge:
-		case open != nil && client.claims.LessonID == 0:
-			m.submitDeparture(client)
-			client.send(&signaling.ServerMessage{Timetable: &signaling.Timetable{Lesson: describeLesson(open)}})
-			m.closeClient(client, errRedirected)
-		case m.now-m.timetable.storedTime >= cancellationTimeout:
+		case hasDestination && client.claims.LessonID == 0:
+			m.redirectClient(client)
+		case client.claims.LessonID != 0 && m.now-m.timetable.storedTime >= cancellationTimeout:
 			m.refuseJoin(client, ErrNoSuchLesson)
 		}
 	}
+}
+
+// redirectClient makes client repeat its join in the open lesson.
+func (m *Meeting) redirectClient(client *Client) {
+	m.submitDeparture(client)
+	client.send(&signaling.ServerMessage{Timetable: &signaling.Timetable{Lesson: describeLesson(m.findOpenLesson())}})
+	m.closeClient(client, errRedirected)
+}
+
+// isMisrouted reports whether client has requested a lesson that is gone, and another one is open.
+// The global leader sends every unknown ID to the meeting's unscheduled use.
+func (m *Meeting) isMisrouted(client *Client) bool {
+	join := client.join.Join
+	return m.getScheduledID() == 0 && client.claims.LessonID == 0 &&
+		!slices.Contains([]int64{0, join.LessonID, m.roster.GetLesson().ID}, join.RequestedLessonID) && !m.isOpen()
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/lesson"
+	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
 const ownLessonID, nextLessonID = 1, 2
@@ -82,9 +83,11 @@ func TestLobbyWithoutTeacherIsRedirectedToOpenLesson(t *testing.T) {
 }
 
 func TestLobbyOfDeletedLessonFollowsReplacementOrIsRefused(t *testing.T) {
-	for isReplaced, expectedCode := range map[bool]signaling.ErrorCode{true: signaling.CodeOutcomeUnknown, false: signaling.CodeMeetingEnded} {
+	for isReplaced, expectedCode := range map[bool]signaling.ErrorCode{true: signaling.CodeOutcomeUnknown, false: ""} {
 		runScheduledLesson(t, func(t *testing.T, c *fakeCluster) {
-			student := c.addWaitingStudent("a")
+			student, named := c.addWaitingStudent("a"), c.newParticipant("named", signaling.RoleStudent)
+			named.claims.LessonID = ownLessonID
+			named.sendJoin()
 			c.setLessons()
 			c.advance(cancellationTimeout / 2)
 			require.NotNil(t, student.findAnswer().Waiting)
@@ -93,6 +96,7 @@ func TestLobbyOfDeletedLessonFollowsReplacementOrIsRefused(t *testing.T) {
 			}
 			c.advance(cancellationTimeout/2 + time.Second)
 			require.Equal(t, expectedCode, student.findErrorCode())
+			require.Equal(t, signaling.CodeMeetingEnded, named.findErrorCode())
 		})
 	}
 }
@@ -107,5 +111,24 @@ func TestDecisionsSurviveMoveAndEmptyRosterBeforeStart(t *testing.T) {
 		require.Equal(t, signaling.CodeBanned, c.newParticipant("banned", signaling.RoleStudent).sendJoin().Error.Code)
 		c.advance(restrictedTimeout)
 		require.Equal(t, 1, c.endCount)
+	})
+}
+
+func TestMigratedBanOfPreviousLessonHoldsUntilStartOrUnban(t *testing.T) {
+	runScheduledLesson(t, func(t *testing.T, c *fakeCluster) {
+		c.setLessons(makeLesson(ownLessonID, 5*time.Minute))
+		commit := &roster.Commit{Head: &roster.Head{Lesson: roster.Lesson{ID: ownLessonID}}}
+		for _, participantID := range []string{"banned", "unbanned"} {
+			record := &roster.Participant{Member: signaling.Member{ID: participantID}}
+			record.Restrictions[roster.RestrictionEarlyJoin].ImposedBy = roster.AuthorityTeacher
+			commit.Participants = append(commit.Participants, record)
+		}
+		c.store.Apply(c.assignment.OwnerEpoch, commit)
+		c.replaceOwner()
+		c.addTeacher().moderate(signaling.ActionUnban, "unbanned")
+		c.addStudent("unbanned")
+		require.Equal(t, signaling.CodeBanned, c.newParticipant("banned", signaling.RoleStudent).sendJoin().Error.Code)
+		c.advance(5 * time.Minute)
+		c.addStudent("banned")
 	})
 }

@@ -25,6 +25,8 @@ type meeting struct {
 	nextReportExpiryTime time.Duration
 	// lessonsValidity is the time in which only a change of a schedule can outdate the newest Assignment.lessons.
 	lessonsValidity unixInterval
+	// unscheduledLessonID is Assignment.unscheduled_lesson_id.
+	unscheduledLessonID int64
 
 	// committed is nil until the first write commits. It is never modified.
 	committed *clusterpb.Assignment
@@ -44,6 +46,7 @@ func (l *Leader) restoreMeeting(assignment *clusterpb.Assignment, attendance pla
 	restored := &meeting{
 		id: assignment.MeetingId, originZone: assignment.OriginZone, isPinned: assignment.IsPinned, declaredSize: assignment.DeclaredSize,
 		placement: l.fleet.RestoreMeeting(assignment, l.findZoneOrPlaceholder(assignment.OriginZone), attendance), committed: assignment,
+		unscheduledLessonID: assignment.UnscheduledLessonId,
 	}
 	for _, forwarder := range assignment.Forwarders {
 		if forwarder.Abandoned {
@@ -109,6 +112,8 @@ func (l *Leader) buildAssignment(target *meeting) *clusterpb.Assignment {
 		Reserve:    l.reserve,
 		Lessons:    l.buildLessons(target),
 		MemberKbps: l.fleet.GetMemberKbps(target.placement),
+
+		UnscheduledLessonId: target.unscheduledLessonID, HasUnscheduledMembers: l.hasUnscheduledMembers(target),
 	}
 	target.forgetEndedAbandonments()
 	for _, share := range target.placement.Shares {
@@ -148,6 +153,10 @@ func newAssignmentResponse(assignment *clusterpb.Assignment) *clusterpb.Assignme
 func (l *Leader) SetMemberCount(now time.Duration, meetingID string, memberCount int) {
 	if target := l.meetings[meetingID]; target != nil && !target.isEnding {
 		target.owner.ownedMemberCount += memberCount - target.placement.GetMemberCount()
-		l.fleet.SetMemberCount(now, target.placement, memberCount)
+		wasRunning := target.isRunning()
+		if l.fleet.SetMemberCount(now, target.placement, memberCount); target.isRunning() != wasRunning {
+			// Only the key of an unscheduled lesson is a meeting ID.
+			l.refreshMeetingLessons(meetingID)
+		}
 	}
 }

@@ -346,5 +346,9 @@ func TestScheduleStartsOverflowZoneAheadAndDeclaresSize(t *testing.T) {
 	require.Len(t, leader.listSchedules(), 1)
 	leader.SetMemberCount(leader.now, lesson.FormatKey("assembly", start.UnixMilli()), 0)
 	getSpareState(start.Add(121 * time.Minute))
+	require.Len(t, leader.listSchedules(), 1, "the empty lesson still has its decisions")
+	leader.EndMeeting(newEndRequest(leader.assignments[lesson.FormatKey("assembly", start.UnixMilli())]), func(err error) { require.NoError(t, err) })
+	leader.commitAll()
+	getSpareState(start.Add(122 * time.Minute))
 	require.Empty(t, leader.listSchedules())
 }

@@ -84,17 +84,17 @@ func (l *Leader) listAssignedLessons(meetingID string) []*meeting {
 func (l *Leader) selectLessonKey(request *clusterpb.ResolveMeetingRequest) (string, error) {
 	meetingID := request.MeetingId
 	if request.LessonId != 0 {
-		switch key := lesson.FormatKey(meetingID, request.LessonId); {
+		switch key := l.getAssignmentKey(meetingID, request.LessonId); {
 		case l.meetings[key] != nil || timetable.IsJoinable(l.schedules.FindByID(meetingID, request.LessonId)):
 			return key, nil
-		case l.meetings[meetingID] != nil:
+		case l.findUnscheduled(meetingID) != nil:
 			return meetingID, nil
 		}
 		return "", newUnknownLessonError(request.LessonId)
 	}
 	current, _ := l.schedules.findCurrent(meetingID)
-	key := lesson.FormatKey(meetingID, current.GetLessonId())
-	if l.meetings[meetingID].isRunning() && lesson.KeepsUnscheduled(lesson.DecodeAll(describeLessons(0, current)), l.schedules.wallTime.UnixMilli()) {
+	key := l.getAssignmentKey(meetingID, current.GetLessonId())
+	if l.findUnscheduled(meetingID).isRunning() && l.schedules.keepsUnscheduled(meetingID) {
 		key = meetingID
 	}
 	if !request.LookupOnly || l.meetings[key].isRunning() {
@@ -114,6 +114,7 @@ func (l *Leader) selectLessonKey(request *clusterpb.ResolveMeetingRequest) (stri
 // buildLessons returns Assignment.lessons for target, which spares its joins a read of the store, and sets target.lessonsValidity.
 func (l *Leader) buildLessons(target *meeting) []*clusterpb.Lesson {
 	meetingID, lessonID := lesson.ParseKey(target.id)
+	lessonID = cmp.Or(lessonID, target.unscheduledLessonID)
 	current, validity := l.schedules.findCurrent(meetingID)
 	if target.lessonsValidity = validity; current == nil {
 		return nil
@@ -146,11 +147,18 @@ func describeLessons(ownLessonID int64, schedules ...*clusterpb.Schedule) (lesso
 // refreshLessons writes the assignment of target if its lessons are outdated, and reports whether it did.
 func (l *Leader) refreshLessons(target *meeting) bool {
 	isEqual := func(a, b *clusterpb.Lesson) bool { return proto.Equal(a, b) }
-	if target.isEnding || target.isDirty || slices.EqualFunc(cmp.Or(target.inFlight, target.committed).Lessons, l.buildLessons(target), isEqual) {
+	newest := cmp.Or(target.inFlight, target.committed)
+	if target.isEnding || target.isDirty || slices.EqualFunc(newest.Lessons, l.buildLessons(target), isEqual) && newest.HasUnscheduledMembers == l.hasUnscheduledMembers(target) {
 		return false
 	}
 	l.commitMeeting(target, nil)
 	return true
+}
+
+func (l *Leader) refreshMeetingLessons(meetingID string) {
+	for _, target := range l.meetingsByMeetingID[meetingID] {
+		l.refreshLessons(target)
+	}
 }
 
 // refreshAssignedLessons follows the wall clock, and completes the updates of an earlier leader.

@@ -194,3 +194,20 @@ func TestListsOfOneSchoolOmitSchoolWithLongerName(t *testing.T) {
 	require.Len(t, leader.ListMeetings(&clusterpb.ListMeetingsRequest{MeetingIdPrefix: "school-1.exam", Limit: 9}), 1)
 	require.Len(t, slices.Collect(leader.SnapshotSchedules().ScanListed(&clusterpb.ListSchedulesRequest{MeetingIdPrefix: "school-1"})), 1)
 }
+
+func TestNearestScheduleOfBatchAdoptsUnscheduledLesson(t *testing.T) {
+	leader, lessonID := newTestLeader(t, 2), getUnixMs(-2)
+	assignment := leader.createMeeting("math", 2)
+	leader.advanceToMinute(0)
+	leader.SetUnscheduledLessonIDs(map[string]int64{"math": lessonID}, func() {})
+	request := &clusterpb.SetScheduleRequest{Schedule: &clusterpb.Schedule{StartUnixMs: getUnixMs(10), DeclaredSize: 3, OriginZone: "north"}}
+	for _, startMinute := range []int64{-60, 0} {
+		request.Schedules = append(request.Schedules, &clusterpb.Schedule{MeetingId: "math", StartUnixMs: getUnixMs(startMinute), DeclaredSize: 3, OriginZone: "north"})
+	}
+	require.NoError(t, leader.commitScheduleRequest(request))
+	for index, expectedID := range []int64{getUnixMs(-60), lessonID, getUnixMs(10)} {
+		require.Equal(t, expectedID, leader.listSchedules()[index].LessonId)
+	}
+	require.Equal(t, assignment.OwnerEpoch, leader.resolveLesson(0, false).GetAssignment().OwnerEpoch)
+	require.ErrorIs(t, leader.resolveLesson(7, false).err, core.ErrNotFound)
+}

@@ -98,9 +98,8 @@ func (l *Leader) planScheduleWrites(wallTime time.Time, request *clusterpb.SetSc
 			return nil, fmt.Errorf("schedule of %q: %w", requested.MeetingId, err)
 		}
 		if schedule.LessonId == 0 {
-			schedule.LessonId = schedule.StartUnixMs
-			for plannedKeys[getLessonKey(schedule)] || l.isLessonIDUsed(schedule) {
-				schedule.LessonId++
+			if schedule.LessonId = l.findAdoptedID(wallTime, schedule, request.Schedules); schedule.LessonId == 0 || plannedKeys[getLessonKey(schedule)] {
+				l.assignUnusedID(schedule, plannedKeys)
 			}
 			if _, isCounted := l.schedules.pendingAdditions[getLessonKey(schedule)]; !isCounted {
 				newCount++
@@ -113,6 +112,14 @@ func (l *Leader) planScheduleWrites(wallTime time.Time, request *clusterpb.SetSc
 		return changes, l.schedules.checkQuota(request.Schedules[0].CallerPrefix, newCount)
 	}
 	return changes, nil
+}
+
+// assignUnusedID gives the new lesson schedule the first unused ID from its start on.
+func (l *Leader) assignUnusedID(schedule *clusterpb.Schedule, plannedKeys map[string]bool) {
+	schedule.LessonId = schedule.StartUnixMs
+	for plannedKeys[getLessonKey(schedule)] || l.isLessonIDUsed(schedule) {
+		schedule.LessonId++
+	}
 }
 
 // isLessonIDUsed reports whether the ID of the new lesson schedule belongs to another one. A tombstone with the same start is the same lesson.

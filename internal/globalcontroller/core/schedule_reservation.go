@@ -36,7 +36,7 @@ func (x *scheduleIndex) checkQuota(callerPrefix string, newCount int) error {
 // countAwaitedMembers returns the members of a due schedule that its meeting's load does not cover yet.
 // The class has come once its start has passed and most of it is present.
 func (l *Leader) countAwaitedMembers(schedule *clusterpb.Schedule) int {
-	target, declaredSize := l.meetings[getLessonKey(schedule)], int(schedule.DeclaredSize)
+	target, declaredSize := l.findLessonMeeting(schedule), int(schedule.DeclaredSize)
 	switch {
 	case target == nil:
 		return declaredSize

@@ -93,7 +93,7 @@ func (l *Leader) ExpireSchedules(confirmedTime time.Time) {
 	confirmedUnixMs, remainingCount := confirmedTime.UnixMilli(), maxExpiredSchedulesPerScan
 	// deleteIfExpired returns whether the scan continues.
 	deleteIfExpired := func(schedule *clusterpb.Schedule) bool {
-		if remainingCount > 0 && computeExpiry(schedule) < confirmedUnixMs && l.schedules.pendingCounts[getLessonKey(schedule)] == 0 && !l.isLessonRunning(schedule) {
+		if remainingCount > 0 && computeExpiry(schedule) < confirmedUnixMs && l.schedules.pendingCounts[getLessonKey(schedule)] == 0 && !l.isScheduleInUse(schedule) {
 			remainingCount--
 			l.writeSchedule(l.buildDeletion(schedule, confirmedTime), func() {})
 		}
@@ -115,8 +115,18 @@ func computeExpiry(schedule *clusterpb.Schedule) int64 {
 	}
 }
 
+// findLessonMeeting returns the assignment of schedule, or nil.
+func (l *Leader) findLessonMeeting(schedule *clusterpb.Schedule) *meeting {
+	return l.meetings[l.getAssignmentKey(schedule.MeetingId, schedule.LessonId)]
+}
+
 func (l *Leader) isLessonRunning(schedule *clusterpb.Schedule) bool {
-	return l.meetings[getLessonKey(schedule)].isRunning()
+	return l.findLessonMeeting(schedule).isRunning()
+}
+
+// isScheduleInUse reports whether schedule must not expire. A lesson without members keeps its decisions and its lobby, unless it was deleted.
+func (l *Leader) isScheduleInUse(schedule *clusterpb.Schedule) bool {
+	return l.isLessonRunning(schedule) || timetable.IsListed(schedule) && l.findLessonMeeting(schedule) != nil
 }
 
 // buildDeletion returns the change that deletes stored, or that keeps it in a clusterpb.ScheduleState for as long as it is needed.
@@ -149,9 +159,7 @@ func (l *Leader) writeSchedule(change ScheduleChange, handleCommit func()) {
 		} else {
 			index.Put(schedule)
 		}
-		for _, target := range l.meetingsByMeetingID[schedule.MeetingId] {
-			l.refreshLessons(target)
-		}
+		l.refreshMeetingLessons(schedule.MeetingId)
 		handleCommit()
 	})
 }

@@ -1,0 +1,98 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/globalcontroller/timetable"
+	"github.com/galewood-learning/galemeet/internal/lesson"
+	"github.com/galewood-learning/galemeet/internal/ordered"
+)
+
+// A schedule adopts a running unscheduled lesson by taking its ID. A key cannot change while its assignment exists, so that
+// lesson stays under the meeting ID until then. The assignment stores the ID first, and the schedule's write alone decides.
+
+// ListUnscheduledMeetings returns the meetings of request that may have an unscheduled lesson. Before SetSchedule,
+// the caller reads their stored rosters and calls SetUnscheduledLessonIDs.
+func (l *Leader) ListUnscheduledMeetings(request *clusterpb.SetScheduleRequest) (meetingIDs []string) {
+	for _, schedule := range append(slices.Clip(request.Schedules), request.Schedule) {
+		if !request.Remove && schedule.GetLessonId() == 0 && l.findUnscheduled(schedule.GetMeetingId()) != nil {
+			meetingIDs = append(meetingIDs, schedule.MeetingId)
+		}
+	}
+	slices.Sort(meetingIDs)
+	return slices.Compact(meetingIDs)
+}
+
+// SetUnscheduledLessonIDs stores the ID of each meeting's running unscheduled lesson, or zero, and then calls handleCommit.
+func (l *Leader) SetUnscheduledLessonIDs(lessonIDs map[string]int64, handleCommit func()) {
+	remainingCount := 1
+	countCommit := func(*clusterpb.AssignmentResponse, error) {
+		if remainingCount--; remainingCount == 0 {
+			handleCommit()
+		}
+	}
+	for meetingID, lessonID := range ordered.Entries(lessonIDs) {
+		if target := l.findUnscheduled(meetingID); target != nil {
+			if target.unscheduledLessonID != lessonID {
+				target.unscheduledLessonID = lessonID
+				l.commitMeeting(target, nil)
+			}
+			remainingCount++
+			target.replyWhenCommitted(countCommit)
+		}
+	}
+	countCommit(nil, nil)
+}
+
+// findUnscheduled returns the assignment with the key meetingID, or nil if it is absent or a schedule has adopted it.
+func (l *Leader) findUnscheduled(meetingID string) *meeting {
+	target := l.meetings[meetingID]
+	if target == nil || target.isEnding || timetable.IsJoinable(l.schedules.FindByID(meetingID, target.unscheduledLessonID)) {
+		return nil
+	}
+	return target
+}
+
+// hasUnscheduledMembers returns Assignment.has_unscheduled_members for target.
+func (l *Leader) hasUnscheduledMembers(target *meeting) bool {
+	meetingID, lessonID := lesson.ParseKey(target.id)
+	return lessonID != 0 && l.findUnscheduled(meetingID).isRunning()
+}
+
+// getAssignmentKey returns the key under which a lesson runs, or would run.
+func (l *Leader) getAssignmentKey(meetingID string, lessonID int64) string {
+	if target := l.meetings[meetingID]; target != nil && target.unscheduledLessonID == lessonID {
+		return meetingID
+	}
+	return lesson.FormatKey(meetingID, lessonID)
+}
+
+// keepsUnscheduled is lesson.KeepsUnscheduled for the committed schedules of meetingID.
+func (x *scheduleIndex) keepsUnscheduled(meetingID string) bool {
+	return lesson.KeepsUnscheduled(lesson.DecodeAll(describeLessons(0, x.FindNext(meetingID, 0))), x.wallTime.UnixMilli())
+}
+
+// findAdoptedID returns the ID of the unscheduled lesson that the new schedule adopts, or zero.
+// Among the schedules of one batch, the one that starts nearest to that lesson's beginning does.
+func (l *Leader) findAdoptedID(wallTime time.Time, schedule *clusterpb.Schedule, batch []*clusterpb.Schedule) int64 {
+	target := l.findUnscheduled(schedule.MeetingId)
+	if target == nil || !l.schedules.keepsUnscheduled(schedule.MeetingId) {
+		return 0
+	}
+	lessonID := target.unscheduledLessonID
+	canAdopt := func(candidate *clusterpb.Schedule) bool {
+		return candidate.MeetingId == target.id && lesson.CanAdopt(candidate.StartUnixMs, lessonID, wallTime.UnixMilli())
+	}
+	getDistance := func(candidate *clusterpb.Schedule) int64 {
+		return max(candidate.StartUnixMs-lessonID, lessonID-candidate.StartUnixMs)
+	}
+	isNearer := func(other *clusterpb.Schedule) bool {
+		return canAdopt(other) && getDistance(other) < getDistance(schedule)
+	}
+	if !canAdopt(schedule) || slices.ContainsFunc(batch, isNearer) {
+		return 0
+	}
+	return lessonID
+}
