@@ -78,7 +78,7 @@ func (s *storedRoster) convertRecords() {
 	head.UnusedSinceUnixMs = cmp.Or(s.oldHead.LobbyEmptySinceUnixMs, head.EmptySinceUnixMs)
 	for _, participant := range s.participants {
 		record := &participant.record
-		participant.convertRestrictions()
+		participant.convertRestrictions(s.oldHead.ReachedStart)
 		for _, session := range record.EndedSessions {
 			if session.EndReason == nextLessonReason {
 				session.EndReason = string(roster.ReasonExpired)
@@ -127,7 +127,7 @@ func (s *storedRoster) restoreLesson() {
 	}
 }
 
-func (p *storedParticipant) convertRestrictions() {
+func (p *storedParticipant) convertRestrictions(hasReachedStart bool) {
 	addRestriction := func(kind roster.RestrictionKind, isInEffect, isLifted, isByTeacher, isByPolicy bool) {
 		authority := roster.AuthorityAPI
 		if isByTeacher && !isLifted {
@@ -141,6 +141,7 @@ func (p *storedParticipant) convertRestrictions() {
 	}
 	old := &p.oldRecord
 	addRestriction(roster.RestrictionBan, old.Banned, old.BannedAsTeacher, old.BannedByTeacher, old.BannedByPolicy)
+	addRestriction(roster.RestrictionEarlyJoin, old.PreviousBan && !hasReachedStart, false, old.BannedByTeacher, old.BannedByPolicy)
 	addRestriction(roster.RestrictionMute, p.record.Permission == string(signaling.PermissionMuted), old.MutedAsTeacher, old.MutedByTeacher, false)
 }
 

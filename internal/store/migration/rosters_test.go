@@ -117,3 +117,20 @@ func TestRecordWithoutLessonNumberIsValidOnlyIfWrittenDuringRunningLesson(t *tes
 		require.Equal(t, testCase.isValid, readRosterRecord(t, target, 0, "p/a", &clusterpb.ParticipantRecord{}).LessonNumber == lessonNumber, name)
 	}
 }
+
+func TestBanOfPreviousLessonHoldsUntilScheduledStart(t *testing.T) {
+	for _, hasReachedStart := range []bool{false, true} {
+		target := migrateTestRoster(t,
+			newRosterEntry(t, "head", &clusterpb.RosterHeadRecord{LessonId: firstJoinUnixMs, LessonNumber: 1},
+				&format2pb.RosterHead{ScheduleStartUnixMs: firstStartUnixMs, ReachedStart: hasReachedStart}, 5),
+			newRosterEntry(t, "p/a", &clusterpb.ParticipantRecord{LessonNumber: 1}, &format2pb.RosterParticipant{PreviousBan: true, BannedByTeacher: true}, 5))
+		restrictions := readRosterRecord(t, target, firstJoinUnixMs, "p/a", &clusterpb.ParticipantRecord{}).Restrictions
+		if hasReachedStart {
+			require.Empty(t, restrictions)
+			continue
+		}
+		require.Len(t, restrictions, 1)
+		require.EqualValues(t, roster.RestrictionEarlyJoin, restrictions[0].Kind)
+		require.EqualValues(t, roster.AuthorityTeacher, restrictions[0].ImposedBy)
+	}
+}

@@ -7,12 +7,11 @@
 package format2pb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -29,8 +28,10 @@ type RosterHead struct {
 	LegacyRevision        uint64                 `protobuf:"varint,31,opt,name=legacy_revision,json=legacyRevision,proto3" json:"legacy_revision,omitempty"`
 	NextStartUnixMs       int64                  `protobuf:"varint,35,opt,name=next_start_unix_ms,json=nextStartUnixMs,proto3" json:"next_start_unix_ms,omitempty"`
 	LobbyEmptySinceUnixMs int64                  `protobuf:"varint,39,opt,name=lobby_empty_since_unix_ms,json=lobbyEmptySinceUnixMs,proto3" json:"lobby_empty_since_unix_ms,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The schedule was edited or moved after its start.
+	ReachedStart  bool `protobuf:"varint,43,opt,name=reached_start,json=reachedStart,proto3" json:"reached_start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RosterHead) Reset() {
@@ -91,6 +92,13 @@ func (x *RosterHead) GetLobbyEmptySinceUnixMs() int64 {
 	return 0
 }
 
+func (x *RosterHead) GetReachedStart() bool {
+	if x != nil {
+		return x.ReachedStart
+	}
+	return false
+}
+
 // RosterParticipant is a ParticipantRecord.
 type RosterParticipant struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -98,6 +106,8 @@ type RosterParticipant struct {
 	// Only teachers have imposed the restriction.
 	BannedByTeacher bool `protobuf:"varint,18,opt,name=banned_by_teacher,json=bannedByTeacher,proto3" json:"banned_by_teacher,omitempty"`
 	MutedByTeacher  bool `protobuf:"varint,19,opt,name=muted_by_teacher,json=mutedByTeacher,proto3" json:"muted_by_teacher,omitempty"`
+	// A ban of the previous lesson holds until the scheduled start.
+	PreviousBan bool `protobuf:"varint,21,opt,name=previous_ban,json=previousBan,proto3" json:"previous_ban,omitempty"`
 	// A teacher has lifted the restriction before the participant's role was known.
 	BannedAsTeacher bool `protobuf:"varint,22,opt,name=banned_as_teacher,json=bannedAsTeacher,proto3" json:"banned_as_teacher,omitempty"`
 	MutedAsTeacher  bool `protobuf:"varint,23,opt,name=muted_as_teacher,json=mutedAsTeacher,proto3" json:"muted_as_teacher,omitempty"`
@@ -153,6 +163,13 @@ func (x *RosterParticipant) GetBannedByTeacher() bool {
 func (x *RosterParticipant) GetMutedByTeacher() bool {
 	if x != nil {
 		return x.MutedByTeacher
+	}
+	return false
+}
+
+func (x *RosterParticipant) GetPreviousBan() bool {
+	if x != nil {
+		return x.PreviousBan
 	}
 	return false
 }
@@ -271,18 +288,20 @@ var File_format2_roster_proto protoreflect.FileDescriptor
 
 const file_format2_roster_proto_rawDesc = "" +
 	"\n" +
-	"\x14format2/roster.proto\x12\x10galemeet.format2\"\xd1\x01\n" +
+	"\x14format2/roster.proto\x12\x10galemeet.format2\"\xf6\x01\n" +
 	"\n" +
 	"RosterHead\x123\n" +
 	"\x16schedule_start_unix_ms\x18\x0f \x01(\x03R\x13scheduleStartUnixMs\x12'\n" +
 	"\x0flegacy_revision\x18\x1f \x01(\x04R\x0elegacyRevision\x12+\n" +
 	"\x12next_start_unix_ms\x18# \x01(\x03R\x0fnextStartUnixMs\x128\n" +
-	"\x19lobby_empty_since_unix_ms\x18' \x01(\x03R\x15lobbyEmptySinceUnixMs\"\x81\x02\n" +
+	"\x19lobby_empty_since_unix_ms\x18' \x01(\x03R\x15lobbyEmptySinceUnixMs\x12#\n" +
+	"\rreached_start\x18+ \x01(\bR\freachedStart\"\xa4\x02\n" +
 	"\x11RosterParticipant\x12\x16\n" +
 	"\x06banned\x18\n" +
 	" \x01(\bR\x06banned\x12*\n" +
 	"\x11banned_by_teacher\x18\x12 \x01(\bR\x0fbannedByTeacher\x12(\n" +
-	"\x10muted_by_teacher\x18\x13 \x01(\bR\x0emutedByTeacher\x12*\n" +
+	"\x10muted_by_teacher\x18\x13 \x01(\bR\x0emutedByTeacher\x12!\n" +
+	"\fprevious_ban\x18\x15 \x01(\bR\vpreviousBan\x12*\n" +
 	"\x11banned_as_teacher\x18\x16 \x01(\bR\x0fbannedAsTeacher\x12(\n" +
 	"\x10muted_as_teacher\x18\x17 \x01(\bR\x0emutedAsTeacher\x12(\n" +
 	"\x10banned_by_policy\x18\x18 \x01(\bR\x0ebannedByPolicy\"\x9a\x01\n" +
