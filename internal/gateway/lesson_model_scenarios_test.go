@@ -1,0 +1,91 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
+)
+
+// requireJoin joins with a link that names no lesson. Teachers' IDs start with "t".
+func (r *modelRun) requireJoin(participantID, expectedStatus string) *pairedSession {
+	s := r.startSession(modelSession{participantID: participantID, isTeacher: participantID[0] == 't'}, nil, signaling.Join{})
+	r.advanceAndCompare(4 * time.Second)
+	require.Equal(r.t, expectedStatus, s.client.status, participantID)
+	return s
+}
+
+func (r *modelRun) addLessonAfter(delay time.Duration) *modelLesson {
+	return r.storeSchedule(nil, modelSchedule{start: time.Now().Add(delay)})
+}
+
+func TestShortPeriodInheritsNoBanAfterEarlyEnd(t *testing.T) {
+	// The first period ends in minute 58, and nobody holds that of minute 60.
+	for thirdStartDelay, teacherDelay := range map[time.Duration]time.Duration{12 * time.Minute: 11 * time.Minute, 7 * time.Minute: 8 * time.Minute} {
+		runWithModel(t, 0, func(r *modelRun) {
+			r.addLessonAfter(-58 * time.Minute)
+			teacher := r.requireJoin("t1", "joined")
+			r.addLessonAfter(2 * time.Minute)
+			r.sendAction(teacher, "ban", "s1")
+			r.sendAction(teacher, "end", "")
+			third := r.addLessonAfter(thirdStartDelay)
+			r.advanceAndCompare(teacherDelay)
+			r.requireJoin("t2", "joined")
+			require.Equal(r.t, r.lessonIDs[third], r.requireJoin("s1", "joined").client.lessonID)
+			r.advanceAndCompare(6 * time.Minute)
+			r.requireJoin("s1", "joined")
+		})
+	}
+}
+
+func TestLongLessonKeepsItsBansThroughBreak(t *testing.T) {
+	runWithModel(t, 0, func(r *modelRun) {
+		r.addLessonAfter(-115 * time.Minute)
+		teacher := r.requireJoin("t1", "joined")
+		r.sendAction(teacher, "ban", "s1")
+		r.advanceAndCompare(10 * time.Minute)
+		r.leaveLesson(teacher)
+		r.advanceAndCompare(5 * time.Minute)
+		r.requireJoin("s1", "banned")
+		r.advanceAndCompare(6 * time.Minute)
+		r.requireJoin("s1", "joined")
+	})
+}
+
+func TestLessonWithoutEndStaysOpenForTwoHours(t *testing.T) {
+	runWithModel(t, 0, func(r *modelRun) {
+		first, second := r.addLessonAfter(-119*time.Minute), r.addLessonAfter(time.Hour)
+		require.Equal(r.t, r.lessonIDs[first], r.requireJoin("t1", "joined").client.lessonID)
+		r.advanceAndCompare(2 * time.Minute)
+		require.Equal(r.t, r.lessonIDs[second], r.requireJoin("t2", "joined").client.lessonID)
+	})
+}
+
+func TestLobbyOfDeletedLessonWaitsForTeacher(t *testing.T) {
+	runWithModel(t, 0, func(r *modelRun) {
+		deleted := r.addLessonAfter(time.Minute)
+		student := r.requireJoin("s1", "waiting")
+		r.deleteSchedule(deleted)
+		r.advanceAndCompare(20 * time.Minute)
+		require.Equal(r.t, "waiting", student.client.status)
+		teacher := r.requireJoin("t1", "joined")
+		require.Equal(r.t, teacher.client.lessonID, student.client.lessonID)
+	})
+}
+
+func TestScheduleAddedAfterTeacherEnteredLaterLessonKeepsClassTogether(t *testing.T) {
+	knownbug.ExpectFailure(t, "added-lesson-omits-early-teacher", "the student is not in the teacher's lesson", func(t *testing.T) {
+		runWithModel(t, 0, func(r *modelRun) {
+			r.addLessonAfter(24 * time.Hour)
+			teacher := r.requireJoin("t1", "joined")
+			r.addLessonAfter(0)
+			r.advanceAndCompare(time.Second)
+			student := r.startSession(modelSession{participantID: "s1"}, nil, signaling.Join{})
+			r.advanceAndCompare(4 * time.Second)
+			require.Equal(r.t, teacher.client.lessonID, student.client.lessonID, "the student is not in the teacher's lesson")
+		})
+	})
+}
