@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -50,15 +51,18 @@ func generateHistory(b *testing.B, opened *database.Database) (bellCount int) {
 	writers.SetLimit(runtime.GOMAXPROCS(0))
 	bellCount = (*historySessionCount-1)/eventstest.BellSessionCount + 1
 	for bellIndex := range bellCount {
-		writers.Go(func() error {
+		writers.Go(func() (err error) {
 			_, leaves := eventstest.GenerateBell(bellIndex)
 			rows := make([][]any, len(leaves))
 			for index, e := range leaves {
 				rows[index] = []any{e.GetMeetingID(), e.LessonID, e.ParticipantID, e.Name, string(e.Role), e.JoinUnixMs, e.UnixMs, e.Detail, int64(0)}
 			}
-			return opened.RunTransaction(ctx, func(transaction *database.Transaction) error {
-				return transaction.InsertRows(ctx, "ended_sessions", "meeting_id, lesson_id, participant_id, name, role, joined_ms, left_ms, end_reason, discriminator", rows)
-			})
+			for chunk := range slices.Chunk(rows, 5000) {
+				err = cmp.Or(err, opened.RunTransaction(ctx, func(transaction *database.Transaction) error {
+					return transaction.InsertRows(ctx, "ended_sessions", "meeting_id, lesson_id, participant_id, name, role, joined_ms, left_ms, end_reason, discriminator", chunk)
+				}))
+			}
+			return err
 		})
 	}
 	require.NoError(b, writers.Wait())
