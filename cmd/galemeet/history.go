@@ -22,6 +22,11 @@ func newHistoryCommand() *cobra.Command {
 		}, "erased_record_count", "Erased %d records\n", func(ctx context.Context, client *admin.Client, arguments []string) (int64, error) {
 			return client.EraseParticipant(ctx, operatorCaller, arguments[0])
 		}),
+		completeCountCommand(flags, &cobra.Command{
+			Use: "import FILE", Short: "Copy an embedded database into the empty one that the cluster file selects", Args: cobra.ExactArgs(1),
+		}, "imported_record_count", "Imported %d records\n", func(ctx context.Context, client *admin.Client, arguments []string) (int64, error) {
+			return client.ImportDatabase(ctx, operatorCaller, arguments[0])
+		}),
 		completeAdminCommand(flags, &cobra.Command{
 			Use: "attach", Short: "Continue in the database that the cluster file selects, without the history of the previous one", Args: cobra.NoArgs,
 		}, func(ctx context.Context, client *admin.Client, _ []string) (map[string]string, error) {

@@ -79,7 +79,7 @@ func (o *Outbox) readOrCreateValue(ctx context.Context, key, initialValue string
 
 // ErrOtherDatabase keeps a process with a wrong cluster file from splitting the history.
 var ErrOtherDatabase = errors.New("the cluster's history is in another database than the one that this cluster file selects; " +
-	"correct the section history, or run galemeet history attach to continue in this database")
+	"correct the section history, copy an embedded database with galemeet history import, or start anew with galemeet history attach")
 
 // ReadID returns the ID of the outbox. The first call attaches the database with databaseID, and any other then gets ErrOtherDatabase.
 func (o *Outbox) ReadID(ctx context.Context, databaseID string) (string, error) {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -226,6 +227,28 @@ func TestOtherDatabaseGetsNoEventUntilItIsAttached(t *testing.T) {
 	require.NoError(t, f.outbox.AttachDatabase(t.Context(), databaseID))
 	eventstest.StartWorker(t, other.Run)
 	other.requireHistory(2, "ada left")
+}
+
+func TestHistoryContinuesInPostgreSQLAfterImport(t *testing.T) {
+	t.Parallel()
+	embeddedPath := filepath.Join(t.TempDir(), "history.db")
+	f := newFixture(t, &config.Cluster{History: config.History{EmbeddedFile: embeddedPath}})
+	stopWorker := eventstest.StartWorker(t, f.Run)
+	f.commitSession("before")
+	f.requireHistory(2, "before left")
+	stopWorker()
+	f.commitSession("during")
+	opened := databasetest.Open(t, databasetest.StartPostgreSQL(t).GetCluster())
+	moved := fixture{New(f.client, eventdb.New(opened), f.logger, nil), t}
+	require.ErrorIs(t, moved.runTerm(t.Context()), events.ErrOtherDatabase)
+	_, err := opened.ImportEmbedded(t.Context(), embeddedPath+".absent")
+	require.ErrorContains(t, err, "history.db.absent")
+	_, err = opened.ImportEmbedded(t.Context(), embeddedPath)
+	require.NoError(t, err)
+	eventstest.StartWorker(t, moved.Run)
+	moved.requireHistory(4, "before left", "during left")
+	_, err = opened.ImportEmbedded(t.Context(), embeddedPath)
+	require.ErrorContains(t, err, "already has a history")
 }
 
 func TestWrongClocksOfControllersDeleteNoEvent(t *testing.T) {

@@ -79,6 +79,18 @@ func (c *Client) AttachDatabase(ctx context.Context, caller *auth.Caller) (datab
 	}, newFleetChange("attach_database", databaseID))
 }
 
+// ImportDatabase copies the embedded database at path into the empty one of this cluster file, and returns the number of rows.
+func (c *Client) ImportDatabase(ctx context.Context, caller *auth.Caller, path string) (rowCount int64, err error) {
+	opened, err := c.openDatabase()
+	if err == nil {
+		err = c.recordFleetChange(ctx, caller, "import_database", path)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return opened.ImportEmbedded(ctx, path)
+}
+
 // Prune deletes the lessons, audit events and delivered webhook events that were recorded over retention ago, and returns their number.
 func (c *Client) Prune(ctx context.Context, caller *auth.Caller, retention time.Duration) (recordCount int64, err error) {
 	if err := validateRetention(retention); err != nil {
