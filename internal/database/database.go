@@ -34,7 +34,7 @@ const (
 	// embeddedOptions make a commit durable, let processes share the file, and overwrite deleted rows.
 	embeddedOptions = "mode=rw&_txlock=immediate&_pragma=busy_timeout(5000)&_pragma=journal_mode(WAL)&_pragma=synchronous(FULL)&_pragma=secure_delete(ON)"
 	// beginStatement releases the locks of a paused client, and overrides a server that acknowledges a commit before it is durable.
-	beginStatement = `SELECT set_config('idle_in_transaction_session_timeout', '5s', true),
+	beginStatement = `SELECT set_config('idle_in_transaction_session_timeout', '5s', true), set_config('application_name', 'galemeet transaction', true),
 		set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'), true)`
 )
 
@@ -110,6 +110,7 @@ func (d *Database) ReadUnixMs(ctx context.Context) (int64, error) {
 // Transaction is a write transaction.
 type Transaction struct {
 	*sql.Tx
+	connection *sql.Conn
 	isEmbedded bool
 }
 
@@ -118,7 +119,12 @@ func (d *Database) RunTransaction(ctx context.Context, run func(*Transaction) er
 	if err := d.migrateSchema(ctx); err != nil {
 		return err
 	}
-	transaction, err := d.pool.BeginTx(ctx, nil)
+	connection, err := d.pool.Conn(ctx)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	transaction, err := connection.BeginTx(ctx, nil)
 	if err != nil {
 		return err
 	}
@@ -128,10 +134,19 @@ func (d *Database) RunTransaction(ctx context.Context, run func(*Transaction) er
 			return err
 		}
 	}
-	if err := run(&Transaction{transaction, d.isEmbedded}); err != nil {
+	if err := run(&Transaction{transaction, connection, d.isEmbedded}); err != nil {
 		return err
 	}
 	return transaction.Commit()
+}
+
+// EndStalledTransactions releases the locks of clients that were paused or partitioned within a statement, which beginStatement does not cover.
+func (d *Database) EndStalledTransactions(ctx context.Context) (err error) {
+	if !d.isEmbedded {
+		_, err = QueryValue[bool](ctx, d, `SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database() AND usename = current_user
+			AND application_name = 'galemeet transaction' AND wait_event = 'ClientRead' AND state_change < now() - interval '4s'`)
+	}
+	return err
 }
 
 // ExecuteStatement runs statement in its own transaction, and returns the number of changed rows.

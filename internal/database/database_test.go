@@ -2,11 +2,16 @@ package database_test
 
 import (
 	"bytes"
+	"database/sql/driver"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/internal/config"
@@ -39,6 +44,46 @@ func TestTransactionsAreAtomicAndIDsSortByBytes(t *testing.T) {
 		}), errAborted)
 		require.Equal(t, []string{"B", "a'); --", "b", "c\ufffd\ufffd"}, listMeetingIDs(t, databasetest.Open(t, cluster)))
 	})
+}
+
+func TestLargeInsertionSkipsExistingKeys(t *testing.T) {
+	databasetest.RunWithEachEngine(t, func(t *testing.T, cluster *config.Cluster) {
+		opened, rows := databasetest.Open(t, cluster), make([][]any, 2000)
+		for index := range rows {
+			rows[index] = []any{fmt.Sprint("class-", index), int64(1), int64(0), int64(0), int64(0)}
+		}
+		for _, rowCount := range []int{1000, 2000} {
+			require.NoError(t, opened.RunTransaction(t.Context(), func(transaction *database.Transaction) error {
+				return transaction.InsertRows(t.Context(), "lessons", "meeting_id, lesson_id, first_ms, last_ms, recorded_ms", rows[:rowCount])
+			}))
+			require.Len(t, listMeetingIDs(t, opened), rowCount)
+		}
+	})
+}
+
+// blockingValue stops a client in the middle of a COPY.
+type blockingValue struct{ waitForRelease func() }
+
+func (v blockingValue) Value() (driver.Value, error) {
+	v.waitForRelease()
+	return "", nil
+}
+
+func TestTransactionThatStallsWithinStatementIsEnded(t *testing.T) {
+	opened, rows := databasetest.Open(t, databasetest.StartPostgreSQL(t).GetCluster()), make([][]any, 1000)
+	for index := range rows {
+		rows[index] = []any{fmt.Sprint(index), ""}
+	}
+	rows[1][1] = blockingValue{sync.OnceFunc(func() {
+		assert.Eventually(t, func() bool {
+			assert.NoError(t, opened.EndStalledTransactions(t.Context()))
+			_, err := opened.ExecuteStatement(t.Context(), "LOCK outbox_cursors NOWAIT")
+			return err == nil
+		}, time.Minute, 100*time.Millisecond)
+	})}
+	require.Error(t, opened.RunTransaction(t.Context(), func(transaction *database.Transaction) error {
+		return transaction.InsertRows(t.Context(), "outbox_cursors", "outbox_id, cursor_json", rows)
+	}))
 }
 
 func TestSnapshotReplacesOnlyMissingDatabase(t *testing.T) {

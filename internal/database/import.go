@@ -6,6 +6,8 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -15,6 +17,8 @@ import (
 
 // importBatchRowCount keeps the pause between two statements far below the limit of beginStatement.
 const importBatchRowCount = 2000
+
+var invalidNamePattern = regexp.MustCompile(`\W`)
 
 // ImportEmbedded replaces the content of a database that has taken no event with that of the embedded one at path,
 // in one transaction, and returns the number of rows. That includes the ID by which the store knows its database.
@@ -50,18 +54,18 @@ func (d *Database) ImportEmbedded(ctx context.Context, path string) (rowCount in
 }
 
 func copyTable(ctx context.Context, source *sql.Tx, target *Transaction, table string) (rowCount int64, _ error) {
-	table = pgx.Identifier{table}.Sanitize()
-	if _, err := target.ExecContext(ctx, "DELETE FROM "+table); err != nil {
+	quotedTable := pgx.Identifier{table}.Sanitize()
+	if _, err := target.ExecContext(ctx, "DELETE FROM "+quotedTable); err != nil {
 		return 0, err
 	}
-	result, err := source.QueryContext(ctx, "SELECT * FROM "+table)
+	result, err := source.QueryContext(ctx, "SELECT * FROM "+quotedTable)
 	if err != nil {
 		return 0, err
 	}
 	defer result.Close()
 	columnNames, err := result.Columns()
-	for index, name := range columnNames {
-		columnNames[index] = pgx.Identifier{name}.Sanitize()
+	if slices.ContainsFunc(columnNames, invalidNamePattern.MatchString) {
+		return 0, fmt.Errorf("the columns are %q; expected plain names", columnNames)
 	}
 	for err == nil {
 		var rows [][]any

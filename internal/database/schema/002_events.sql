@@ -83,10 +83,13 @@ CREATE TABLE webhook_events (
     sequence_number bigint PRIMARY KEY,
     event_ms bigint NOT NULL,
     recorded_ms bigint NOT NULL,
-    event_id id_text NOT NULL UNIQUE,
+    roster_version bigint NOT NULL,
+    event_id id_text NOT NULL,
     participant_id id_text NOT NULL,
     actor_id id_text NOT NULL,
-    event_json text NOT NULL
+    event_json text NOT NULL,
+    -- event_id contains roster_version, which makes the index grow at its end.
+    UNIQUE (roster_version, event_id)
 );
 CREATE INDEX webhook_events_by_expiry ON webhook_events (recorded_ms);
 

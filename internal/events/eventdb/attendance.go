@@ -28,6 +28,10 @@ type Session struct {
 	EndReason   string
 }
 
+// isNotEnded excludes an open session whose end is committed ahead of the rest of its batch. Unlike NOT EXISTS, it is never planned as a join.
+const isNotEnded = `(SELECT 1 FROM ended_sessions WHERE (meeting_id, joined_ms, participant_id, lesson_id, discriminator) =
+	(open_sessions.meeting_id, open_sessions.joined_ms, open_sessions.participant_id, open_sessions.lesson_id, 0)) IS NULL`
+
 // ListSessions returns up to limit open and ended sessions that follow after, which is nil for the first.
 // They are in order of joining, within each meeting if filter has a prefix and no participant.
 func (t *Tables) ListSessions(ctx context.Context, filter Filter, after *SessionPosition, limit int) ([]Session, error) {
@@ -60,7 +64,7 @@ func (t *Tables) ListSessions(ctx context.Context, filter Filter, after *Session
 	for _, prefixCondition := range filter.listPrefixConditions(&arguments, minMeetingID) {
 		for _, source := range []string{
 			"discriminator, name, role, left_ms, end_reason FROM ended_sessions",
-			"CAST(0 AS bigint) AS discriminator, name, role, 0 AS left_ms, '' AS end_reason FROM open_sessions",
+			"CAST(0 AS bigint) AS discriminator, name, role, 0 AS left_ms, '' AS end_reason FROM open_sessions WHERE " + isNotEnded,
 		} {
 			selections = append(selections, fmt.Sprintf("SELECT * FROM (SELECT * FROM (SELECT %s, %s) AS sessions WHERE %s AND %s%s) AS selection", sessionKeyColumns, source, prefixCondition, condition, suffix))
 		}

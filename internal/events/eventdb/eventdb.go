@@ -50,6 +50,11 @@ func (t *Tables) ReadClusterTime(ctx context.Context, outbox *events.Outbox) (ti
 	return time.UnixMilli(max(reportedTime.UnixMilli(), min(databaseUnixMs, time.Now().UnixMilli()))), err
 }
 
+// EndStalledTransactions is database.Database.EndStalledTransactions.
+func (t *Tables) EndStalledTransactions(ctx context.Context) error {
+	return t.database.EndStalledTransactions(ctx)
+}
+
 // runExclusively runs a transaction that overlaps with no other call of it, in any process.
 func (t *Tables) runExclusively(ctx context.Context, run func(*database.Transaction) error) error {
 	return t.database.RunTransaction(ctx, func(transaction *database.Transaction) error {

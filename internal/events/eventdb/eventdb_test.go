@@ -102,6 +102,15 @@ func TestRepeatedInsertionChangesNothing(t *testing.T) {
 	})
 }
 
+func TestPartlyCommittedBatchShowsEachSessionOnce(t *testing.T) {
+	runWithTables(t, func(t *testing.T, f *fixture) {
+		session := eventstest.NewSession(1, "ada", startTime, time.Hour)
+		// This order leaves the same two rows.
+		f.insertCommit(startTime, "math", session[1], session[0])
+		require.Equal(t, []string{"math ada left"}, f.listSessions(Filter{}))
+	})
+}
+
 func TestFiltersSelectSessionsAndLessons(t *testing.T) {
 	runWithTables(t, func(t *testing.T, f *fixture) {
 		f.insertCommit(startTime, "school-1.math/1", append(eventstest.NewSession(1, "ada", startTime, time.Minute), eventstest.NewSession(1, "ada", startTime.Add(time.Minute), time.Hour)...)...)

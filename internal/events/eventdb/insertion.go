@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/database"
@@ -51,15 +52,16 @@ type interval struct{ firstMs, lastMs int64 }
 type insertion struct {
 	cursor *Cursor
 	// openedRows has the sessions that begin and do not end in it.
-	openedRows                                      map[sessionKey][]any
-	lessons                                         map[lessonKey]interval
-	closedKeys, endedRows, auditRows, retractedKeys [][]any
+	openedRows                           map[sessionKey][]any
+	lessons                              map[lessonKey]interval
+	endedRows                            map[SessionPosition][]any
+	closedKeys, auditRows, retractedKeys [][]any
 	// webhookRows start with a sequence number, which is nil until writeWebhookRows assigns the next one.
 	webhookRows [][]any
 }
 
 func newInsertion(cursor *Cursor) *insertion {
-	return &insertion{cursor: cursor, openedRows: map[sessionKey][]any{}, lessons: map[lessonKey]interval{}}
+	return &insertion{cursor: cursor, openedRows: map[sessionKey][]any{}, endedRows: map[SessionPosition][]any{}, lessons: map[lessonKey]interval{}}
 }
 
 // InsertEvents commits batch and cursor together, with cursor.Inserted.UnixMs as the time from which the retention counts.
@@ -71,7 +73,11 @@ func (t *Tables) InsertEvents(ctx context.Context, cursor *Cursor, batch []event
 			return err
 		}
 	}
-	return t.commitWithCursor(ctx, cursor, func(transaction *database.Transaction) error { return changes.writeRows(ctx, transaction) })
+	return t.commitWithCursor(ctx, cursor, func(transaction *database.Transaction) error {
+		// Ended sessions cost the most. They may be committed first, because ListSessions prefers them to open ones.
+		return t.database.InsertBeside(ctx, transaction, "ended_sessions", sessionKeyColumns+", discriminator, name, role, left_ms, end_reason",
+			slices.Collect(maps.Values(changes.endedRows)), func() error { return changes.writeRows(ctx, transaction) })
+	})
 }
 
 func (i *insertion) addEvent(event *events.StoredEvent) error {
@@ -87,7 +93,7 @@ func (i *insertion) addEvent(event *events.StoredEvent) error {
 	}
 	described := events.DescribeEvent(event)
 	encoded, err := json.Marshal(described)
-	row := []any{nil, event.UnixMs, i.cursor.Inserted.UnixMs, described.ID, database.SanitizeText(event.ParticipantID), event.ActorID, string(encoded)}
+	row := []any{nil, event.UnixMs, i.cursor.Inserted.UnixMs, int64(event.RosterVersion), described.ID, database.SanitizeText(event.ParticipantID), event.ActorID, string(encoded)}
 	if event.DeliveredCount > 0 {
 		// The webhook's cursor starts at 0.
 		row[0] = 1 - event.DeliveredCount
@@ -115,7 +121,9 @@ func (i *insertion) addSessionEvent(event *events.StoredEvent) {
 	}
 	delete(i.openedRows, key)
 	i.closedKeys = append(i.closedKeys, key.listValues())
-	i.endedRows = append(i.endedRows, key.listValues(discriminator, name, string(event.Role), lastMs, event.Detail))
+	if position := (SessionPosition{key.meetingID, key.joinedMs, key.participantID, key.lessonID, discriminator}); i.endedRows[position] == nil {
+		i.endedRows[position] = key.listValues(discriminator, name, string(event.Role), lastMs, event.Detail)
+	}
 }
 
 func (i *insertion) addAuditEvent(event *events.StoredEvent) {
@@ -142,14 +150,15 @@ func (i *insertion) addAuditEvent(event *events.StoredEvent) {
 
 func (i *insertion) writeRows(ctx context.Context, transaction *database.Transaction) error {
 	var lessonRows [][]any
+	// Rounding it up keeps most updates of a lesson from changing an indexed column.
+	recordedMs := time.UnixMilli(i.cursor.Inserted.UnixMs - 1).Truncate(time.Minute).Add(time.Minute).UnixMilli()
 	for key, lesson := range i.lessons {
-		lessonRows = append(lessonRows, []any{key.meetingID, key.lessonID, lesson.firstMs, lesson.lastMs, i.cursor.Inserted.UnixMs})
+		lessonRows = append(lessonRows, []any{key.meetingID, key.lessonID, lesson.firstMs, lesson.lastMs, recordedMs})
 	}
 	// The first error causes the later ones.
 	return cmp.Or(
 		transaction.DeleteRows(ctx, "open_sessions", sessionKeyColumns, i.closedKeys),
 		transaction.InsertRows(ctx, "open_sessions", sessionKeyColumns+", name, role, roster_version, outbox_id", slices.Collect(maps.Values(i.openedRows))),
-		transaction.InsertRows(ctx, "ended_sessions", sessionKeyColumns+", discriminator, name, role, left_ms, end_reason", i.endedRows),
 		transaction.ExecuteForRows(ctx, "meeting_id, lesson_id, first_ms, last_ms, recorded_ms", lessonRows, upsertLesson),
 		transaction.InsertRows(ctx, "audit_events", auditKeyColumns+
 			", roster_version, lesson_id, event_ms, recorded_ms, kind, action, participant_id, name, role, actor_id, token_id", i.auditRows),
@@ -170,5 +179,5 @@ func (i *insertion) writeWebhookRows(ctx context.Context, transaction *database.
 	for index, row := range newRows {
 		row[0] = lastNumber - int64(len(newRows)-1-index)
 	}
-	return transaction.InsertRows(ctx, "webhook_events", "sequence_number, event_ms, recorded_ms, event_id, participant_id, actor_id, event_json", i.webhookRows)
+	return transaction.InsertRows(ctx, "webhook_events", "sequence_number, event_ms, recorded_ms, roster_version, event_id, participant_id, actor_id, event_json", i.webhookRows)
 }

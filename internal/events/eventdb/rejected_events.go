@@ -16,7 +16,8 @@ type RejectedEvent struct {
 // SetAside copies the first event of the backlog to the rejected events, and moves the webhook's cursor past it.
 func (t *Tables) SetAside(ctx context.Context, event QueuedEvent, statusCode int) error {
 	_, err := t.database.ExecuteStatement(ctx, `INSERT INTO rejected_events
-		SELECT event_id, recorded_ms, 1, $2, participant_id, actor_id, event_json FROM webhook_events WHERE event_id = $1 ON CONFLICT DO NOTHING`, event.ID, statusCode)
+		SELECT event_id, recorded_ms, 1, $2, participant_id, actor_id, event_json FROM webhook_events WHERE event_id = $1 AND sequence_number = $3 ON CONFLICT DO NOTHING`,
+		event.ID, statusCode, event.SequenceNumber)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/lesson"
+	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -47,14 +48,18 @@ func GenerateBell(bellIndex int) (joins, leaves []events.StoredEvent) {
 	return joins, leaves
 }
 
-// CommitSeparately writes each event as a commit of its own, in store transactions of groupSize, evenly over duration.
-func CommitSeparately(t testing.TB, client *store.Client, committed []events.StoredEvent, groupSize int, duration time.Duration) {
+// CommitInGroups writes store transactions of groupSize events, with one commit for each roster, evenly over duration.
+func CommitInGroups(t testing.TB, client *store.Client, committed []events.StoredEvent, groupSize int, duration time.Duration) {
 	startTime := time.Now()
 	for firstIndex := 0; firstIndex < len(committed); firstIndex += groupSize {
 		time.Sleep(time.Until(startTime.Add(duration * time.Duration(firstIndex) / time.Duration(len(committed)))))
-		var operations []clientv3.Op
+		commits := map[string][]roster.Event{}
 		for _, event := range committed[firstIndex:min(firstIndex+groupSize, len(committed))] {
-			operations = append(operations, NewPut(t, store.FirstGeneration, event.RosterKey, event.Event))
+			commits[event.RosterKey] = append(commits[event.RosterKey], event.Event)
+		}
+		var operations []clientv3.Op
+		for rosterKey, commit := range commits {
+			operations = append(operations, NewPut(t, store.FirstGeneration, rosterKey, commit...))
 		}
 		ApplyOperations(t, client, operations...)
 	}

@@ -50,7 +50,7 @@ func BenchmarkStoreThroughDatabaseOutage(b *testing.B) {
 	f := measureRestart("empty")
 	require.NoError(b, f.client.ReportClock(b.Context(), "global-1", time.Now()))
 	for bellIndex := range *outageBellCount {
-		eventstest.CommitSeparately(b, f.client, slices.Concat(eventstest.GenerateBell(bellIndex)), 20, 0)
+		eventstest.CommitInGroups(b, f.client, slices.Concat(eventstest.GenerateBell(bellIndex)), 20, 0)
 	}
 	f = measureRestart("outage")
 	f.compactStore()

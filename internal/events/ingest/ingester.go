@@ -28,7 +28,7 @@ const (
 	// reconciliationTimeout allows for a million members.
 	reconciliationTimeout = 5 * time.Minute
 	// maxBatchEventCount ends a batch at the next boundary between records.
-	maxBatchEventCount = 5000
+	maxBatchEventCount = 20_000
 )
 
 // Ingester serves one outbox. Its methods are safe for concurrent use.
@@ -84,6 +84,10 @@ func (i *Ingester) readCursor(ctx context.Context) (databaseID string, cursor ev
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	databaseID, outboxID, err := i.tables.VerifyAttachment(ctx, i.outbox)
+	if err == nil {
+		// The previous holder of the lease may still hold the cursor's lock.
+		err = i.tables.EndStalledTransactions(ctx)
+	}
 	if err == nil {
 		cursor, err = i.tables.ReadCursor(ctx, outboxID)
 	}

@@ -196,7 +196,9 @@ func TestCompetingWorkersInsertEachEventOnceAndInOrder(t *testing.T) {
 		eventstest.ApplyOperations(t, f.client, joins...)
 		eventstest.ApplyOperations(t, f.client, leaves...)
 	}
-	commitSessions(maxBatchEventCount + 1)
+	for range 3 {
+		commitSessions(maxBatchEventCount / 5)
+	}
 	// They ignore the election, as a paused holder of the lease does.
 	for range 3 {
 		eventstest.StartWorker(t, func(ctx context.Context) {

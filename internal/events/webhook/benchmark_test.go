@@ -30,7 +30,7 @@ func BenchmarkWebhookInJoinStorm(b *testing.B) {
 	}
 	require.NoError(b, f.ingester.WaitUntilCurrent(b.Context()))
 	startTime := time.Now()
-	eventstest.CommitSeparately(b, f.client, storm, 20, 90*time.Second)
+	eventstest.CommitInGroups(b, f.client, storm, 20, 90*time.Second)
 	endTime := time.Now()
 	require.Eventually(b, func() bool { return f.eventCount.Load() == int64(len(storm)) }, time.Hour, testInterval)
 	b.ReportMetric(time.Since(endTime).Seconds(), "last-event-delay-s")

@@ -36,9 +36,10 @@ import (
 // testServer has a store but no global leader, so only requests that need none may be sent.
 type testServer struct {
 	http.Handler
-	keyring *auth.Keyring
-	log     *strings.Builder
-	store   *store.Client
+	keyring      *auth.Keyring
+	log          *strings.Builder
+	store        *store.Client
+	stopIngester func()
 }
 
 func startTestServer(t testing.TB) testServer {
@@ -58,13 +59,13 @@ func startTestServerOn(t testing.TB, cluster *config.Cluster) testServer {
 	follower.Go(func() { _ = revocations.Follow(t.Context(), client) })
 	require.Eventually(t, func() bool { return revocations.CheckToken(&auth.Caller{}) == nil }, time.Minute, time.Millisecond)
 	environment := &node.Environment{Config: cluster}
-	eventstest.StartWorker(t, ingest.New(client, eventdb.New(databasetest.Open(t, environment.Config)), slog.Default(), nil).Run)
+	stopIngester := eventstest.StartWorker(t, ingest.New(client, eventdb.New(databasetest.Open(t, environment.Config)), slog.Default(), nil).Run)
 	adminClient := admin.NewClient(environment, client)
 	t.Cleanup(adminClient.Close)
 	return testServer{NewHandler(Services{
 		Cluster: config.NewCluster(), Keyring: keyring, CheckRevocation: revocations.CheckToken, PublicURL: "https://meet.example",
 		Admin: adminClient, Logger: slog.New(slog.NewTextHandler(log, nil)),
-	}), keyring, log, client}
+	}), keyring, log, client, stopIngester}
 }
 
 func (s testServer) issueAPIToken(t testing.TB, caller auth.Caller) string {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"runtime"
@@ -20,7 +21,9 @@ import (
 	"github.com/galewood-learning/galemeet/internal/database"
 	"github.com/galewood-learning/galemeet/internal/database/databasetest"
 	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/events/eventstest"
+	"github.com/galewood-learning/galemeet/internal/events/ingest"
 )
 
 var (
@@ -71,7 +74,7 @@ func generateHistory(b *testing.B, opened *database.Database) (bellCount int) {
 	return bellCount
 }
 
-// BenchmarkHistory measures the ingestion of four bells from the store, and then the API's queries.
+// BenchmarkHistory measures the ingestion of three bells while they are committed, that of three from a full outbox, and then the API's queries.
 func BenchmarkHistory(b *testing.B) {
 	cluster := &config.Cluster{History: config.History{DatabaseURLFile: *historyURLFile}}
 	if *historyURLFile == "" {
@@ -84,17 +87,25 @@ func BenchmarkHistory(b *testing.B) {
 	waitUntilCurrent := func() {
 		require.Eventually(b, func() bool { return sendRequest(server, "GET /v1/audit", token, "").Code == http.StatusOK }, time.Hour, time.Millisecond)
 	}
-	var committed []events.StoredEvent
-	for range 4 {
-		joins, leaves := eventstest.GenerateBell(bellCount)
-		committed, bellCount = slices.Concat(committed, joins, leaves), bellCount+1
+	generateEvents := func() (generated []events.StoredEvent) {
+		for range 3 {
+			joins, leaves := eventstest.GenerateBell(bellCount)
+			generated, bellCount = slices.Concat(generated, joins, leaves), bellCount+1
+		}
+		return generated
 	}
 	waitUntilCurrent()
-	startTime := time.Now()
-	eventstest.CommitSeparately(b, server.store, committed, 500, 0)
-	b.ReportMetric(float64(len(committed))/time.Since(startTime).Seconds(), "committed-events/s")
+	committed, startTime := generateEvents(), time.Now()
+	eventstest.CommitInGroups(b, server.store, committed, 500, 0)
 	waitUntilCurrent()
-	b.ReportMetric(float64(len(committed))/time.Since(startTime).Seconds(), "ingested-events/s")
+	b.ReportMetric(float64(len(committed))/time.Since(startTime).Seconds(), "live-events/s")
+
+	server.stopIngester()
+	eventstest.CommitInGroups(b, server.store, generateEvents(), 500, 0)
+	startTime = time.Now()
+	eventstest.StartWorker(b, ingest.New(server.store, eventdb.New(opened), slog.Default(), nil).Run)
+	waitUntilCurrent()
+	b.ReportMetric(float64(len(committed))/time.Since(startTime).Seconds(), "catch-up-events/s")
 	sessionCount, err := database.QueryValue[int](b.Context(), opened, "SELECT count(*) FROM ended_sessions")
 	require.NoError(b, err)
 	require.Equal(b, bellCount*eventstest.BellSessionCount, sessionCount)
