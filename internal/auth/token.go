@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -125,6 +126,15 @@ func (k *Keyring) verifySignature(token string, now time.Time) (*payload, error)
 		return nil, errors.New("the kid header names no current key")
 	}
 	_, err := jwt.ParseWithClaims(token, content, findKey, jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithoutClaimsValidation())
+	// Users read these messages, so they name the likely cause instead of the library's step that failed.
+	switch {
+	case errors.Is(err, jwt.ErrTokenMalformed) && !errors.As(err, new(*json.UnmarshalTypeError)) && !errors.Is(err, jwt.ErrInvalidType):
+		err = errors.New("token is malformed; copy all of it")
+	case errors.Is(err, jwt.ErrTokenSignatureInvalid):
+		err = errors.New("token signature is invalid: the token is incomplete, was changed, or is not signed with HS256")
+	case errors.Is(err, jwt.ErrTokenUnverifiable):
+		err = errors.New("token is from another cluster or its key was retired: the kid header names no current key")
+	}
 	return content, err
 }
 
@@ -147,7 +157,7 @@ func (k *Keyring) parsePayload(token string, now time.Time, audiences ...string)
 	case err != nil:
 		return nil, err
 	case len(content.Audience) != 1 || !slices.Contains(audiences, content.Audience[0]):
-		return nil, fmt.Errorf("token has another aud claim than %q", audiences[0])
+		return nil, fmt.Errorf("token has another aud claim than %q; a meeting token and an API token cannot replace each other", audiences[0])
 	case content.ExpiresAt == nil:
 		return nil, errors.New("token has no exp claim")
 	case content.NotBefore != nil && now.Before(content.NotBefore.Time):

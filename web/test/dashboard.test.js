@@ -104,6 +104,10 @@ test('the dashboard shows a browser in an assembly of synthetic viewers', async 
     await Promise.all([page.waitForSelector('#fleet', { visible: true }), page.keyboard.press('Enter')]);
   });
 
+  await context.test('a truncated token is refused with its remedy', async () => {
+    await waitForText(await openPage(browser, cluster.dashboard_link.slice(0, -60)), '#connection', /Token refused: token is malformed; copy all of it$/);
+  });
+
   await context.test('a token without the scope is refused, with the least scope that suffices', async () => {
     const page = await openPage(browser, `${cluster.gateway_urls[0]}/dashboard.html#token=${cluster.runCommand('token', '--api', 'portal', '--scope', 'meetings')}`);
     await waitForText(page, '#connection', /Token refused.*--scope read/);

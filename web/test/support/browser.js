@@ -103,7 +103,7 @@ export async function joinMeeting(browser, link, preparePage) {
 export async function pressButton(page, selector) {
   await page.waitForSelector(`${selector}:enabled`, { visible: true });
   await page.focus(selector);
-  await page.keyboard.press('Space');
+  await page.keyboard.press(' ');
 }
 
 // Returns the first truthy result of getValue.
