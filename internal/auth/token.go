@@ -130,8 +130,8 @@ func (k *Keyring) verifySignature(token string, now time.Time) (*payload, error)
 	switch {
 	case errors.Is(err, jwt.ErrTokenMalformed) && !errors.As(err, new(*json.UnmarshalTypeError)) && !errors.Is(err, jwt.ErrInvalidType):
 		err = errors.New("token is malformed; copy all of it")
-	case errors.Is(err, jwt.ErrTokenSignatureInvalid):
-		err = errors.New("token signature is invalid: the token is incomplete, was changed, or is not signed with HS256")
+	case errors.Is(err, jwt.ErrSignatureInvalid):
+		err = errors.New("token signature is invalid: the token is incomplete or was changed")
 	case errors.Is(err, jwt.ErrTokenUnverifiable):
 		err = errors.New("token is from another cluster or its key was retired: the kid header names no current key")
 	}
