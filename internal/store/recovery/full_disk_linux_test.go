@@ -79,7 +79,8 @@ func TestMembersRestartWhileAllDisksStayFull(t *testing.T) {
 		rerunInMountNamespace(t)
 		return
 	}
-	s := startTestStore(t, 3, (*testStore).mountSmallDisks)
+	// A checkpoint's writes could end two members first, and the third would then never write again.
+	s := startTestStore(t, 3, (*testStore).mountSmallDisks, (*testStore).disableCheckpoints)
 	for _, member := range s.listMembers() {
 		s.waitForReserve(member)
 		require.ErrorIs(t, os.WriteFile(filepath.Join(s.getDirectory(member), "other-data"), make([]byte, 416<<20), fileMode), unix.ENOSPC)
@@ -93,6 +94,7 @@ func TestMembersRestartWhileAllDisksStayFull(t *testing.T) {
 	for _, process := range s.processes {
 		require.Error(t, process.Wait(), "etcd ends the process")
 	}
+	s.checkpointInterval = testCheckpointInterval
 	s.startMembers(startWithRecovery, s.listMembers()...)
 	require.NoError(t, s.client.Retry(s.ctx, writeLargeValue))
 	s.writeKeys(20)
