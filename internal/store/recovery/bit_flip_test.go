@@ -63,7 +63,8 @@ func TestFlippedBitAnywhereIsDetectedOrChangesNoCopy(t *testing.T) {
 	defer file.Close()
 	var flipCount, detectedCount int
 	var missedBits []int
-	for bitIndex := range 8 * len(content) {
+	// etcd extends the file by up to 16 MiB of zeros.
+	for bitIndex := range 8 * min(len(content), len(bytes.TrimRight(content, "\x00"))+os.Getpagesize()) {
 		offset := bitIndex / 8
 		isPadding := len(bytes.Trim(content[max(offset-16, 0):min(offset+16, len(content))], "\x00")) == 0
 		// The period of 7 bytes selects different bits in equal fields of consecutive elements.

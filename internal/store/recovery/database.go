@@ -33,14 +33,17 @@ func viewDatabase(path string, read func(checkpoint.View) error) error {
 		return err
 	}
 	defer file.Close()
-	// bbolt's mapping has no readahead, so a sequential read fills the page cache first.
-	fileBytes, err := io.Copy(io.Discard, file)
+	information, err := file.Stat()
 	if err != nil {
 		return err
 	}
 	return runReadTransaction(path, func(transaction *bbolt.Tx) error {
-		if fileBytes < transaction.Size() {
+		if fileBytes := information.Size(); fileBytes < transaction.Size() {
 			return fmt.Errorf("%w: the file has %d of %d bytes", checkpoint.ErrCorrupt, fileBytes, transaction.Size())
+		}
+		// bbolt's mapping has no readahead, so a sequential read fills the page cache first.
+		if _, err := io.CopyN(io.Discard, file, transaction.Size()); err != nil {
+			return err
 		}
 		if err := verifyPages(file, transaction); err != nil {
 			return fmt.Errorf("%w: %w", checkpoint.ErrCorrupt, err)
