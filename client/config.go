@@ -40,6 +40,8 @@ type Config struct {
 	AudioSlotCount int
 	// Senders selects the sources that the session may ever publish.
 	Senders signaling.MemberState
+	// OmitCameraSSRCs announces the camera by RIDs only, as Safari does. It serves to test a service.
+	OmitCameraSSRCs bool
 	// State selects the sources that are enabled at the join.
 	State signaling.MemberState
 	// DisableMedia joins the roster and reserves SlotLayers, but opens no transport.

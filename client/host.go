@@ -115,6 +115,9 @@ type Picture struct {
 	// Timestamp is the capture time in units of 1/90,000 s.
 	Timestamp uint32
 	Keyframe  bool
+	// KSVC means that the published layers refer to each other only in keyframes, as in L3T1_KEY.
+	// Between keyframes, a viewer then receives only the frame of its layer. It is false on receive.
+	KSVC bool
 	// Width and Height are the size of the top layer of signaling.LayerCount in pixels; each
 	// lower layer halves them. A published keyframe needs them. They are zero on receive.
 	Width, Height uint16

@@ -69,14 +69,14 @@ type videoStream struct {
 func (v *videoStream) enqueuePicture(now time.Duration, picture *Picture, maxPayloadBytes int) (ipBytes int) {
 	v.pictureID = (v.pictureID + 1) & vp9.PictureIDMask
 	for layer, frame := range picture.Frames {
-		isTopLayer := layer == len(picture.Frames)-1
+		isTopLayer, isIndependent := layer == len(picture.Frames)-1, picture.KSVC && !picture.Keyframe
 		descriptor := vp9.Descriptor{
 			PictureID:    v.pictureID,
 			SpatialLayer: uint8(layer),
 			// A layer that the previous picture lacked refers only to the layer below it.
 			InterPicturePredicted:     !picture.Keyframe && layer < v.layerCount,
-			InterLayerPredicted:       layer > 0,
-			NotReferencedByUpperLayer: isTopLayer,
+			InterLayerPredicted:       layer > 0 && !isIndependent,
+			NotReferencedByUpperLayer: isTopLayer || isIndependent,
 		}
 		split := SplitFrame(len(frame), maxPayloadBytes, picture.Keyframe)
 		for index := range split.PacketCount {

@@ -43,14 +43,14 @@ func writeOfferSDP(config *Config, credentials ice.Credentials, fingerprint dtls
 	for kind := range signaling.SourceScreen + 1 {
 		// The screen is the second video sender, so a session with a screen also negotiates a camera.
 		if config.hasSender(kind) || kind == signaling.SourceCamera && config.Senders.Screen {
-			writer.writeSection(kind == signaling.SourceMicrophone, getUplinkSSRC(kind))
+			writer.writeSection(kind == signaling.SourceMicrophone, describeSender(config, kind))
 		}
 	}
 	for range config.AudioSlotCount {
-		writer.writeSection(true, 0)
+		writer.writeSection(true, receiverLine)
 	}
 	for range config.SlotLayers {
-		writer.writeSection(false, 0)
+		writer.writeSection(false, receiverLine)
 	}
 	return "v=0\r\no=- 1 1 IN IP4 127.0.0.1\r\ns=-\r\nt=0 0\r\na=group:BUNDLE " +
 		strings.Join(writer.mids, " ") + "\r\n" + writer.sections.String()
@@ -75,24 +75,29 @@ type offerWriter struct {
 	mids           []string
 }
 
-// writeSection writes a sender's section, or a receive slot's if ssrc is zero.
-func (w *offerWriter) writeSection(isAudio bool, ssrc uint32) {
+func (w *offerWriter) writeSection(isAudio bool, directionLines string) {
 	mediaLine, codecLines := videoMediaLine, videoCodecLines
 	if isAudio {
 		mediaLine, codecLines = audioMediaLine, audioCodecLines
 	}
 	mid := strconv.Itoa(len(w.mids))
 	w.mids = append(w.mids, mid)
-	for _, text := range [...]string{mediaLine, w.transportLines, "a=mid:", mid, "\r\n", commonExtensionLines, codecLines} {
+	for _, text := range [...]string{mediaLine, w.transportLines, "a=mid:", mid, "\r\n", commonExtensionLines, codecLines, directionLines} {
 		w.sections.WriteString(text)
 	}
-	switch {
-	case ssrc == 0:
-		w.sections.WriteString("a=recvonly\r\n")
-	case isAudio:
-		fmt.Fprintf(&w.sections, "a=sendonly\r\na=ssrc:%d cname:galemeet\r\n", ssrc)
+}
+
+const receiverLine = "a=recvonly\r\n"
+
+// describeSender returns the direction and the streams of a published source.
+func describeSender(config *Config, kind signaling.SourceKind) string {
+	switch ssrc := getUplinkSSRC(kind); {
+	case kind == signaling.SourceCamera && config.OmitCameraSSRCs:
+		return "a=sendonly\r\na=rid:0 send\r\na=rid:1 send\r\na=rid:2 send\r\na=simulcast:send 0;1;2\r\n"
+	case kind == signaling.SourceMicrophone:
+		return fmt.Sprintf("a=sendonly\r\na=ssrc:%d cname:galemeet\r\n", ssrc)
 	default:
-		fmt.Fprintf(&w.sections, "a=sendonly\r\na=ssrc-group:FID %[1]d %[2]d\r\na=ssrc:%[1]d cname:galemeet\r\na=ssrc:%[2]d cname:galemeet\r\n", ssrc, ssrc+1)
+		return fmt.Sprintf("a=sendonly\r\na=ssrc-group:FID %[1]d %[2]d\r\na=ssrc:%[1]d cname:galemeet\r\na=ssrc:%[2]d cname:galemeet\r\n", ssrc, ssrc+1)
 	}
 }
 

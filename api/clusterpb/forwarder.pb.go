@@ -987,8 +987,12 @@ type UplinkStream struct {
 	RtxSsrc uint32 `protobuf:"varint,3,opt,name=rtx_ssrc,json=rtxSsrc,proto3" json:"rtx_ssrc,omitempty"`
 	// With simulcast, this stream is the smallest encoding, and these are the others in ascending order.
 	UpperEncodings []*UplinkStream `protobuf:"bytes,4,rep,name=upper_encodings,json=upperEncodings,proto3" json:"upper_encodings,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The first RID of a camera without declared SSRCs, and the header extensions that can name it (RFC 8852).
+	Rid                    string `protobuf:"bytes,5,opt,name=rid,proto3" json:"rid,omitempty"`
+	RidExtensionId         uint32 `protobuf:"varint,6,opt,name=rid_extension_id,json=ridExtensionId,proto3" json:"rid_extension_id,omitempty"`
+	RepairedRidExtensionId uint32 `protobuf:"varint,7,opt,name=repaired_rid_extension_id,json=repairedRidExtensionId,proto3" json:"repaired_rid_extension_id,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *UplinkStream) Reset() {
@@ -1047,6 +1051,27 @@ func (x *UplinkStream) GetUpperEncodings() []*UplinkStream {
 		return x.UpperEncodings
 	}
 	return nil
+}
+
+func (x *UplinkStream) GetRid() string {
+	if x != nil {
+		return x.Rid
+	}
+	return ""
+}
+
+func (x *UplinkStream) GetRidExtensionId() uint32 {
+	if x != nil {
+		return x.RidExtensionId
+	}
+	return 0
+}
+
+func (x *UplinkStream) GetRepairedRidExtensionId() uint32 {
+	if x != nil {
+		return x.RepairedRidExtensionId
+	}
+	return 0
 }
 
 // Subscribe replaces a viewer's tiles.
@@ -2244,12 +2269,15 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x14uplink_payload_types\x18\b \x03(\v28.galemeet.cluster.v1.Association.UplinkPayloadTypesEntryR\x12uplinkPayloadTypes\x1aE\n" +
 	"\x17UplinkPayloadTypesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x04\x10\b\"\x9d\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x04\x10\b\"\x94\x02\n" +
 	"\fUplinkStream\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04ssrc\x18\x02 \x01(\rR\x04ssrc\x12\x19\n" +
 	"\brtx_ssrc\x18\x03 \x01(\rR\artxSsrc\x12J\n" +
-	"\x0fupper_encodings\x18\x04 \x03(\v2!.galemeet.cluster.v1.UplinkStreamR\x0eupperEncodings\"\x83\x01\n" +
+	"\x0fupper_encodings\x18\x04 \x03(\v2!.galemeet.cluster.v1.UplinkStreamR\x0eupperEncodings\x12\x10\n" +
+	"\x03rid\x18\x05 \x01(\tR\x03rid\x12(\n" +
+	"\x10rid_extension_id\x18\x06 \x01(\rR\x0eridExtensionId\x129\n" +
+	"\x19repaired_rid_extension_id\x18\a \x01(\rR\x16repairedRidExtensionId\"\x83\x01\n" +
 	"\tSubscribe\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12/\n" +
 	"\x05tiles\x18\x02 \x03(\v2\x19.galemeet.cluster.v1.TileR\x05tilesJ\x04\b\x03\x10\x04\"T\n" +

@@ -146,6 +146,10 @@ func (s *stream) observeVideo(entry *packetlog.Packet) {
 			// The keyframe's announcement would hide the new layers from the allocation.
 			start.ActiveLayerCount = entry.ActiveLayerCount
 			s.source.refreshRates()
+		} else if s.log.IsKSVC() && int8(entry.ActiveLayerCount) <= s.source.rates.TopLayer {
+			// The viewers of the removed layers get no picture until a keyframe, so they do not wait for the meter.
+			s.meter.EndLayers(int(entry.ActiveLayerCount))
+			s.source.refreshRates()
 		}
 	}
 	if s.isReceivingKeyframe {
@@ -193,7 +197,7 @@ func (s *stream) measureRates() allocation.Rates {
 	now := s.getLoop().now
 	rates := s.meter.GetRates(now)
 	rates.KeyframeKbps = s.keyframeSizes.GetKbps()
-	if kbps := &rates.CumulativeKbps; s.log.IsIndependent() {
+	if kbps := &rates.CumulativeKbps; s.log.IsIndependent() || s.log.IsKSVC() {
 		// A viewer gets only one of the layers.
 		middleKbps := max(kbps[1]-kbps[0], kbps[0])
 		kbps[1], kbps[2] = middleKbps, max(kbps[2]-kbps[1], middleKbps)

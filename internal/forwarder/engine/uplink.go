@@ -37,6 +37,8 @@ type publishing struct {
 	uplinks      []*uplink
 	sourceCount  int
 	payloadTypes uplinkPayloadTypes
+	// undeclaredCamera is nil if the offer has all SSRCs.
+	undeclaredCamera *undeclaredCamera
 	// needsReferenceTime adds a receiver reference time to the next RTCP packet. Each of the client's senders
 	// answers it beside its next sender report, and thereby names one of the session's SSRCs.
 	needsReferenceTime bool
@@ -87,6 +89,9 @@ func (s *session) createUplinks(streams []*clusterpb.UplinkStream) {
 			session: s, stream: stream, ssrc: description.Ssrc, rtxSSRC: description.RtxSsrc,
 		}
 		s.publishing.uplinks = append(s.publishing.uplinks, stream.uplink)
+		if description.Rid != "" {
+			s.publishing.undeclaredCamera = &undeclaredCamera{stream.uplink, description}
+		}
 		stream.updateForwarding()
 	}
 	for index, description := range streams {
@@ -126,6 +131,10 @@ func (s *session) handleRTP(datagram []byte, arrivalTime time.Duration) bool {
 		return false
 	}
 	uplink, window := s.publishing.findUplink(header.SSRC)
+	camera := s.publishing.undeclaredCamera
+	if camera != nil && window == nil {
+		uplink, window = camera.uplink, camera.findWindow(header.PayloadType)
+	}
 	isAdopted := s.config.Adopted != nil
 	// The probes on SSRC 0 have no negotiated payload type, so they count only for the first session with the keys.
 	isAddressedToSession := s.publishing.payloadTypes.containsType(header.PayloadType) || header.SSRC == 0 && !isAdopted
@@ -133,11 +142,18 @@ func (s *session) handleRTP(datagram []byte, arrivalTime time.Duration) bool {
 		return false
 	}
 	isFirstPacket := window.IsNewest(0)
+	// Padding has no RID, so the RTX SSRC may be that of another encoding.
+	if camera != nil && uplink == camera.uplink && header.SSRC != uplink.ssrc && camera.hasOtherRID(datagram) {
+		return false
+	}
 	plaintext, ok := s.receiveContext.OpenNextRTP(datagram, header.Size, window)
 	if !ok {
 		return false
 	}
 	s.noteActivity()
+	if isFirstPacket && camera != nil {
+		camera.bindSSRC(window, header.SSRC)
+	}
 	if isFirstPacket && isAdopted {
 		s.scheduleReferenceTime()
 	}
@@ -236,7 +252,7 @@ func (u *uplink) sendRequests() (hasPendingRepairs bool) {
 	if (!u.getLog().IsEmpty() || u.session.config.Adopted != nil && u.session.isConnected()) && u.pollKeyframeRequest(now) {
 		u.needsKeyframe = true
 	}
-	hasRequests := u.needsKeyframe
+	hasRequests := u.needsKeyframe && u.ssrc != 0
 	for _, encoding := range u.session.publishing.uplinks {
 		if encoding.stream == u.stream {
 			lost := encoding.getLog().AppendRepairRequests(encoding.lostSequences, now)
@@ -271,6 +287,9 @@ func (p *publishing) appendFeedback(compound []byte, loop *Loop) []byte {
 		upper.needsKeyframe = upper.stream.uplink.needsKeyframe
 	}
 	for _, u := range p.uplinks {
+		if u.ssrc == 0 {
+			continue // The feedback of an undeclaredCamera waits for its first packet.
+		}
 		if len(u.lostSequences) > 0 {
 			compound = rtcppacket.AppendNACK(compound, forwarderSSRC, u.ssrc, u.lostSequences)
 			loop.counters.RepairRequests += uint64(len(u.lostSequences))

@@ -39,6 +39,8 @@ type wireSource struct {
 	// isOn is the roster's state, and isPaused the encoder's. A paused encoder still answers keyframe requests.
 	isOn, isPaused, isAudio, needsKeyframe bool
 	interval, nextTime                     time.Duration
+	// With announcesLayers, delta pictures have a scalability structure too.
+	isKSVC, announcesLayers bool
 	// clockDelay is the time for which the audio timestamps have stood still.
 	clockDelay time.Duration
 	// frameBytes has the payload size of each layer's frame.
@@ -120,9 +122,9 @@ func (s *wireSource) sendFrame() {
 			stamp := wireStamp{now, s.packetCount, uint8(layer), part == 0, part == partCount-1, isKeyframe}
 			descriptor := vp9.Descriptor{
 				PictureID: encoding.pictureID, SpatialLayer: uint8(layer - encodingIndex), InterPicturePredicted: !isKeyframe,
-				StartOfFrame: stamp.IsFirst, EndOfFrame: stamp.IsLast,
+				StartOfFrame: stamp.IsFirst, EndOfFrame: stamp.IsLast, NotReferencedByUpperLayer: s.isKSVC && !isKeyframe,
 			}
-			if descriptor.IsKeyframeStart() && len(s.encodings) == 1 {
+			if (isKeyframe || s.announcesLayers) && layer == 0 && stamp.IsFirst && len(s.encodings) == 1 {
 				descriptor.SpatialLayerCount = uint8(len(s.frameBytes))
 			}
 			header := rtpheader.Header{

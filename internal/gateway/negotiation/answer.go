@@ -116,6 +116,10 @@ func (s *section) writeCodecs(answer *strings.Builder) {
 }
 
 func (s *section) writeSimulcast(answer *strings.Builder) {
+	if s.hasOnlyRIDs() {
+		writeExtension(answer, s.ridID, ridURI)
+		writeExtension(answer, s.repairedRIDID, repairedRIDURI)
+	}
 	for _, rid := range s.rids {
 		fmt.Fprintf(answer, "a=rid:%s recv\r\n", strings.TrimPrefix(rid, "~"))
 	}

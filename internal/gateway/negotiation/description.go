@@ -13,6 +13,8 @@ const (
 	transportSequenceURI = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
 	audioLevelURI        = "urn:ietf:params:rtp-hdrext:ssrc-audio-level"
 	playoutDelayURI      = "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay"
+	ridURI               = "urn:ietf:params:rtp-hdrext:sdes:rtp-stream-id"
+	repairedRIDURI       = "urn:ietf:params:rtp-hdrext:sdes:repaired-rtp-stream-id"
 
 	// maxSectionCount is every slot, a microphone, a camera and a screen.
 	maxSectionCount = signaling.MaxVideoSlotCount + signaling.MaxAudioSlotCount + 3
@@ -45,14 +47,19 @@ type section struct {
 	redPayloadType                                      uint32
 	payloadType, rtxPayloadType                         uint32
 	transportSequenceID, audioLevelID, sourcePositionID uint32
-	playoutDelayID                                      uint32
+	playoutDelayID, ridID, repairedRIDID                uint32
 	// ssrc is the first a=ssrc, and ssrcGroups has each FID group's media SSRC and RTX SSRC.
 	ssrc       uint32
 	ssrcGroups [][2]uint32
-	// rids lists the encodings of a=simulcast, smallest first. The FID groups have the same order.
+	// rids lists the encodings of a=simulcast. FID groups, if any, have the same order, smallest first.
 	rids []string
 	// slot is the index among the recvonly sections of the same kind.
 	slot int
+}
+
+// hasOnlyRIDs reports whether the section names its encodings without declaring SSRCs.
+func (s *section) hasOnlyRIDs() bool {
+	return len(s.rids) > 0 && s.ssrc == 0 && len(s.ssrcGroups) == 0
 }
 
 // codecTable has what a section says about each payload type. The lines may come in any order.
@@ -170,6 +177,10 @@ func (s *section) addExtension(idAndDirection, uriAndAttributes string) {
 		s.audioLevelID = parseNumber(id, maxExtensionID)
 	case playoutDelayURI:
 		s.playoutDelayID = parseNumber(id, maxExtensionID)
+	case ridURI:
+		s.ridID = parseNumber(id, maxExtensionID)
+	case repairedRIDURI:
+		s.repairedRIDID = parseNumber(id, maxExtensionID)
 	case signaling.SourcePositionExtensionURI:
 		s.sourcePositionID = parseNumber(id, maxExtensionID)
 	}

@@ -127,3 +127,13 @@ func BenchmarkParseWithGeneralParser(b *testing.B) {
 		require.NoError(b, new(sdp.SessionDescription).UnmarshalString(text))
 	}
 }
+
+func TestAcceptCameraWithRIDsAndNoSSRCs(t *testing.T) {
+	sections := strings.SplitAfter(readOffer(t, "chromium-156"), "m=video")
+	sections[1] = strings.Replace(strings.ReplaceAll(sections[1], "a=ssrc", "a=unknown"), "a=sendonly", "a=sendonly\r\na=simulcast:send f;h;~q", 1)
+	offer, err := ParseOffer(strings.Join(sections, ""))
+	require.NoError(t, err)
+	camera := offer.Parameters.UplinkStreams[1]
+	require.Equal(t, []any{"f", uint32(0), uint32(10), uint32(11)}, []any{camera.Rid, camera.Ssrc, camera.RidExtensionId, camera.RepairedRidExtensionId})
+	require.Contains(t, offer.WriteAnswer(admitted), "a=extmap:10 "+ridURI+"\r\na=extmap:11 "+repairedRIDURI+"\r\na=rid:f recv\r\n")
+}

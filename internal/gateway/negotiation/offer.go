@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -141,6 +142,9 @@ func (o *Offer) addUplinkStream(s *section) error {
 		return err
 	}
 	for _, encoding := range encodings {
+		if s.hasOnlyRIDs() {
+			break
+		}
 		if encoding.Ssrc == 0 || encoding.Ssrc == encoding.RtxSsrc {
 			return errors.New("a sendonly section needs a=ssrc with a value other than 0 and its RTX SSRC")
 		}
@@ -156,9 +160,12 @@ func (o *Offer) addUplinkStream(s *section) error {
 
 // listEncodings returns at least one stream of a sendonly section, smallest first.
 func (s *section) listEncodings(kind signaling.SourceKind) (encodings []*clusterpb.UplinkStream, err error) {
-	if len(s.rids) > 0 && (kind != signaling.SourceCamera || len(s.rids) > signaling.LayerCount || len(s.rids) != len(s.ssrcGroups) ||
+	if len(s.rids) > 0 && (kind != signaling.SourceCamera || len(s.rids) > signaling.LayerCount || len(s.rids) != len(s.ssrcGroups) && !s.hasOnlyRIDs() ||
 		slices.ContainsFunc(s.rids, func(rid string) bool { return !isToken(rid) || len(rid) > maxMIDBytes })) {
-		return nil, fmt.Errorf("a=simulcast needs a camera with at most %d RIDs, and an a=ssrc-group:FID for each", signaling.LayerCount)
+		return nil, fmt.Errorf("a=simulcast needs a camera with at most %d RIDs, and an a=ssrc-group:FID for each or no SSRC", signaling.LayerCount)
+	}
+	if s.hasOnlyRIDs() {
+		return []*clusterpb.UplinkStream{{Kind: uint32(kind), Rid: strings.TrimPrefix(s.rids[0], "~"), RidExtensionId: s.ridID, RepairedRidExtensionId: s.repairedRIDID}}, nil
 	}
 	if len(s.ssrcGroups) == 0 {
 		return []*clusterpb.UplinkStream{{Kind: uint32(kind), Ssrc: s.ssrc}}, nil

@@ -29,7 +29,7 @@ func NewEncoderConfig(media *scenario.Media) synthetic.Config {
 		CumulativeLayerKbps: media.CumulativeLayerKbps, FrameRate: media.FrameRate, MaxPayloadBytes: media.MaxPayloadBytes,
 		FrameSizeVariation: media.FrameSizeVariation, KeyframeSizeRatio: media.KeyframeSizeRatio,
 		PeriodicKeyframeInterval: media.PeriodicKeyframeInterval, MinKeyframeInterval: media.MinKeyframeInterval,
-		AudioKbps: media.AudioKbps,
+		AudioKbps: media.AudioKbps, IsKSVC: media.KSVC,
 	}
 }
 

@@ -21,8 +21,16 @@ func (m Media) GetFrameInterval() time.Duration {
 	return time.Duration(float64(time.Second) / m.FrameRate)
 }
 
-// GetVideoIPKbps returns the nominal IP-level rate of the layers 0 to topLayer of one stream.
-func (m Media) GetVideoIPKbps(topLayer int) float64 {
+// GetVideoIPKbps returns the nominal IP-level rate of one stream to a viewer of layer.
+func (m Media) GetVideoIPKbps(layer int) float64 {
+	if m.KSVC {
+		return m.GetUplinkIPKbps(layer) - m.GetUplinkIPKbps(layer-1)
+	}
+	return m.GetUplinkIPKbps(layer)
+}
+
+// GetUplinkIPKbps returns the nominal IP-level rate of the layers 0 to topLayer of one stream.
+func (m Media) GetUplinkIPKbps(topLayer int) float64 {
 	packetsPerPicture, lowerKbps := 0.0, 0.0
 	for _, kbps := range m.CumulativeLayerKbps[:topLayer+1] {
 		frameBytes := (kbps - lowerKbps) * 1000 / 8 / m.FrameRate

@@ -113,6 +113,9 @@ type Media struct {
 	KeyframeSizeRatio        float64       `key:"keyframe_size_ratio,positive"`
 	PeriodicKeyframeInterval time.Duration `key:"periodic_keyframe_interval_s,positive"`
 	MinKeyframeInterval      time.Duration `key:"min_keyframe_interval_ms"`
+	// KSVC makes the cameras send L3T1_KEY instead of L3T1. With OmitCameraSSRCs, their offers have only RIDs.
+	KSVC            bool `key:"ksvc"`
+	OmitCameraSSRCs bool `key:"omit_camera_ssrcs"`
 	// AudioKbps is the payload rate of the current speaker's audio; 0 means no audio.
 	AudioKbps float64 `key:"audio_kbps"`
 	// A shared screen has one layer. ScreenKbps is its mean payload rate, and includes a keyframe of

@@ -196,7 +196,7 @@ func (v *viewer) getUplinkLayer(at, window time.Duration) int {
 		budgetKbps -= v.meeting.screenKbps
 	}
 	layer := len(v.meeting.videoKbps) - 1
-	for layer > noLayer && v.meeting.videoKbps[layer] > budgetKbps {
+	for layer > noLayer && v.meeting.uplinkKbps[layer] > budgetKbps {
 		layer--
 	}
 	return layer

@@ -65,9 +65,10 @@ type Scorer struct {
 	Faults []Fault
 
 	// videoKbps is the nominal IP rate up to each layer, and audioKbps that of the speaker's audio.
-	videoKbps  []float64
-	audioKbps  float64
-	screenKbps float64
+	// uplinkKbps is videoKbps on a publisher's link.
+	videoKbps, uplinkKbps []float64
+	audioKbps             float64
+	screenKbps            float64
 	// sharedLinks has one entry for each provider; it is nil where there is no shared link.
 	sharedLinks     []*sharedLink
 	generatorStalls map[string]intervals
@@ -97,6 +98,7 @@ func NewScorer(manifest history.Manifest, plan *scenario.Plan, run *history.Run)
 	s.screenKbps, s.browserMicrophones = media.GetScreen().GetVideoIPKbps(0), listBrowserMicrophones(plan, run)
 	for layer := range media.CumulativeLayerKbps {
 		s.videoKbps = append(s.videoKbps, media.GetVideoIPKbps(layer))
+		s.uplinkKbps = append(s.uplinkKbps, media.GetUplinkIPKbps(layer))
 	}
 	for _, fault := range run.Faults {
 		if fault.Index < 0 || fault.Index >= len(plan.Scenario.Faults) {

@@ -11,7 +11,7 @@ import (
 // ipOverheadBytes is the IPv4 and UDP header size.
 const ipOverheadBytes = 28
 
-// Picture is a completely received picture: every packet from the base layer up to the end marker.
+// Picture is a completely received picture: every packet from the lowest needed layer up to the end marker.
 type Picture struct {
 	CaptureTime                 time.Duration
 	FirstPosition, LastPosition signaling.Position
@@ -39,13 +39,13 @@ type Decoder struct {
 type slotDecoder struct {
 	picture Picture
 	// nextLayer and nextPacketIndex name the packet that continues picture, if isAssembling.
-	nextPacketIndex uint16
-	nextLayer       uint8
-	isAssembling    bool
+	nextPacketIndex       uint16
+	firstLayer, nextLayer uint8
+	isAssembling          bool
 	// The last decodable picture is the only one that the next picture can refer to.
-	referenceSource     signaling.SourceID
-	referenceNumber     uint32
-	referenceLayerCount uint8
+	referenceSource                          signaling.SourceID
+	referenceNumber                          uint32
+	referenceFirstLayer, referenceLayerCount uint8
 }
 
 // ListWorkingSet adds the memory that DecodePacket uses to list.
@@ -66,8 +66,8 @@ func (d *Decoder) DecodePacket(_ time.Duration, packet *client.Packet) *Picture 
 func (s *slotDecoder) decodePacket(packet *client.Packet) *Picture {
 	stamp, _ := ParseStamp(packet.Data)
 	picture := &s.picture
-	if packet.StartOfFrame && packet.Layer == 0 {
-		s.isAssembling, s.nextLayer, s.nextPacketIndex = true, 0, 0
+	if packet.StartOfFrame && (packet.Layer == 0 || stamp.Independent && (!s.isAssembling || stamp.Number != picture.Number)) {
+		s.isAssembling, s.firstLayer, s.nextLayer, s.nextPacketIndex = true, packet.Layer, packet.Layer, 0
 		*picture = Picture{
 			CaptureTime: stamp.CaptureTime, FirstPosition: packet.Position, SourceID: packet.SourceID, Number: stamp.Number,
 			SentLayerCount: stamp.SentLayerCount, Keyframe: stamp.Keyframe, Decodable: true,
@@ -90,8 +90,9 @@ func (s *slotDecoder) decodePacket(packet *client.Packet) *Picture {
 	}
 	s.isAssembling = false
 	picture.LastPosition, picture.Layer = packet.Position, packet.Layer
-	picture.Decodable = picture.Decodable && !picture.Corrupt
+	picture.Decodable = picture.Decodable && !picture.Corrupt && (picture.Keyframe || picture.Layer >= s.referenceFirstLayer)
 	if picture.Decodable {
+		s.referenceFirstLayer = s.firstLayer
 		s.referenceSource, s.referenceNumber, s.referenceLayerCount = picture.SourceID, picture.Number, picture.Layer+1
 	}
 	return picture

@@ -58,6 +58,8 @@ type Config struct {
 	PauseWhenUnwatched bool
 	// IsScreen publishes the pictures as the screen instead of the camera.
 	IsScreen bool
+	// IsKSVC makes the layers refer to each other only in keyframes.
+	IsKSVC bool
 }
 
 // Session is the part of client.Engine that an Encoder uses.
@@ -219,7 +221,7 @@ func (e *Encoder) encodePicture(scratch *scratchPicture, info *PictureInfo, memb
 		split := client.SplitFrame(len(frame), e.config.MaxPayloadBytes, info.Keyframe)
 		stamp := Stamp{
 			CaptureTime: info.CaptureTime, Number: info.Number, MemberIndex: memberIndex, PacketCount: uint16(split.PacketCount),
-			Layer: uint8(layer), SentLayerCount: uint8(info.LayerCount), Keyframe: info.Keyframe,
+			Layer: uint8(layer), SentLayerCount: uint8(info.LayerCount), Keyframe: info.Keyframe, Independent: e.config.IsKSVC && !info.Keyframe,
 		}
 		for index := range split.PacketCount {
 			start, end := split.GetRange(index)
@@ -231,6 +233,7 @@ func (e *Encoder) encodePicture(scratch *scratchPicture, info *PictureInfo, memb
 		Frames:    scratch.buffers[:info.LayerCount],
 		Timestamp: uint32(info.CaptureTime.Microseconds() * 9 / 100),
 		Keyframe:  info.Keyframe,
+		KSVC:      e.config.IsKSVC,
 		Width:     pictureWidth,
 		Height:    pictureHeight,
 	}

@@ -1,5 +1,5 @@
 // Package synthetic produces and checks test media. Its pictures have the sizes and
-// the reference structure of VP9 L3T1 but no image. Every packet starts with a Stamp,
+// the reference structure of VP9 L3T1 or L3T1_KEY but no image. Every packet starts with a Stamp,
 // so a receiver can judge it without trusting any header that a forwarder writes.
 package synthetic
 
@@ -16,8 +16,9 @@ import (
 const StampBytes = 26
 
 const (
-	checksumBytes = 4
-	flagKeyframe  = 1 << 0
+	checksumBytes   = 4
+	flagKeyframe    = 1 << 0
+	flagIndependent = 1 << 1
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -36,6 +37,8 @@ type Stamp struct {
 	SentLayerCount uint8
 	// Keyframe is false if each layer refers to the same layer of the previous picture.
 	Keyframe bool
+	// Independent means that the frame does not refer to the layer below.
+	Independent bool
 }
 
 // writeTo writes the stamp to the start of data, with a checksum of all of data.
@@ -43,6 +46,9 @@ func (s *Stamp) writeTo(data []byte) {
 	var flags byte
 	if s.Keyframe {
 		flags |= flagKeyframe
+	}
+	if s.Independent {
+		flags |= flagIndependent
 	}
 	binary.BigEndian.PutUint64(data[4:], uint64(s.CaptureTime))
 	binary.BigEndian.PutUint32(data[12:], s.Number)
@@ -65,6 +71,7 @@ func ParseStamp(data []byte) (Stamp, bool) {
 		PacketCount:    binary.BigEndian.Uint16(data[18:]),
 		MemberIndex:    binary.BigEndian.Uint32(data[20:]) >> 8,
 		Keyframe:       data[23]&flagKeyframe != 0,
+		Independent:    data[23]&flagIndependent != 0,
 		Layer:          data[24],
 		SentLayerCount: data[25],
 	}, true

@@ -89,6 +89,13 @@ func (m *Meter) AddPacket(arrivalTime time.Duration, layer, ipBytes int) {
 // ObserveKeyframe follows the AddPacket of a keyframe's first packet.
 func (m *Meter) ObserveKeyframe() { m.compensationEnd = m.lastPacket + compensationDuration }
 
+// EndLayers makes the layers from firstLayer on count as missing, until their next packet.
+func (m *Meter) EndLayers(firstLayer int) {
+	for index := firstLayer; index < LayerCount; index++ {
+		m.layers[index].absence = layerTimeout + 1
+	}
+}
+
 // GetRates returns the source's rates at time now. Before the first packet, and for layerTimeout after
 // it, every layer counts as present at its nominal rate.
 func (m *Meter) GetRates(now time.Duration) Rates {

@@ -45,6 +45,8 @@ type Cursor struct {
 	position rtpheader.Position
 	layer    uint8
 	target   int8
+	// lowestLayer is the highest layer of K-SVC that has ended a picture since the keyframe. The viewer needs no lower one.
+	lowestLayer uint8
 	// insidePicture is true from the first packet of a picture until its marker.
 	insidePicture bool
 	// keepsBacklog is the argument of SetKeepsBacklog.
@@ -141,8 +143,8 @@ func (c *Cursor) GetKeyframePriority(newest *Log, activeLayerCount int) keyframe
 		return keyframe.PriorityNone
 	case c.log != newest || min(int8(c.layer), activeLayer) > c.target:
 		return keyframe.PriorityUrgent
-	case newest.isIndependent && activeLayer >= 0 && int8(c.layer) > activeLayer:
-		// The encoding has stopped, and the cursor forwards no lower one.
+	case activeLayer >= 0 && (int8(c.lowestLayer) > activeLayer || newest.isIndependent && int8(c.layer) > activeLayer):
+		// The layer has stopped, and the cursor forwards no lower one.
 		return keyframe.PriorityUrgent
 	case int8(c.layer) < min(c.target, activeLayer):
 		return max(keyframe.PriorityDeferred, c.viewerPriority)
@@ -210,7 +212,7 @@ func (c *Cursor) startAt(now time.Duration, log *Log, start *Packet, layer uint8
 		c.startTime = now
 	}
 	c.log, c.next, c.insidePicture = log, int64(start.Sequence), false
-	c.layer, c.stalledLog = min(layer, start.CarriedLayer), nil
+	c.layer, c.lowestLayer, c.stalledLog = min(layer, start.CarriedLayer), 0, nil
 	c.startMapping(log, start)
 }
 
@@ -278,7 +280,7 @@ func (c *Cursor) SumBacklogBytes(overheadBytes int) (totalBytes int) {
 }
 
 func (c *Cursor) selectsPacket(packet *Packet) bool {
-	return packet.Layer == c.layer || packet.Layer < c.layer && !packet.IsIndependent
+	return packet.Layer == c.layer || packet.Layer < c.layer && !packet.IsIndependent && (packet.Layer >= c.lowestLayer || !packet.isUnreferenced)
 }
 
 // Pause stops forwarding until the next keyframe, even inside a picture. On a link that has
@@ -311,6 +313,9 @@ func (c *Cursor) ReadPacket(now time.Duration, output *Output) bool {
 	}
 	// A merged simulcast log has no missing entries, and shows a repair only by its arrival time.
 	c.insidePicture, c.readyTime = !marker, max(c.readyTime, packet.ArrivalTime)
+	if marker && c.log.isKSVC {
+		c.lowestLayer = packet.Layer
+	}
 	c.next++
 	c.position = c.log.GetPosition(packet)
 	c.rewritePacket(packet, marker, output)
@@ -352,13 +357,14 @@ func (c *Cursor) beginPicture(now time.Duration, packet *Packet) bool {
 	}
 	if packet.IsKeyframeStart() {
 		c.viewerPriority, c.keyframeIndex, c.keyframeTime = keyframe.PriorityNone, c.nextIndex, now
+		c.lowestLayer = 0
 		// The keyframe that the cursor started at keeps the layer that SeekKeyframe chose.
 		if c.hasSentInMapping() {
 			c.layer = min(uint8(c.target), packet.CarriedLayer)
 		}
 		c.dropLateLayers(keyframe.MaxTransferTime - c.linkDelay - c.measureLinkDelay(now, packet))
-		if packet.IsIndependent && (packet.PictureID+c.current.pictureIDOffset-c.lastPictureID)&vp9.PictureIDMask != 1 {
-			// The encodings of simulcast may have had different numbers of pictures.
+		if (packet.IsIndependent || c.log.isKSVC) && (packet.PictureID+c.current.pictureIDOffset-c.lastPictureID)&vp9.PictureIDMask != 1 {
+			// Independent layers may have had different numbers of pictures.
 			c.startMapping(c.log, packet)
 		}
 	}

@@ -46,6 +46,8 @@ type Log struct {
 	audio      bool
 	// isIndependent is that of the newest keyframe.
 	isIndependent bool
+	// isKSVC is the result of IsKSVC.
+	isKSVC bool
 	// screen is nil unless the source is a screen.
 	screen *screenPictures
 
@@ -132,6 +134,9 @@ func (l *Log) getRetentionTime() time.Duration {
 // IsIndependent reports whether the log holds the layers of simulcast.
 func (l *Log) IsIndependent() bool { return l.isIndependent }
 
+// IsKSVC reports whether the layers refer to each other only in keyframes, as in the scalability mode L3T1_KEY.
+func (l *Log) IsKSVC() bool { return l.isKSVC }
+
 // GetPosition returns the source position of a packet of this log.
 func (l *Log) GetPosition(packet *Packet) rtpheader.Position {
 	return rtpheader.NewPosition(l.generation, packet.Sequence)
@@ -170,6 +175,10 @@ func (l *Log) InsertPacket(now time.Duration, packet *Packet) *Packet {
 	}
 	if entry.IsKeyframeStart() && sequence > l.keyframe {
 		l.keyframe, l.replayBytes, l.isIndependent = sequence, 0, entry.IsIndependent
+	}
+	if entry.EndOfFrame && !entry.Marker && !entry.Intra {
+		// A picture's top layer is unreferenced in any mode.
+		l.isKSVC = entry.isUnreferenced
 	}
 	if l.screen != nil && len(payload) > 0 {
 		l.screen.addPacket(entry)

@@ -46,8 +46,10 @@ type Packet struct {
 	// IsIndependent marks a layer of simulcast, which needs no lower one. Its payload does not name the layer.
 	IsIndependent bool
 
-	missing      bool
-	requestCount uint8
+	// isUnreferenced means that the packet's frame is predicted, and that no higher layer refers to it.
+	isUnreferenced bool
+	missing        bool
+	requestCount   uint8
 }
 
 // ParseVideoPayload sets the fields that follow from the VP9 descriptor of Payload.
@@ -60,6 +62,7 @@ func (p *Packet) ParseVideoPayload() error {
 	p.StartOfFrame, p.EndOfFrame, p.Intra = descriptor.StartOfFrame, descriptor.EndOfFrame, !descriptor.InterPicturePredicted
 	if !p.IsIndependent {
 		p.Layer, p.ActiveLayerCount = descriptor.SpatialLayer, min(descriptor.SpatialLayerCount, LayerCount)
+		p.isUnreferenced = descriptor.NotReferencedByUpperLayer && !p.Intra
 	} else if p.ActiveLayerCount = 0; p.IsKeyframeStart() {
 		p.ActiveLayerCount = p.CarriedLayer + 1
 	}

@@ -7,14 +7,12 @@
 package format2pb
 
 import (
+	clusterpb "github.com/galewood-learning/galemeet/api/clusterpb"
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
-	clusterpb "github.com/galewood-learning/galemeet/api/clusterpb"
 )
 
 const (
