@@ -11,7 +11,7 @@ const failureTimesMs = new Map();
 /** @type {Set<string>} The origins for which the page's Content-Security-Policy permits only WebSockets. */
 const blockedOrigins = new Set();
 globalThis.addEventListener?.('securitypolicyviolation', ({ blockedURI, effectiveDirective }) => {
-  if (effectiveDirective === 'connect-src' && URL.canParse(blockedURI)) blockedOrigins.add(new URL(blockedURI).origin);
+  if (effectiveDirective === 'connect-src' && blockedURI.includes('://')) blockedOrigins.add(new URL(blockedURI).origin);
 });
 
 /**

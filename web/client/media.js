@@ -2,7 +2,8 @@
 /** @import { ConnectionQuality } from './quality.js' */
 /** @import { SourceKind, TileRequest } from './sources.js' */
 
-import { LAYERS } from './camera.js';
+import { LAYERS } from './camera_modes.js';
+import { CPUMonitor } from './cpu_monitor.js';
 import { NetworkFrame } from './network_frame.js';
 import { PATH_POLL_INTERVAL_MS, PathMonitor } from './path_monitor.js';
 import { QualityMonitor } from './quality.js';
@@ -44,6 +45,7 @@ export class MediaConnection {
   audioStream = new MediaStream();
   estimateKbps = 0;
   isLayoutRefused = false;
+  cpuMonitor = new CPUMonitor(navigator.hardwareConcurrency);
   voiceActivity = new VoiceActivity();
   /** @type {Set<number>} */
   suspendedSourceIDs = new Set();
@@ -159,6 +161,7 @@ export class MediaConnection {
   async createOffer() {
     const transport = this.#spareTransport ?? new Transport(this.#slotCount);
     transport.id = ++this.lastTransportID;
+    transport.setCPULimitLevel(this.cpuMonitor.level);
     this.#spareTransport = null;
     this.transport = transport;
     this.#pathMonitor = new PathMonitor();
@@ -303,6 +306,10 @@ export class MediaConnection {
     if (!report || transport !== this.transport || transport.isFenced) return;
     const statistics = [.../** @type {Map<string, object>} */ (/** @type {unknown} */ (report)).values()];
     if (this.voiceActivity.observeStatistics(statistics, (trackID) => transport.findAudioSourceID(trackID))) queueMicrotask(this.#listener.onChange);
+    if (this.cpuMonitor.observeStatistics(statistics, performance.now())) {
+      transport.setCPULimitLevel(this.cpuMonitor.level);
+      queueMicrotask(this.#listener.onChange);
+    }
     if (monitor.observeAddressChange(statistics)) this.#handleAddressChange();
     const canReplace = this.#listener.getJoinedDurationMs() > RESUMED_PATH_TIMEOUT_MS;
     const previousQuality = JSON.stringify(this.getQuality());

@@ -27,6 +27,14 @@ const QUALITY_LIMITS = /** @type {const} */ ([
 /** @param {number[]} values */
 const getMedian = (values) => values.sort((first, second) => first - second)[values.length >> 1];
 
+/**
+ * @param {Map<string, any>} previousEntries Those of an earlier RTCStatsReport, by ID.
+ * @returns {(entry: any, name: string) => number} Gives zero for a counter that is new or absent.
+ */
+export function createGrowthGetter(previousEntries) {
+  return (entry, name) => Math.max(entry?.[name] - previousEntries.get(entry?.id)?.[name], 0) || 0;
+}
+
 /** Rates one direction by its last WINDOW_MS. */
 class LinkWindow {
   /** @type {LinkSample[]} */
@@ -63,8 +71,7 @@ export class QualityMonitor {
   observeStatistics(statistics, { timeMs, requiredUplinkKbps, requiredDownlinkKbps, downlinkKbps }) {
     /** @type {(estimateKbps: number, requiredKbps: number) => LinkSample} */
     const createSample = (estimateKbps, requiredKbps) => ({ timeMs, packetCount: 0, lostCount: 0, roundTripMs: 0, rateShare: estimateKbps && requiredKbps ? estimateKbps / requiredKbps : 1 });
-    /** @type {(entry: any, name: string) => number} */
-    const getGrowth = (entry, name) => Math.max(entry?.[name] - this.#previousEntries.get(entry?.id)?.[name], 0) || 0;
+    const getGrowth = createGrowthGetter(this.#previousEntries);
     const entries = new Map(statistics.map((entry) => [entry.id, entry]));
     const uplink = createSample(statistics.find((entry) => entry.availableOutgoingBitrate)?.availableOutgoingBitrate / 1000, requiredUplinkKbps);
     const downlink = createSample(downlinkKbps, requiredDownlinkKbps);

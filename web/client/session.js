@@ -6,6 +6,7 @@
 import { ChatReceiver } from './chat.js';
 import { GatewayConnection, SignalingError } from './connection.js';
 import { buildHTTPURL, probeGateway, requestGateway } from './gateway_probe.js';
+import { ContactTimer } from './contact_timer.js';
 import { MediaConnection } from './media.js';
 import { Publications } from './publications.js';
 import { RequestQueues } from './requests.js';
@@ -50,8 +51,6 @@ const LEAVE_TIMEOUT_MS = 2000;
 const STOP_SOURCES_REQUEST = { change: { microphone: false, camera: false, screen: false } };
 /** After this time an unacknowledged join may have been applied and have expired, so a repetition needs a new session. */
 const UNCERTAIN_JOIN_LIFETIME_MS = 10_000;
-/** For this long a meeting remembers that a lesson was ended, so an expired session can be replaced without asking. */
-const AUTOMATIC_REJOIN_TIMEOUT_MS = 10 * 60_000;
 
 /**
  * One participant's stay in a meeting. Its events are:
@@ -88,7 +87,7 @@ export class MeetingSession extends EventTarget {
   /** The highest roster version of any session. The gateway lets no rejoin or change undo a later action of a teacher. */
   #seenVersion = 0;
   /** When the member last received a message. The wall clock also runs while the computer sleeps. */
-  #contactUnixMs = 0;
+  #contactTimer = new ContactTimer();
   /** Whether a replacement session raises the hand. */
   #isHandRaised = false;
   /** Counts the calls of setHand(false) that have no outcome yet, and that the roster may lag behind. */
@@ -123,7 +122,7 @@ export class MeetingSession extends EventTarget {
     this.#lessonID = suspended.lessonID;
     this.timetable = suspended.timetable ?? {};
     this.#seenVersion = suspended.seenVersion ?? 0;
-    this.#contactUnixMs = suspended.contactUnixMs;
+    this.#contactTimer.contactUnixMs = suspended.contactUnixMs;
     this.#isHandRaised = suspended.isHandRaised;
     // An adoption whose message the earlier page missed has used the next ID.
     this.#media.lastTransportID = suspended.lastTransportID + 1;
@@ -157,6 +156,11 @@ export class MeetingSession extends EventTarget {
   /** The forwarder's estimate of the downlink, or zero. */
   get estimateKbps() {
     return this.#media.estimateKbps;
+  }
+
+  /** From 0 to 2. The camera omits that many layers because the CPU is overloaded, and the page should show less video. */
+  get cpuLimitLevel() {
+    return this.#media.cpuMonitor.level;
   }
 
   /** The tiles exceed slotLayers and the forwarder is full, so only a part of them is delivered. */
@@ -228,7 +232,7 @@ export class MeetingSession extends EventTarget {
       seenVersion: this.#seenVersion,
       sourceVersions: this.#publications.getRestorableVersions(this.#seenVersion),
       lastTransportID: this.#media.lastTransportID,
-      contactUnixMs: this.#contactUnixMs,
+      contactUnixMs: this.#contactTimer.contactUnixMs,
       isHandRaised: this.#isHandRaised,
       counters: this.#connection.getCounters(),
     };
@@ -357,12 +361,8 @@ export class MeetingSession extends EventTarget {
   /** @param {Error} error */
   #handleFailure(error) {
     const hasExpired = error instanceof SignalingError && error.code === 'session_ended' && this.#participantID !== '';
-    if (hasExpired && !this.isLeaving && !this.#hasEnded() && this.#hasRecentContact()) this.#replaceSession(error);
+    if (hasExpired && !this.isLeaving && !this.#hasEnded() && this.#contactTimer.hasRecentContact()) this.#replaceSession(error);
     else this.#end(error);
-  }
-
-  #hasRecentContact() {
-    return Date.now() - this.#contactUnixMs < AUTOMATIC_REJOIN_TIMEOUT_MS;
   }
 
   /**
@@ -421,8 +421,8 @@ export class MeetingSession extends EventTarget {
 
   /** @param {ServerMessage} message */
   #handleMessage(message) {
-    // A message that was buffered during a sleep does not shorten that sleep.
-    if (message.joined || (this.state === 'joined' && this.#hasRecentContact())) this.#contactUnixMs = Date.now();
+    if (message.joined) this.#contactTimer.recordAcknowledgement();
+    else if (this.state === 'joined') this.#contactTimer.recordMessage();
     if (Object.keys(message).length === 0) return;
     const previousGeneration = this.#getRosterGeneration();
     this.#updateRoster(message);

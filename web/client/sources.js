@@ -13,6 +13,9 @@
  */
 export const SOURCE_KINDS = ['microphone', 'camera', 'screen'];
 
+/** By the contentHint of a screen's track. */
+export const SCREEN_FRAME_RATES = { detail: 10, motion: 30 };
+
 const SOURCE_IDS_PER_MEMBER = 4;
 
 /**

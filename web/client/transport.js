@@ -3,10 +3,11 @@
 /** @import { SourceKind } from './sources.js' */
 
 import { allowMixedExtensions, listPendingCandidates, replaceForwarder, replaceSSRCs, replaceUplinkPayloadTypes } from './adoption.js';
-import { CameraEncoder, createCameraEncodings } from './camera.js';
+import { CameraEncoder } from './camera.js';
+import { LAYERS, SCALABILITY_MODES, selectEncodingBuilder, TOP_LAYER } from './camera_modes.js';
 import { FrameGate } from './frame_gate.js';
-import { startScreenRepetition } from './screen.js';
-import { SOURCE_KINDS } from './sources.js';
+import { startFrameRepetition } from './frame_repetition.js';
+import { SCREEN_FRAME_RATES, SOURCE_KINDS } from './sources.js';
 import { startLipSync } from './synchronization.js';
 import { limitSendRate, UPLINK_POLL_INTERVAL_MS, UplinkProber } from './uplink.js';
 
@@ -15,21 +16,23 @@ export const IS_FIREFOX = navigator.userAgent.includes('Firefox/');
 /** @type {RTCConfiguration} */
 const CONFIGURATION = { bundlePolicy: 'max-bundle' };
 const AUDIO_SLOT_COUNT = 3;
+const MICROPHONE_BITRATE = 32_000;
 const SCREEN_BITRATE = 500_000;
-
-/**
- * Firefox has no SVC. Other browsers name the streams of simulcast only by RID, which a forwarder does not read.
- * A screen has one layer, because text is unreadable at a lower resolution.
- * @type {Record<SourceKind, RTCRtpEncodingParameters[]>}
- */
-const ENCODINGS = {
-  microphone: [{ maxBitrate: 32_000 }],
-  camera: createCameraEncodings(IS_FIREFOX),
-  screen: [{ maxBitrate: SCREEN_BITRATE, maxFramerate: 10 }],
-};
+/** A camera's dropped picture needs no prompt repetition, unlike a slide. */
+const CAMERA_POLL_INTERVAL_MS = 400;
 
 /** The gateway ignores these lines. They are half of an offer, which a slow uplink must carry before the join. */
-const UNUSED_SDP_LINE = /^a=(extmap:\S+ (?!.*(transport-wide-cc|ssrc-audio-level|playout-delay))|rtcp:|rtcp-xr:|ice-options:|rtcp-fb:\S+ (goog-remb|ccm fir)).*\r\n/gm;
+const UNUSED_SDP_LINE = /^a=(extmap:\S+ (?!.*(transport-wide-cc|ssrc-audio-level|playout-delay|rtp-stream-id))|rtcp:|rtcp-xr:|ice-options:|rtcp-fb:\S+ (goog-remb|ccm fir)).*\r\n/gm;
+
+/**
+ * @param {RTCRtpSender} sender
+ * @param {MediaStreamTrack} track
+ */
+async function updateScreenFrameRate(sender, track) {
+  const parameters = sender.getParameters();
+  const maxFramerate = SCREEN_FRAME_RATES[track.contentHint === 'motion' ? 'motion' : 'detail'];
+  if (parameters.encodings[0].maxFramerate !== maxFramerate) await sender.setParameters({ ...parameters, encodings: [{ ...parameters.encodings[0], maxFramerate }] });
+}
 
 /** One RTCPeerConnection with fixed slots. It has one offer and answer, and continues under a new ID with each adoption. */
 export class Transport {
@@ -53,6 +56,7 @@ export class Transport {
   #frameGates;
   #stopLipSync;
   #stopScreenRepetition;
+  #stopCameraRepetition;
   #hasConnected = false;
   #camera;
   #uplinkProber = new UplinkProber();
@@ -76,11 +80,18 @@ export class Transport {
     this.videoSlotCount = videoSlotCount;
     this.peerConnection = frame?.createPeerConnection(CONFIGURATION) ?? new RTCPeerConnection(CONFIGURATION);
     this.peerConnection.onicecandidate = ({ candidate }) => candidate?.address && this.localAddresses.add(candidate.address);
+    const buildEncodings = selectEncodingBuilder(IS_FIREFOX);
+    const encodings = {
+      microphone: [{ maxBitrate: MICROPHONE_BITRATE }],
+      camera: buildEncodings(LAYERS.length, TOP_LAYER.size, SCALABILITY_MODES[0]),
+      // A screen has one layer, because text is unreadable at a lower resolution.
+      screen: [{ maxBitrate: SCREEN_BITRATE, maxFramerate: SCREEN_FRAME_RATES.detail }],
+    };
     for (const kind of SOURCE_KINDS) {
       const mediaKind = kind === 'microphone' ? 'audio' : 'video';
-      this.#senders.set(kind, this.#addTransceiver(mediaKind, { direction: 'sendonly', sendEncodings: ENCODINGS[kind] }).sender);
+      this.#senders.set(kind, this.#addTransceiver(mediaKind, { direction: 'sendonly', sendEncodings: encodings[kind] }).sender);
     }
-    this.#camera = new CameraEncoder(/** @type {RTCRtpSender} */ (this.#senders.get('camera')));
+    this.#camera = new CameraEncoder(/** @type {RTCRtpSender} */ (this.#senders.get('camera')), buildEncodings);
     // A probe that fails leaves the browser's own, slower recovery.
     this.#uplinkProbeTimer = setInterval(() => this.#probeUplink().catch(() => {}), UPLINK_POLL_INTERVAL_MS);
     this.#audioReceivers = this.#addReceivers('audio', AUDIO_SLOT_COUNT);
@@ -88,7 +99,8 @@ export class Transport {
     this.#videoReceivers = this.#addReceivers('video', videoSlotCount);
     this.#frameGates = this.#videoReceivers.map(() => new FrameGate());
     this.#stopLipSync = startLipSync(this.#audioReceivers, this.#videoReceivers);
-    if (!IS_FIREFOX) this.#stopScreenRepetition = startScreenRepetition(/** @type {RTCRtpSender} */ (this.#senders.get('screen')));
+    if (!IS_FIREFOX) this.#stopScreenRepetition = startFrameRepetition(/** @type {RTCRtpSender} */ (this.#senders.get('screen')));
+    if (!IS_FIREFOX) this.#stopCameraRepetition = startFrameRepetition(/** @type {RTCRtpSender} */ (this.#senders.get('camera')), CAMERA_POLL_INTERVAL_MS);
     /** Empty if the transport closes first. */
     this.offerSDP = Promise.race([this.#createOffer(), this.#closure.then(() => '')]);
   }
@@ -119,7 +131,8 @@ export class Transport {
   async #createOffer() {
     const offer = await this.peerConnection.createOffer();
     await this.peerConnection.setLocalDescription(offer);
-    const sdp = (offer.sdp ?? '').replaceAll(UNUSED_SDP_LINE, '');
+    const sections = (offer.sdp ?? '').replaceAll(UNUSED_SDP_LINE, '').split(/^(?=m=)/m);
+    const sdp = sections.map((section) => (section.includes('a=simulcast') ? section : section.replaceAll(/^a=extmap:.*rtp-stream-id\r\n/gm, ''))).join('');
     // Firefox renders no frame with a playout delay of zero, as of a screen, after a camera's frames in the same slot.
     if (IS_FIREFOX) return sdp.replaceAll(/^a=extmap:.*playout-delay\r\n/gm, '');
     // Chromium requests audio packets if the answer permits it, but does not offer that. Firefox never does.
@@ -206,13 +219,22 @@ export class Transport {
    */
   async setTrack(kind, track) {
     if (this.peerConnection.signalingState === 'closed') return;
-    const update = this.#senders.get(kind)?.replaceTrack(track).then(() => (kind === 'camera' ? this.#camera.updateEncoding() : undefined));
+    const sender = /** @type {RTCRtpSender} */ (this.#senders.get(kind));
+    const update = sender.replaceTrack(track).then(async () => {
+      if (kind === 'camera') await this.#camera.updateEncoding();
+      if (kind === 'screen' && track) await updateScreenFrameRate(sender, track);
+    });
     await Promise.race([update, this.#closure]);
   }
 
   /** @param {number} layerCount */
   setCameraLayerCount(layerCount) {
     this.#camera.setDemand(layerCount);
+  }
+
+  /** @param {number} level */
+  setCPULimitLevel(level) {
+    this.#camera.setCPULimitLevel(level);
   }
 
   /** @returns {number} The rate of the video that is published and watched. */
@@ -262,6 +284,7 @@ export class Transport {
     this.#reportClosure();
     this.#stopLipSync();
     this.#stopScreenRepetition?.();
+    this.#stopCameraRepetition?.();
     clearInterval(this.#uplinkProbeTimer);
     this.peerConnection.close();
     this.frame?.close();

@@ -1,5 +1,6 @@
 // Keeps a page's token in its tab and out of its address, which users copy and browsers list in their history.
 
+import { hasTimedOut } from '../client/contact_timer.js';
 import { readItem, writeItem } from './storage.js';
 
 /** A page that was unloaded for longer is no reload: the computer's next user may have reopened its tab. */
@@ -31,7 +32,7 @@ export function takeToken() {
   const postedToken = document.querySelector('meta[name="galemeet-token"]')?.getAttribute('content') || undefined;
   if (postedToken) history.replaceState(null, '', '/');
   const stored = readItem(getStorageKey()) ?? history.state;
-  const hasExpired = Date.now() - (stored?.unloadUnixMs ?? Infinity) > RELOAD_TIMEOUT_MS;
+  const hasExpired = stored?.unloadUnixMs && hasTimedOut(stored.unloadUnixMs, RELOAD_TIMEOUT_MS);
   const token = postedToken ?? parseToken(location.hash) ?? (hasExpired ? '' : (stored?.token ?? ''));
   storeToken(token);
   addEventListener('pagehide', () => writeItem(getStorageKey(), { ...readItem(getStorageKey()), unloadUnixMs: Date.now() }), { once: true });

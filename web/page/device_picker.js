@@ -1,7 +1,7 @@
 /** @import { LocalDevices } from './devices.js' */
 
 import { DEVICE_KINDS } from './devices.js';
-import { findElement, runAction, setText } from './dom.js';
+import { findElement, runAction, setText, setVisible } from './dom.js';
 
 const LEVEL_INTERVAL_MS = 80;
 
@@ -21,11 +21,14 @@ export class DevicePicker {
       const select = findElement(`#${kind}-choice`, HTMLSelectElement);
       select.addEventListener('change', () => devices.selectDevice(kind, select.value));
     }
+    const screenChoice = findElement('#screen-choice', HTMLSelectElement);
+    screenChoice.addEventListener('change', () => devices.setScreenMode(screenChoice.value === 'motion'));
   }
 
   /** @param {Element} nextSibling */
   showBefore(nextSibling) {
     nextSibling.before(this.#element);
+    setVisible('#screen-mode', nextSibling.closest('dialog') !== null && 'getDisplayMedia' in navigator.mediaDevices);
     this.#setShown(true);
   }
 

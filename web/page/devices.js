@@ -1,10 +1,15 @@
 /** @import { SourceKind } from '../client/sources.js' */
 
+import { captureScreen, configureScreen } from './screen_capture.js';
+
 /** @typedef {'microphone' | 'camera'} DeviceKind */
 /** @typedef {Record<DeviceKind, {isOn: boolean, deviceID: string}>} DevicePreferences An empty ID is the browser's default. */
 
 /** @type {readonly DeviceKind[]} */
 export const DEVICE_KINDS = ['microphone', 'camera'];
+
+/** Firefox reports a busy camera as an AbortError. */
+const BUSY_ERROR_NAMES = ['NotReadableError', 'AbortError'];
 
 /** @type {Record<string, (kind: SourceKind) => string>} */
 const PROBLEM_TEXTS = {
@@ -21,7 +26,10 @@ const PROBLEM_TEXTS = {
 export class LocalDevices extends EventTarget {
   /** @type {Record<SourceKind, MediaStreamTrack | null>} */
   tracks = { microphone: null, camera: null, screen: null };
-  /** @type {Record<SourceKind, string>} Why a source is off although the participant turned it on. */
+  /** @type {MediaStreamTrack | null} The sound of the shared screen. */
+  screenAudioTrack = null;
+  #isScreenVideo = false;
+  /** @type {Record<SourceKind, string>} Why a source does not work as the participant has chosen. */
   problems = { microphone: '', camera: '', screen: '' };
   deviceIDs = { microphone: '', camera: '' };
   /** @type {Set<SourceKind>} The sources that the participant has turned on in this page. */
@@ -65,6 +73,22 @@ export class LocalDevices extends EventTarget {
     if (this.isRequested(kind)) this.#start(kind);
   }
 
+  /** @param {boolean} isVideo Favors the frame rate over the resolution. */
+  setScreenMode(isVideo) {
+    this.#isScreenVideo = isVideo;
+    // A session reads a track's contentHint when it is published.
+    if (this.tracks.screen) this.#start('screen', '', new MediaStream([this.tracks.screen, this.screenAudioTrack].flatMap((track) => track?.clone() ?? [])));
+  }
+
+  /** @param {SourceKind} kind For the microphone, this includes the screen's sound. */
+  stopPublishedSource(kind) {
+    if (kind === 'microphone') {
+      this.screenAudioTrack?.stop();
+      this.screenAudioTrack = null;
+    }
+    this.#finishRequest(kind, null, '');
+  }
+
   /** @param {SourceKind} kind */
   stop(kind) {
     if (this.isRequested(kind)) this.#finishRequest(kind, null, '');
@@ -75,38 +99,78 @@ export class LocalDevices extends EventTarget {
     return this.tracks[kind] !== null || this.isStarting(kind);
   }
 
-  /** @param {SourceKind} kind */
-  async #start(kind) {
+  /**
+   * @param {SourceKind} kind
+   * @param {string} [problem] Is reported if the source starts.
+   * @param {MediaStream} [stream] Replaces a new capture.
+   */
+  async #start(kind, problem = '', stream = undefined) {
     const request = {};
     const isNewest = () => this.#pendingStarts.get(kind) === request;
+    const previousID = this.tracks[kind]?.getSettings().deviceId;
     this.#pendingStarts.set(kind, request);
     this.problems[kind] = '';
     this.dispatchEvent(new Event('change'));
     try {
-      const [track] = (await this.#captureStream(kind)).getTracks();
-      if (!isNewest()) return track.stop();
-      if (kind === 'screen') track.contentHint = 'detail';
-      const initialPermission = queryPermission(kind);
-      // The browser's own "Stop sharing" button also ends a track.
-      track.onended = async () => {
-        const problem = kind === 'screen' ? '' : await describeEndedTrack(kind, initialPermission);
-        if (this.tracks[kind] === track) this.#finishRequest(kind, null, problem);
-      };
-      this.#finishRequest(kind, track, '');
+      stream ??= await this.#captureStream(kind).catch((error) => {
+        if (!isNewest() || this.tracks[kind]?.readyState !== 'live' || !BUSY_ERROR_NAMES.includes(error.name)) throw error;
+        // Many phones open one camera at a time.
+        this.tracks[kind]?.stop();
+        return this.#captureStream(kind);
+      });
+      const [track] = kind === 'microphone' ? stream.getAudioTracks() : stream.getVideoTracks();
+      if (kind === 'screen') await configureScreen(track, this.#isScreenVideo);
+      if (!isNewest()) return stream.getTracks().forEach((unused) => unused.stop());
+      this.#watchTrack(kind, track);
+      this.#finishRequest(kind, track, problem, stream.getAudioTracks()[0]);
     } catch (error) {
-      if (isNewest()) this.#finishRequest(kind, null, describeProblem(kind, /** @type {Error} */ (error)));
+      if (!isNewest()) return;
+      if (kind === 'screen' || !previousID || problem) return this.#finishRequest(kind, null, describeProblem(kind, /** @type {Error} */ (error)));
+      this.deviceIDs[kind] = previousID;
+      this.#start(kind, `That ${kind} could not start, so the previous one stays on. Close any other program that uses it.`);
     }
+  }
+
+  /**
+   * @param {SourceKind} kind
+   * @param {MediaStreamTrack} track
+   */
+  #watchTrack(kind, track) {
+    const initialPermission = queryPermission(kind);
+    // The browser's own "Stop sharing" button also ends a track.
+    track.onended = async () => {
+      const problem = kind === 'screen' ? '' : await describeEndedTrack(kind, initialPermission);
+      if (this.tracks[kind] === track) this.#finishRequest(kind, null, problem);
+    };
+    if (kind === 'screen') return;
+    // An iPad mutes its tracks during a call, or while another app has the device.
+    track.onmute = track.onunmute = () => {
+      if (this.tracks[kind] === track) this.#setProblem(kind, track.muted ? `Your device has paused your ${kind}. End any call, and close other apps that use it.` : '');
+    };
   }
 
   /**
    * @param {SourceKind} kind
    * @param {MediaStreamTrack | null} track
    * @param {string} problem
+   * @param {MediaStreamTrack | null} [audioTrack] That of a screen.
    */
-  #finishRequest(kind, track, problem) {
+  #finishRequest(kind, track, problem, audioTrack = null) {
     this.#pendingStarts.delete(kind);
     this.tracks[kind]?.stop();
     this.tracks[kind] = track;
+    if (kind === 'screen') {
+      this.screenAudioTrack?.stop();
+      this.screenAudioTrack = audioTrack;
+    }
+    this.#setProblem(kind, problem);
+  }
+
+  /**
+   * @param {SourceKind} kind
+   * @param {string} problem
+   */
+  #setProblem(kind, problem) {
     this.problems[kind] = problem;
     this.dispatchEvent(new Event('change'));
     if (problem) this.dispatchEvent(new CustomEvent('problem', { detail: problem }));
@@ -117,7 +181,7 @@ export class LocalDevices extends EventTarget {
    * @returns {Promise<MediaStream>} From the default device if the selected one is missing.
    */
   async #captureStream(kind) {
-    if (kind === 'screen') return navigator.mediaDevices.getDisplayMedia({ video: { width: { max: 1920 }, frameRate: 10 } });
+    if (kind === 'screen') return captureScreen();
     const selectedID = this.deviceIDs[kind];
     const deviceId = selectedID ? { exact: selectedID } : undefined;
     try {

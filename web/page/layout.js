@@ -60,6 +60,18 @@ export function getSlotOptions(limits) {
 }
 
 /**
+ * Each level halves the reserved tiles. The main tile has 360p.
+ * @param {ScreenLimits} limits
+ * @param {number} cpuLimitLevel
+ * @returns {ScreenLimits}
+ */
+export function applyCPULimit(limits, cpuLimitLevel) {
+  if (cpuLimitLevel === 0) return limits;
+  const reduceCount = (/** @type {number} */ count) => Math.max(count >> cpuLimitLevel, 2);
+  return { ...limits, mainLayer: 1, stripSize: reduceCount(limits.stripSize), gallerySize: reduceCount(limits.reservedTileCount) };
+}
+
+/**
  * @param {{id: string}} member
  * @param {'camera' | 'screen'} kind
  */
@@ -115,7 +127,7 @@ export function computeLayout({ members, self, speaker }, view, limits, isFullSc
 function getPageSize(mode, mainCount, sideCount, limits) {
   if (mainCount === 0) return limits.gallerySize;
   const freeSlotCount = limits.reservedTileCount - mainCount - sideCount;
-  return mode === 'gallery' ? freeSlotCount : Math.min(Math.max(limits.stripSize - sideCount, 1), freeSlotCount);
+  return mode === 'gallery' ? Math.min(freeSlotCount, limits.gallerySize) : Math.min(Math.max(limits.stripSize - sideCount, 1), freeSlotCount);
 }
 
 /** @param {number} tileCount */

@@ -20,6 +20,7 @@ import { TeacherControls } from './moderation.js';
 import { indexNames } from './names.js';
 import { Panels } from './panels.js';
 import { PeoplePanel } from './people.js';
+import { startPlayback } from './playback.js';
 import { publishDevices } from './publishing.js';
 import { saveState, takeState } from './reload.js';
 import { Sound } from './sound.js';
@@ -126,7 +127,9 @@ async function runPage() {
   const token = takeToken();
   // Without the signature, the claims identify the link and are no credential.
   const [, owner = ''] = token.split('.');
+  if (!findElement('#unsupported', HTMLElement).hidden) return;
   startClickGuard();
+  startPlayback();
   handleClick('#rejoin', () => location.reload());
   addEventListener('pagehide', () => {
     const state = suspendPage();
@@ -134,7 +137,6 @@ async function runPage() {
   });
   const claims = decodeClaims(token);
   if (!claims?.meeting) return showEnd('Open the complete meeting link that your school gave you. Everyone has their own.', '');
-  if (!globalThis.RTCPeerConnection || !navigator.mediaDevices) return showEnd('This browser cannot join a class. Open the link in a current Chrome, Edge or Firefox.', '');
   const saved = takeState(owner);
   const actions = new ActionTracker(owner);
   suspendPage = () => saved;

@@ -3,6 +3,7 @@
 /** @import { LocalDevices } from './devices.js' */
 
 import { SOURCE_KINDS } from '../client/sources.js';
+import { AudioMixer } from './audio_mixer.js';
 import { showNotice, withdrawNotice } from './dom.js';
 import { describeError } from './errors.js';
 
@@ -14,12 +15,14 @@ import { describeError } from './errors.js';
 export function publishDevices(session, devices) {
   /** @type {Record<SourceKind, MediaStreamTrack | null>} */
   const publishedTracks = { microphone: null, camera: null, screen: null };
+  const mixer = new AudioMixer();
   const publishChanges = () => {
-    for (const kind of SOURCE_KINDS.filter((kind) => devices.tracks[kind] !== publishedTracks[kind])) {
-      const track = (publishedTracks[kind] = devices.tracks[kind]);
-      session.publish(kind, track, { isNewChoice: devices.chosenKinds.has(kind) }).catch((error) => {
-        if (!track || devices.tracks[kind] !== track) return;
-        devices.stop(kind);
+    const tracks = { ...devices.tracks, microphone: mixer.mixTracks([devices.tracks.microphone, devices.screenAudioTrack].filter((track) => track !== null)) };
+    for (const kind of SOURCE_KINDS.filter((kind) => tracks[kind] !== publishedTracks[kind])) {
+      const track = (publishedTracks[kind] = tracks[kind]);
+      session.publish(kind, track, { isNewChoice: devices.chosenKinds.has(track && track === devices.screenAudioTrack ? 'screen' : kind) }).catch((error) => {
+        if (!track || publishedTracks[kind] !== track) return;
+        devices.stopPublishedSource(kind);
         showNotice(describeError(error));
       });
     }
@@ -35,7 +38,7 @@ export function publishDevices(session, devices) {
   session.addEventListener('unpublished', (event) => {
     const { detail: kind, isAfterRestore } = /** @type {CustomEvent<SourceKind> & {isAfterRestore: boolean}} */ (event);
     publishedTracks[kind] = null;
-    devices.stop(kind);
+    devices.stopPublishedSource(kind);
     showNotice(isAfterRestore ? `Your ${kind} was turned off while the service was recovering.` : `The teacher turned off your ${kind}.`);
   });
 }

@@ -5,6 +5,7 @@
 /** @import { DevicePreferences } from './devices.js' */
 /** @import { View } from './layout.js' */
 
+import { hasTimedOut } from '../client/contact_timer.js';
 import { RELOAD_TIMEOUT_MS } from './credential.js';
 import { readItem, writeItem } from './storage.js';
 
@@ -37,5 +38,5 @@ export function takeState(owner) {
   writeItem(STORAGE_KEY, null);
   if (saved?.owner !== owner) return null;
   // A participant who returns later sees the device check again.
-  return { ...saved, meeting: Date.now() - saved.unixMs < RELOAD_TIMEOUT_MS ? saved.meeting : undefined };
+  return { ...saved, meeting: hasTimedOut(saved.unixMs, RELOAD_TIMEOUT_MS) ? undefined : saved.meeting };
 }

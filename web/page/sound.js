@@ -1,8 +1,8 @@
 /** @import { MeetingSession } from '../client/session.js' */
 
-import { attachTrack, handleClick, setVisible } from './dom.js';
+import { attachTrack } from './dom.js';
 
-/** Plays the other members. After a reload, the browser may require a click before it plays sound. */
+/** Plays the other members. */
 export class Sound {
   #elements = document.querySelectorAll('audio');
   #session;
@@ -10,21 +10,10 @@ export class Sound {
   /** @param {MeetingSession} session */
   constructor(session) {
     this.#session = session;
-    handleClick('#enable-sound', () => {
-      setVisible('#enable-sound', false);
-      this.#elements.forEach(playElement);
-    });
   }
 
   render() {
     const tracks = this.#session.audioStream.getTracks();
-    this.#elements.forEach((element, index) => {
-      if (attachTrack(element, tracks[index] ?? null)) playElement(element);
-    });
+    this.#elements.forEach((element, index) => attachTrack(element, tracks[index] ?? null));
   }
-}
-
-/** @param {HTMLAudioElement} element */
-function playElement(element) {
-  if (element.srcObject) element.play().catch((error) => error.name === 'NotAllowedError' && setVisible('#enable-sound', true));
 }

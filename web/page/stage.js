@@ -4,7 +4,7 @@
 
 import { findElement, handleClick, setBounds, setPressed, setText, setVisible, showNotice } from './dom.js';
 import { arrangeTiles } from './geometry.js';
-import { computeLayout, DEFAULT_VIEW, LAPTOP_LIMITS, MAX_FEATURED_COUNT, PHONE_LIMITS } from './layout.js';
+import { applyCPULimit, computeLayout, DEFAULT_VIEW, LAPTOP_LIMITS, MAX_FEATURED_COUNT, PHONE_LIMITS } from './layout.js';
 import { getDisplayName } from './names.js';
 import { TileList } from './tiles.js';
 
@@ -71,7 +71,7 @@ export class Stage {
   render() {
     const session = this.#session;
     const isFullScreen = Boolean(document.fullscreenElement);
-    const layout = (this.#layout = computeLayout(session, this.view, this.#updateLimits(), isFullScreen));
+    const layout = (this.#layout = computeLayout(session, this.view, applyCPULimit(this.#updateLimits(), session.cpuLimitLevel), isFullScreen));
     if (session.self) this.view = { ...this.view, dismissedKeys: this.view.dismissedKeys.filter((key) => layout.presentedKeys.includes(key)) };
     const tiles = [...layout.main, ...layout.side, ...layout.others];
     session.setTiles(tiles.filter((tile) => !tile.isSelf && tile.member[tile.kind]));

@@ -93,6 +93,19 @@ test('the meeting page handles slow, denied, missing and unplugged devices, and 
     await waitForSentPackets(page, 'audio');
   });
 
+  await context.test('a camera is changed where only one can be open, and a busy one leaves the previous one on', async (subtest) => {
+    const page = await openDeviceCheck(subtest, 'switched', { ids: { audio: ['built-in'], video: ['front', 'back', 'busy'] }, busyIDs: ['busy'], isExclusive: true });
+    await page.waitForSelector('#preview-camera[aria-busy="false"]');
+    await pressJoin(page);
+    await page.locator('#devices').click();
+    await page.select('#camera-choice', 'back');
+    await page.waitForFunction(() => String(devices.listLiveIDs('video')) === 'back');
+    await page.select('#camera-choice', 'busy');
+    await waitForText(page, '#camera-problem', 'previous one stays on');
+    await page.waitForFunction(() => String(devices.listLiveIDs('video')) === 'back' && document.querySelector('#camera-choice').value === 'back' && session.self.camera);
+    await waitForSentPackets(page, 'video');
+  });
+
   await context.test("an error of the browser is not shown in the browser's words", async (subtest) => {
     const page = await openDeviceCheck(subtest, 'failing');
     await page.evaluate(() => {

@@ -2,7 +2,7 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { setImmediate } from 'node:timers/promises';
 
-import { startScreenRepetition } from '../client/screen.js';
+import { startFrameRepetition } from '../client/frame_repetition.js';
 
 for (const [visibility, tickMs] of [['visible', 100], ['hidden', 1000]]) {
   test(`in a ${visibility} tab, only a track that repeats no picture itself is asked for one`, async (context) => {
@@ -15,7 +15,7 @@ for (const [visibility, tickMs] of [['visible', 100], ['hidden', 1000]]) {
         return { close() {} };
       }
     };
-    context.after(startScreenRepetition({ track: {}, getStats: async () => [{ type: 'media-source', frames: frameCount }, { type: 'outbound-rtp', framesEncoded: frameCount }] }));
+    context.after(startFrameRepetition({ track: {}, getStats: async () => [{ type: 'media-source', frames: frameCount }, { type: 'outbound-rtp', framesEncoded: frameCount }] }));
     for (const repeatsPictures of [true, false]) {
       for (let elapsedMs = 0; elapsedMs < 10_000; elapsedMs += tickMs) {
         if (repeatsPictures && elapsedMs % 1000 === 0) frameCount++;

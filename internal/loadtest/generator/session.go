@@ -121,6 +121,7 @@ func (s *session) buildConfig() (client.Config, error) {
 		MaxPayloadBytes: media.MaxPayloadBytes,
 		Random:          rand.NewPCG(s.seed, 2),
 	}
+	config.OmitCameraSSRCs = media.OmitCameraSSRCs
 	config.SlotLayers[0] = uint32(participant.Layout.MainMaxLayer)
 	config.State = signaling.MemberState{
 		Microphone: participant.HasOpenMicrophone, Camera: participant.Camera.Contains(s.plan.Start),

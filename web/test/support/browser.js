@@ -76,6 +76,14 @@ async function launchBrowser(context, options) {
   return browser;
 }
 
+// Runs in a page. The client would otherwise omit layers and tiles whenever the test machine is overloaded.
+function hideCodecTimes() {
+  const { values } = RTCStatsReport.prototype;
+  RTCStatsReport.prototype.values = function () {
+    return [...values.call(this)].map((entry) => ({ ...entry, totalEncodeTime: undefined, totalDecodeTime: undefined })).values();
+  };
+}
+
 // Opens link in its own window, which stays in the foreground. An uncaught error fails the test.
 export async function openPage(browser, link, preparePage = () => {}) {
   const page = await (await browser.createBrowserContext()).newPage();
@@ -84,6 +92,7 @@ export async function openPage(browser, link, preparePage = () => {}) {
     // Firefox also reports a failed WebSocket here. The client retries it.
     if (!error.message.includes('/v1/signal')) setImmediate(() => { throw error; });
   });
+  await page.evaluateOnNewDocument(hideCodecTimes);
   await preparePage(page);
   await page.goto(link);
   return page;

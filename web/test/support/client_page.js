@@ -7,6 +7,7 @@ async function installFixture() {
   const { getSourceID, MeetingSession } = await import('/client/galemeet.js');
   const TIME_BIT_COUNT = 16;
   const TIME_UNIT_MS = 8;
+  const UNPROCESSED_AUDIO = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
   const sessions = {};
   const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
   const getClock = () => Math.floor(Date.now() / TIME_UNIT_MS) % 2 ** TIME_BIT_COUNT;
@@ -93,9 +94,14 @@ async function installFixture() {
       return Object.assign(destination.stream.getTracks()[0], { voice: voice.gain });
     },
 
-    // Browsers play sound without a gesture while the page captures.
+    // Firefox runs no Web Audio without an output device. Its fake microphone is a constant tone.
+    async createAudibleMicrophone() {
+      return navigator.userAgent.includes('Firefox/') ? (await navigator.mediaDevices.getUserMedia({ audio: UNPROCESSED_AUDIO })).getTracks()[0] : fixture.createMicrophone(0.15);
+    },
+
+    // Browsers play sound without a gesture while the page captures. The processing of that unused track would cost CPU time.
     async allowAutoplay() {
-      fixture.capture ??= await navigator.mediaDevices.getUserMedia({ audio: true });
+      fixture.capture ??= await navigator.mediaDevices.getUserMedia({ audio: UNPROCESSED_AUDIO });
     },
 
     async join(id, token, tracks = {}, slotLayers = [2]) {
@@ -108,7 +114,7 @@ async function installFixture() {
     async listen(id, token, tracks, slotLayers) {
       await fixture.allowAutoplay();
       await fixture.join(id, token, tracks, slotLayers);
-      sessions[id].audioStream.getTracks().forEach(playTrack);
+      sessions[id].audioStream.getTracks().forEach((track) => playTrack(track).play().catch(() => {}));
     },
 
     async leaveAll() {

@@ -6,6 +6,9 @@ export function installDevices(initialOptions) {
   const devices = (globalThis.devices = {
     ids: { audio: ['built-in', 'headset'], video: ['webcam'] },
     isDenied: false,
+    busyIDs: [],
+    // While it is true, only one device of a kind can be open.
+    isExclusive: false,
     // While it is true, requests wait in heldRequests.
     isSlow: false,
     heldRequests: [],
@@ -30,6 +33,7 @@ export function installDevices(initialOptions) {
     if (devices.ids[kind].length === 0) throw new DOMException('Requested device not found', 'NotFoundError');
     const deviceId = constraints[kind].deviceId?.exact ?? devices.ids[kind][0];
     if (!devices.ids[kind].includes(deviceId)) throw new OverconstrainedError('deviceId');
+    if (devices.busyIDs.includes(deviceId) || (devices.isExclusive && devices.listLiveIDs(kind).length > 0)) throw new DOMException('Device in use', 'NotReadableError');
     const stream = await getUserMedia({ [kind]: kind === 'video' ? { width: 320, height: 180 } : true });
     devices.tracks.push(Object.assign(stream.getTracks()[0], { getSettings: () => ({ deviceId }) }));
     return stream;

@@ -1,14 +1,16 @@
 const POLL_INTERVAL_MS = 100;
-/** A captured screen repeats its picture each second. A canvas does not, and so would answer no keyframe request. */
+/** A captured screen repeats its picture each second. A canvas or a virtual camera does not, and so would answer no keyframe request. */
 const MAX_IDLE_MS = 1200;
 
 /**
  * Chromium's encoder may drop the picture with a new slide, and the track of an unchanged screen has its next
  * picture only after 1 s. This makes the track repeat a picture that was captured but not encoded, or that it does not repeat itself.
  * @param {RTCRtpSender} sender
+ * @param {number} pollIntervalMs
  * @returns {() => void} Stops the repetition.
  */
-export function startScreenRepetition(sender) {
+export function startFrameRepetition(sender, pollIntervalMs = POLL_INTERVAL_MS) {
+  if (!('ImageCapture' in globalThis)) return () => {};
   let previous = { capturedCount: 0, encodedCount: 0 };
   let isPending = false;
   // A hidden tab polls only once per second.
@@ -34,6 +36,6 @@ export function startScreenRepetition(sender) {
     if (isDropped || isIdle) (await new ImageCapture(track).grabFrame()).close();
   };
   // A poll fails if the track or the connection has ended.
-  const timer = setInterval(() => pollSender().catch(() => {}), POLL_INTERVAL_MS);
+  const timer = setInterval(() => pollSender().catch(() => {}), pollIntervalMs);
   return () => clearInterval(timer);
 }
