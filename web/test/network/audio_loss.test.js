@@ -10,6 +10,23 @@ const ROUND_TRIP_MS = Number(process.env.GALEMEET_TEST_ROUND_TRIP_MS ?? 40);
 const ADAPTATION_MS = 8000;
 // At 50 packets per second, the measurement holds about 100 bursts of mean length 3.
 const MEASUREMENT_MS = 60_000;
+const STALL_INTERVAL_MS = 500;
+
+// Without an output device, Firefox plays by a timer, and after a stall of the machine it conceals the missed time at once.
+// Returns the samples that the listener has concealed in the same intervals as the control, a session of its page without loss.
+async function countStalledSamples(page) {
+  const countConcealedSamples = () => page.evaluate(() => Promise.all(['listener', 'control'].map(async (id) =>
+    (await fixture.listStatistics(id, 'inbound-rtp', 'audio')).reduce((sum, slot) => sum + (slot.concealedSamples ?? 0), 0))));
+  const endTime = performance.now() + MEASUREMENT_MS - STALL_INTERVAL_MS;
+  let [sampleCount, previous] = [0, await countConcealedSamples()];
+  while (performance.now() < endTime) {
+    await sleep(STALL_INTERVAL_MS);
+    const current = await countConcealedSamples();
+    sampleCount += Math.min(...current.map((count, index) => count - previous[index]));
+    previous = current;
+  }
+  return sampleCount;
+}
 
 // Each case is a meeting of one speaker and one listener, of which one is behind a lossy link. They run at once.
 test('audio survives 10% loss', { concurrency: true }, async (context) => {
@@ -23,27 +40,27 @@ test('audio survives 10% loss', { concurrency: true }, async (context) => {
     const pages = [await openClientPage(browsers[name], site, (page) => link.attach(page)), await openClientPage(browsers.Chromium, site)];
     const [speaker, listener] = direction === 'uplink' ? pages : pages.reverse();
     const createToken = (id) => site.createToken({ meeting: `meeting-${index}`, id });
-    await speaker.evaluate(async (token) => {
-      // Firefox runs no Web Audio without an output device. Its fake microphone is a constant tone.
-      const isFirefox = navigator.userAgent.includes('Firefox/');
-      const audio = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
-      const microphone = isFirefox ? (await navigator.mediaDevices.getUserMedia({ audio })).getTracks()[0] : await fixture.createMicrophone(0.15);
-      await fixture.join('speaker', token, { microphone });
-    }, createToken('speaker'));
+    await speaker.evaluate(async (token) => fixture.join('speaker', token, { microphone: await fixture.createAudibleMicrophone() }), createToken('speaker'));
     await callFixture(listener, 'listen', 'listener', createToken('listener'));
-    meetings.push({ link, listener });
+    const hasControl = name === 'Firefox' && direction === 'downlink';
+    if (hasControl) {
+      link.hasLossOnNewPaths = false;
+      await callFixture(listener, 'listen', 'control', createToken('control'));
+      link.hasLossOnNewPaths = true;
+    }
+    meetings.push({ link, listener, hasControl });
   }
   await Promise.all(cases.map(([name, direction, burstLength, maxConcealedShare], index) =>
     context.test(`on the ${direction} of ${name}, in bursts of ${burstLength}`, async (context) => {
-      const { link, listener } = meetings[index];
+      const { link, listener, hasControl } = meetings[index];
       Object.assign(link[`${direction}Loss`], { share: 0.1, burstLength });
       await sleep(ADAPTATION_MS);
       const getGrowth = await startCounting(listener, 'listener', 'inbound-rtp', 'audio');
-      await sleep(MEASUREMENT_MS);
+      const [stalledSampleCount] = await Promise.all([hasControl ? countStalledSamples(listener) : 0, sleep(MEASUREMENT_MS)]);
       const growth = await getGrowth();
       // Only one slot plays, at 48 kHz.
-      const concealedShare = growth.concealedSamples / (48 * MEASUREMENT_MS);
-      context.diagnostic(`${(100 * concealedShare).toFixed(1)}% concealed, jitter buffer ${Math.round((1000 * growth.jitterBufferDelay) / growth.jitterBufferEmittedCount)} ms`);
+      const concealedShare = (growth.concealedSamples - stalledSampleCount) / (48 * MEASUREMENT_MS);
+      context.diagnostic(`${(100 * concealedShare).toFixed(1)}% concealed, ${Math.round(stalledSampleCount / 48)} ms in stalls, jitter buffer ${Math.round((1000 * growth.jitterBufferDelay) / growth.jitterBufferEmittedCount)} ms`);
       assert.ok(growth.totalAudioEnergy > 0 && growth.jitterBufferEmittedCount > 0.8 * 48 * MEASUREMENT_MS);
       assert.ok(concealedShare < maxConcealedShare, `concealedShare is ${concealedShare}`);
     }),

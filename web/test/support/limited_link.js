@@ -28,6 +28,8 @@ export class LimitedLink {
   downlinkKbps = Infinity;
   uplinkLoss = new Loss();
   downlinkLoss = new Loss();
+  // Paths that open while it is false lose nothing.
+  hasLossOnNewPaths = true;
   forwarderAddress = '';
   #idleTime = 0;
   #sockets = [];
@@ -78,27 +80,28 @@ export class LimitedLink {
 
   async #openRelay(address, port) {
     this.forwarderAddress = address;
+    const isLossy = this.hasLossOnNewPaths;
     const pageSide = await this.#openSocket();
     let page, forwarderSide;
     const moveTo = async (localAddress) => {
       const socket = await this.#openSocket(localAddress);
       forwarderSide?.removeAllListeners('message');
-      forwarderSide = socket.on('message', (datagram) => this.#enqueue(pageSide, datagram, page));
+      forwarderSide = socket.on('message', (datagram) => this.#enqueue(pageSide, datagram, page, isLossy));
     };
     await moveTo(this.#address);
     this.#paths.push({ moveTo });
     pageSide.on('message', (datagram, source) => {
       // The browser tries each of its interfaces. The relay is a path for the first only.
       page ??= source;
-      if (source.port === page.port && !this.uplinkLoss.drawLoss()) this.#sendDatagram(this.#oneWayMs, forwarderSide, datagram, { port, address });
+      if (source.port === page.port && !(isLossy && this.uplinkLoss.drawLoss())) this.#sendDatagram(this.#oneWayMs, forwarderSide, datagram, { port, address });
     });
     return pageSide.address().port;
   }
 
-  #enqueue(socket, datagram, destination) {
+  #enqueue(socket, datagram, destination, isLossy) {
     const now = performance.now();
     const queueMs = Math.max(this.#idleTime - now, 0);
-    if (queueMs > QUEUE_LIMIT_MS || this.downlinkLoss.drawLoss()) return;
+    if (queueMs > QUEUE_LIMIT_MS || (isLossy && this.downlinkLoss.drawLoss())) return;
     const delayMs = queueMs + ((datagram.length + IP_AND_UDP_HEADER_BYTES) * 8) / this.downlinkKbps;
     this.#idleTime = now + delayMs;
     this.#sendDatagram(delayMs + this.#oneWayMs, socket, datagram, destination);
