@@ -24,6 +24,8 @@ Omitting all time until a picture actually got through was measured and not adop
 
 **Review.** The model tester `t3-lessons` found no way for the omission to hide a forwarder's fault. It noted that the acceptance check has no such exception, and that the omitted time has no limit.
 
-**Cost.** Earlier binaries cannot read the new records. Histories without them omit no picture.
+**Omission removed.** For that reason check 10 omits no picture any more. The records only label such a late downshift in the report.
 
-**Test.** `TestDownshiftIsJudgedOutsideGapsOfTheSourceUplink`, `TestUplinkRecordsAgreeWithReceivedPictures`, `TestFirstPictureDeadlinePausesWithoutSource`, `TestPausedFirstPictureDeadlineHidesNoThumbnailFreeze`.
+**Cost.** Earlier binaries cannot read the new records.
+
+**Test.** `TestGapOfTheSourceUplinkExcusesNoDownshift`, `TestUplinkRecordsAgreeWithReceivedPictures`, `TestFirstPictureDeadlinePausesWithoutSource`, `TestPausedFirstPictureDeadlineHidesNoThumbnailFreeze`.

@@ -10,6 +10,6 @@
 
 **Cost.** None for the product.
 
-**Still open.** In seed 9300281 on `1744f93`, the previous speaker's client learned of a new camera before the speaker change, and showed its main tile's source as a thumbnail for 187 ms. Every picture was rendered, but check 9 reports a freeze of 200 ms, because `dropsTileAtChange` excuses only unsubscribed tiles. No fix was tried.
+**Second case.** In seed 9300281 on `1744f93`, the previous speaker's client learned of a new camera before the speaker change, and showed its main tile's source as a thumbnail for 187 ms. Every picture was rendered, but check 9 reported a freeze of 200 ms, because `dropsTileAtChange` excuses only unsubscribed tiles. Check 9 now accepts a main-tile freeze in which the source's pictures have no gap, if it ends within 2 s of a scheduled change. The seed passes. The freeze still counts for smoothness and in the population figures.
 
-**Test.** `TestUnsubscribedTileIsExplainedOnLoadedForwarder`, with six similar freezes that must still count. `TestMainTileThatBrieflyBecomesAThumbnailIsNoFreeze` is expected to fail.
+**Test.** `TestUnsubscribedTileIsExplainedOnLoadedForwarder`, with six similar freezes that must still count. `TestMainTileThatRendersAsThumbnailLosesNoBaseLayer`, with three.

@@ -88,6 +88,24 @@ func TestUnsubscribedTileIsExplainedOnLoadedForwarder(t *testing.T) {
 	})
 }
 
+func TestMainTileThatRendersAsThumbnailLosesNoBaseLayer(t *testing.T) {
+	demote := func(period, missing scenario.Interval) func(*fixture) {
+		return func(f *fixture) {
+			omitTileAtChange(period, scenario.Interval{})(f)
+			subscriptions := f.GetSession(viewer).Subscriptions
+			subscriptions[len(subscriptions)-2].Tiles = []history.Tile{{Source: 1, MaxLayer: 2}, {Source: 0}, {Source: 2}}
+			f.DropPictures(viewer, 0, missing)
+			loadForwarder(f, historytest.FirstForwarder, int(period.Start.Seconds()))
+		}
+	}
+	runInjections(t, []injection{
+		{name: "every picture renders", edit: demote(makePeriod(20.1, 20.4), scenario.Interval{})},
+		{name: "pictures are missing", check: CheckBaseLayer, message: "was loaded", edit: demote(makePeriod(20.1, 20.4), makePeriod(20.1, 20.4))},
+		{name: "the demotion outlasts the exclusion", check: CheckBaseLayer, message: "was loaded", edit: demote(makePeriod(20.1, 22.4), scenario.Interval{})},
+		{name: "no scheduled change", check: CheckBaseLayer, message: "was loaded", edit: demote(makePeriod(15.1, 15.4), scenario.Interval{})},
+	})
+}
+
 func TestTileThatTheClientDropsAtScheduledChangeIsExplained(t *testing.T) {
 	reportUnexplained := func(name string, edit func(*fixture)) injection {
 		return injection{name: name, edit: edit, check: CheckBaseLayer, message: "no fault or move"}

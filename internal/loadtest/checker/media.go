@@ -3,6 +3,7 @@ package checker
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
@@ -138,7 +139,8 @@ func (c *Checker) checkDownshifts(summary *score.Summary) {
 		}
 		c.countObservations(CheckLayerFit, 1)
 		if shift.Duration > score.ShiftDeadline {
-			c.reportViolation(CheckLayerFit, shift.At, describeSession(shift.Session), "capacity fell from %.0f to %.0f kbps; time until the layers fit: %s", shift.FromKbps, shift.ToKbps, score.FormatDuration(shift.Duration))
+			change := strings.TrimSpace("capacity fell from %.0f to %.0f kbps " + shift.Circumstance)
+			c.reportViolation(CheckLayerFit, shift.At, describeSession(shift.Session), change+"; time until the layers fit: %s", shift.FromKbps, shift.ToKbps, score.FormatDuration(shift.Duration))
 		}
 	}
 }

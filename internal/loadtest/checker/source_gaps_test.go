@@ -12,7 +12,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 )
 
-func TestDownshiftIsJudgedOutsideGapsOfTheSourceUplink(t *testing.T) {
+func TestGapOfTheSourceUplinkExcusesNoDownshift(t *testing.T) {
 	const (
 		step                    = "{type: step, at_s: 10, hold_s: 10, downlink_kbps: 800}"
 		nearSource              = "link_changes: [" + step + "]"
@@ -78,8 +78,11 @@ func TestDownshiftIsJudgedOutsideGapsOfTheSourceUplink(t *testing.T) {
 	}
 	firstPicture := makePeriod(10, 10.01)
 	loseEveryPicture, loseEveryRepair := loseTransmissions(makePeriod(10, 13), 0, 0, false), loseTransmissions(firstPicture, roundTripTime, 6, false)
-	require.Empty(t, listLateDownshifts(distantSource, freezeSource, loseEveryPicture), "uplink loses every picture")
-	require.Empty(t, listLateDownshifts(distantSource, freezeSource, removeKeyframes, loseEveryRepair), "uplink loses every repair")
+	for _, edit := range []func(*fixture){loseEveryPicture, combineEdits(removeKeyframes, loseEveryRepair)} {
+		violations := listLateDownshifts(distantSource, freezeSource, edit)
+		require.NotEmpty(t, violations)
+		require.Contains(t, violations[0].Type, "beyond timely repair")
+	}
 
 	requireLateDownshift := func(name, sections string, edits ...func(*fixture)) {
 		require.True(t, slices.ContainsFunc(listLateDownshifts(sections, edits...), func(violation Violation) bool {

@@ -73,7 +73,7 @@ func (v *viewer) findDirectCause(source *viewer, freeze Freeze) string {
 		return "forwarder lost in flight"
 	case slices.ContainsFunc(append(v.listMoves(), source.listMoves()...), func(m move) bool { return m.addMargins().Contains(freeze.Start) && m.addMargins().Contains(freeze.End) }):
 		return "planned move"
-	case v.isUnsubscribedUntilKeyframe(source, freeze):
+	case v.isUnsubscribedUntilKeyframe(source, freeze), v.isRenderedAsThumbnail(freeze):
 		return "client's subscription"
 	}
 	return ""
@@ -224,6 +224,13 @@ func (v *viewer) isUnsubscribedUntilKeyframe(source *viewer, freeze Freeze) bool
 		}
 	}
 	return false
+}
+
+// isRenderedAsThumbnail reports whether the source of a frozen main tile kept rendering, as a thumbnail, while the client
+// followed a scheduled change.
+func (v *viewer) isRenderedAsThumbnail(freeze Freeze) bool {
+	return len(v.pictures[freeze.Source].findGaps(intervals{freeze.Interval}, freezeThreshold)) == 0 &&
+		slices.ContainsFunc(v.meeting.changeTimes, makeInterval(freeze.End-changeExclusion, v.getFirstDeadline(v.meeting.findViewer(freeze.Source), freeze.Start)).Contains)
 }
 
 // isExplainedByFault reports whether freeze can be the result of a fault on the viewer's media path, or of one in

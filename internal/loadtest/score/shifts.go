@@ -29,6 +29,8 @@ type Shift struct {
 	Duration time.Duration
 	// FaultFreeze sums the viewer's freezes from the faults that interrupted the shift.
 	FaultFreeze time.Duration
+	// Circumstance is a phrase that classifies a late downshift, or is empty.
+	Circumstance string
 
 	// readyTimes are the times at which a shared downshift is complete if the group's total fits.
 	readyTimes []time.Duration
@@ -60,6 +62,11 @@ func (v *viewer) measureShifts() []Shift {
 				return !v.rendersReference(at, at+fitWindow, math.Inf(1))
 			})
 			shifts = append(shifts, shift)
+		}
+	}
+	for index, shift := range shifts {
+		if shift.IsDown && shift.Duration > ShiftDeadline {
+			shifts[index].Circumstance = v.findCircumstance(shift)
 		}
 	}
 	return shifts
@@ -207,7 +214,7 @@ func (v *viewer) rendersReference(at, end time.Duration, maxKbps float64) bool {
 		if layers[index] == noLayer || s.isStarting(at) || at >= s.End-fitWindow {
 			continue
 		}
-		if !v.rendersTile(s, at, end) && !v.rendersAvailablePictures(s, at, end) {
+		if !v.rendersTile(s, at, end) {
 			return false
 		}
 	}

@@ -1,7 +1,6 @@
 package score
 
 import (
-	"slices"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
@@ -45,42 +44,4 @@ func (v *viewer) listUnavailableTime() intervals {
 		}
 	}
 	return scenario.MergeIntervals(unavailable...)
-}
-
-// rendersAvailablePictures is rendersTile without the source's unavailableTime. The other parts of a gap are summed, and
-// the window is extended by the omitted time. The tile must not resume above the layer that fitsCapacity has charged.
-func (v *viewer) rendersAvailablePictures(s *span, at, end time.Duration) bool {
-	unavailable, pictures := s.source.unavailableTime, v.pictures[s.source.ID]
-	if len(unavailable) == 0 {
-		return false
-	}
-	later := pictures.selectCompleted(makeInterval(at, Never))
-	first := slices.IndexFunc(later, func(current picture) bool { return current.isRendered })
-	if first < 0 {
-		return false
-	}
-	window := makeInterval(later[first].capturedAt, later[first].capturedAt+end-at)
-	for _, omitted := range unavailable.Intersect(makeInterval(window.Start, Never)) {
-		if omitted.Start < window.End {
-			window.End += omitted.GetDuration()
-		}
-	}
-	window.End = min(window.End, v.getLastCapture(s))
-	if later[first].completedAt-at >= freezeThreshold {
-		// The wait must be due to the uplink. It is judged from the oldest picture that could still have rendered.
-		window.Start = at - renderDeadline - v.getPropagation(s.source, at)
-		omitted := unavailable.Intersect(makeInterval(window.Start, later[first].capturedAt))
-		if later[first].completedAt-at-omitted.GetDuration() >= freezeThreshold {
-			return false
-		}
-	}
-	chargedLayer := uint8(0)
-	for _, current := range later.selectCompleted(makeInterval(at, at+fitWindow)) {
-		chargedLayer = max(chargedLayer, current.layer)
-	}
-	return !v.isSuspended(s.source.ID, at) &&
-		!slices.ContainsFunc(later.selectCaptured(window), func(current picture) bool { return current.layer > chargedLayer }) &&
-		!slices.ContainsFunc(pictures.findGaps(intervals{window}, freezeThreshold), func(gap interval) bool {
-			return intervals{gap}.Subtract(unavailable).GetDuration() >= freezeThreshold
-		})
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/loadtest/simulator"
 )
 
@@ -31,14 +30,4 @@ func TestRandomOverloadKeepsBaseLayers(t *testing.T) {
 			require.Greater(t, result.Metrics["admitted_session_count"], 50.0)
 		})
 	}
-}
-
-// A change of the engine's timing can move the speaker's change in this seed, which then passes without a fix.
-func TestMainTileThatBrieflyBecomesAThumbnailIsNoFreeze(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "unsubscribed-tile-counts-as-freeze", "froze for 200 ms on unimpaired links", func(t *testing.T) {
-		drawn, err := simulator.DrawRandomOverload(9300281)
-		require.NoError(t, err)
-		requirePassedReport(t, runPackets(t, drawn.Options, t.TempDir()))
-	})
 }

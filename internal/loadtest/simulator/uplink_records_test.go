@@ -12,7 +12,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/loadtest/simulator"
 )
 
-// Check 10 excuses pictures by these records, so no viewer may have a picture before its recorded repair.
+// Check 10 labels late downshifts by these records, so no viewer may have a picture before its recorded repair.
 func TestUplinkRecordsAgreeWithReceivedPictures(t *testing.T) {
 	t.Parallel()
 	outputDirectory := t.TempDir()
