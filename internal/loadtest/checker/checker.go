@@ -31,9 +31,10 @@ const (
 	CheckBaseLayer
 	CheckLayerFit
 	CheckOverflow
+	CheckSentLayers
 
 	// CheckCount is the number of checks.
-	CheckCount = int(CheckOverflow)
+	CheckCount = int(CheckSentLayers)
 )
 
 // maxExampleCount is the number of violations of each type that are described.
@@ -45,7 +46,7 @@ var promises = [CheckCount]string{
 	"Saved only once acknowledged", "Roster survives any crash", "Members see the same roster",
 	"Exactly one assignment", "Stale forwarders never deliver", "In order, no duplicates",
 	"Switches only at keyframes", "Redirect or explicit refusal", "Never below the base layer under overload",
-	"Layers fit within 2 s", "Overflow within a minute",
+	"Layers fit within 2 s", "Overflow within a minute", "Sent layers fit within 2 s of feedback",
 }
 
 // Result is the outcome of one check.
@@ -123,6 +124,7 @@ func (c *Checker) CheckRun(summary *score.Summary) {
 	c.checkBaseLayers(summary)
 	c.checkDownshifts(summary)
 	c.checkOverflow(summary)
+	c.checkSentLayers(summary)
 	c.addThroughputMetrics(summary)
 	summary.Metrics["overload_base_layer_freeze_count"] = float64(c.getResult(CheckBaseLayer).ViolationCount)
 	for index := range c.Results {

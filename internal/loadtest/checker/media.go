@@ -144,3 +144,18 @@ func (c *Checker) checkDownshifts(summary *score.Summary) {
 		}
 	}
 }
+
+// checkSentLayers runs check 12. It judges what entered the link, so no queue and no lost picture delays it.
+func (c *Checker) checkSentLayers(summary *score.Summary) {
+	for _, shift := range summary.Shifts {
+		sent := shift.Sent
+		if sent.Kbps == 0 {
+			continue
+		}
+		c.countObservations(CheckSentLayers, 1)
+		if sent.Kbps > sent.CapacityKbps {
+			c.reportViolation(CheckSentLayers, shift.At, describeSession(shift.Session), "2 s after feedback could show the reduction, layers of %.0f kbps were sent into %.0f kbps", sent.Kbps, sent.CapacityKbps)
+		}
+	}
+	summary.Metrics["sent_layer_violation_count"] = float64(c.getResult(CheckSentLayers).ViolationCount)
+}

@@ -40,10 +40,13 @@ type arrivalQueue struct {
 	// deadline is that of the one wheel entry that counts, or noDeadline.
 	deadline      time.Duration
 	batchDuration time.Duration
+	// hasVariableCapacity means that the downlink can have a reduction, after which the sent layers are checked.
+	hasVariableCapacity bool
 }
 
 func newArrivalQueue(participant *scenario.Participant) arrivalQueue {
 	queue := arrivalQueue{firstTime: noDeadline, deadline: noDeadline}
+	queue.hasVariableCapacity = len(participant.LinkPhases) > 1 || participant.LinkPhases[0].Trace != nil || participant.UsesSharedLink()
 	// In first_frame mode, each picture causes a signaling message.
 	if participant.Meeting.Group.MediaMode == scenario.MediaFull {
 		queue.batchDuration = maxBatchDuration
@@ -71,6 +74,9 @@ func (s *session) queueArrival(datagram *receivedDatagram) {
 		synthetic.TrimToStamp(&added.media.Packet)
 		data = added.media.Data
 		copy(added.stamp[:], data)
+		if s.arrivals.hasVariableCapacity {
+			s.recordSentLayer(datagram.sendTime, &added.media.Packet)
+		}
 	}
 	for copyIndex := range datagram.copyCount {
 		if copyIndex > 0 {

@@ -176,6 +176,16 @@ func getSenderSequence(stamp synthetic.Stamp) uint64 {
 	return uint64(stamp.Number)<<24 | uint64(stamp.Layer)<<16 | uint64(stamp.PacketIndex)
 }
 
+func (s *session) recordSentLayer(sendTime time.Duration, packet *client.Packet) {
+	stamp, isSynthetic := synthetic.ParseStamp(packet.Data)
+	if !isSynthetic || packet.Retransmission || packet.SourceID.GetKind() != signaling.SourceCamera {
+		return
+	}
+	if stream := s.findStream(packet); stream != nil {
+		stream.RecordSentLayer(sendTime, stamp.Layer)
+	}
+}
+
 // ObserveArrival implements client.Observer.
 func (s *session) ObserveArrival(now time.Duration, packet *client.Packet) {
 	if packet.Retransmission {

@@ -23,6 +23,7 @@ type Session struct {
 	LinkSaturations     []LinkSaturation
 	Duplicates          []Duplicates
 	UplinkTransmissions []UplinkTransmission
+	SentLayers          []SentLayer
 	ScreenPictures      []ScreenPicture
 	// Pictures has the received pictures of each source.
 	Pictures map[SessionID][]ReceivedPicture

@@ -53,6 +53,7 @@ const (
 	kindUplinkTransmission
 	kindChatView
 	kindStoredChat
+	kindSentLayer
 	kindCount
 )
 
@@ -89,6 +90,7 @@ var recordConstructors = [kindCount]func() record{
 	kindBrowserSample:      func() record { return new(BrowserSample) },
 	kindScreenPicture:      func() record { return new(ScreenPicture) },
 	kindSentBytes:          func() record { return new(SentBytes) },
+	kindSentLayer:          func() record { return new(SentLayer) },
 	kindUplinkTransmission: func() record { return new(UplinkTransmission) },
 	kindChatView:           func() record { return new(ChatView) },
 	kindStoredChat:         func() record { return new(StoredChat) },

@@ -26,6 +26,8 @@ type StreamRecorder struct {
 	audio     ReceivedAudio
 	// wires has one entry for each transport on which the stream has arrived.
 	wires []wireState
+	// sentLayers has the open record of each layer.
+	sentLayers []SentLayer
 }
 
 type wireState struct {
@@ -187,6 +189,7 @@ func (r *StreamRecorder) Flush() {
 	r.flushDelivered()
 	r.flushPictures()
 	r.flushAudio()
+	r.flushSentLayers()
 }
 
 func (r *StreamRecorder) flushWire(wire *wireState) {

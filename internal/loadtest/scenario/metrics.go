@@ -25,7 +25,7 @@ var PopulationMetrics = []string{
 }
 
 var scalarMetrics = []string{
-	"safety_violation_count", "promise_violation_count",
+	"safety_violation_count", "promise_violation_count", "sent_layer_violation_count",
 	"session_count", "admitted_session_count", "late_admitted_session_count", "smooth_session_count", "evicted_session_count",
 	"smooth_session_share", "smooth_session_share_per_cohort", "unaffected_smooth_session_share",
 	"admitted_smooth_session_share", "admitted_smooth_session_share_before_event",

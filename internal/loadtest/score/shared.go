@@ -21,7 +21,7 @@ const (
 type sharedUsage struct {
 	// renderedKbps has bins of one second, and the others bins of sharedBinWidth.
 	renderedKbps                              Series
-	selectedKbps, viewerCount, recoveredCount Series
+	selectedKbps, sentKbps, viewerCount, recoveredCount Series
 }
 
 // SharedLinkSeries is the per-second history of one provider's shared link, in kbps at the IP level.
@@ -34,7 +34,7 @@ func (t *Tally) ensureSharedUsage(provider int) *sharedUsage {
 	if t.sharedUsages[provider] == nil {
 		secondCount := t.scorer.GetSecondCount()
 		binCount := secondCount * int(time.Second/sharedBinWidth)
-		t.sharedUsages[provider] = &sharedUsage{make(Series, secondCount), make(Series, binCount), make(Series, binCount), make(Series, binCount)}
+		t.sharedUsages[provider] = &sharedUsage{make(Series, secondCount), make(Series, binCount), make(Series, binCount), make(Series, binCount), make(Series, binCount)}
 	}
 	return t.sharedUsages[provider]
 }
@@ -42,6 +42,7 @@ func (t *Tally) ensureSharedUsage(provider int) *sharedUsage {
 func (u *sharedUsage) merge(other *sharedUsage) {
 	u.renderedKbps.addSeries(other.renderedKbps)
 	u.selectedKbps.addSeries(other.selectedKbps)
+	u.sentKbps.addSeries(other.sentKbps)
 	u.viewerCount.addSeries(other.viewerCount)
 	u.recoveredCount.addSeries(other.recoveredCount)
 }
@@ -54,6 +55,7 @@ func (t *Tally) addSharedLinkUsage(v *viewer) {
 		return
 	}
 	usage := t.ensureSharedUsage(v.Participant.Provider.Index)
+	usage.addSentRates(v)
 	for _, pictures := range v.pictures {
 		for _, current := range pictures {
 			if current.isRendered {
@@ -99,6 +101,7 @@ func (t *Tally) completeSharedShifts() {
 		if !shift.IsShared {
 			continue
 		}
+		t.completeSharedSentRate(shift)
 		key := changeKey{t.scorer.Plan.Sessions[shift.Session].Participant.Provider, shift.At}
 		if _, isKnown := fitTimes[key]; !isKnown {
 			fitTimes[key] = t.findGroupFit(key.provider, shift.At)

@@ -31,6 +31,8 @@ type Shift struct {
 	FaultFreeze time.Duration
 	// Circumstance is a phrase that classifies a late downshift, or is empty.
 	Circumstance string
+	// Sent is set for a downshift.
+	Sent SentRate
 
 	// readyTimes are the times at which a shared downshift is complete if the group's total fits.
 	readyTimes []time.Duration
@@ -57,7 +59,7 @@ func (v *viewer) measureShifts() []Shift {
 	}
 	for _, change := range v.listSharedReductions() {
 		if shift, isCounted := v.newShift(&change); isCounted {
-			shift.IsDown, shift.IsShared = true, true
+			shift.IsDown, shift.IsShared, shift.Sent.Window = true, true, v.getSentRateWindow(shift.At).Intersect(change.interval)
 			shift.readyTimes = slices.DeleteFunc(v.listCandidateTimes(change.Intersect(makeInterval(0, change.Start+maxShiftSearch))), func(at time.Duration) bool {
 				return !v.rendersReference(at, at+fitWindow, math.Inf(1))
 			})
@@ -97,6 +99,7 @@ func (v *viewer) completeDownshift(shift Shift, change capacityChange) (_ Shift,
 	if shift.At > change.End-ShiftDeadline-fitWindow || v.isInFaultExclusion(shift.At) {
 		return shift, false
 	}
+	shift.Sent = v.measureSentRate(change, shift.At)
 	search := makeInterval(shift.At, change.End)
 	if change.isTraceFall {
 		search.End = min(v.End, shift.At+maxShiftSearch)
@@ -110,14 +113,23 @@ func (v *viewer) completeDownshift(shift Shift, change capacityChange) (_ Shift,
 	return shift, true
 }
 
+// getFittingKbps returns the fair share and the physical rate against which the layers are judged at a time after change.
+func (v *viewer) getFittingKbps(change capacityChange, at time.Duration) (fairKbps, physicalKbps float64) {
+	if !change.isTraceFall {
+		return v.link.downlinkKbps.getValue(at), v.link.physicalKbps.getValue(at)
+	}
+	// No sender can foresee the rest of the mean, so layers that fit the next second fit the link.
+	nextKbps := getMeanDownlinkKbps(v.Participant, makeInterval(at, at+time.Second))
+	fairKbps = max(change.toKbps, divideAmongFlows(nextKbps, v.Participant.GetLink(at)))
+	return fairKbps, fairKbps
+}
+
 // isDownshiftComplete reports whether, after at, the layers fit and every reference tile renders.
 func (v *viewer) isDownshiftComplete(change capacityChange, at time.Duration) bool {
-	fairKbps, physicalKbps, referenceKbps := v.link.downlinkKbps.getValue(at), v.link.physicalKbps.getValue(at), math.Inf(1)
+	fairKbps, physicalKbps := v.getFittingKbps(change, at)
+	referenceKbps := math.Inf(1)
 	if change.isTraceFall {
-		// No sender can foresee the rest of the mean, so layers that fit the next second fit the link.
-		nextKbps := getMeanDownlinkKbps(v.Participant, makeInterval(at, at+time.Second))
-		fairKbps = max(change.toKbps, divideAmongFlows(nextKbps, v.Participant.GetLink(at)))
-		physicalKbps, referenceKbps = fairKbps, change.toKbps
+		referenceKbps = change.toKbps
 	}
 	if v.fitsCapacity(at, fairKbps) {
 		return v.rendersReference(at, at+fitWindow, referenceKbps)
@@ -178,11 +190,16 @@ func (v *viewer) fitsCapacity(at time.Duration, capacityKbps float64) bool {
 			videoKbps += v.meeting.videoKbps[layer]
 		}
 	}
+	return videoKbps == 0 || videoKbps+v.getActivePriorityKbps(at) <= capacityKbps
+}
+
+// getActivePriorityKbps is getPriorityKbps without the audio of a speaker who is offline.
+func (v *viewer) getActivePriorityKbps(at time.Duration) float64 {
 	priorityKbps := v.meeting.getPriorityKbps(v.Participant, at)
 	if hearsSpeaker(v.Participant, at) && v.meeting.isSpeakerOffline(at) {
 		priorityKbps -= v.meeting.audioKbps
 	}
-	return videoKbps == 0 || videoKbps+priorityKbps <= capacityKbps
+	return priorityKbps
 }
 
 // isSpeakerOffline reports whether the scheduled speaker has no uplink, or is not admitted, throughout the fitWindow after at.

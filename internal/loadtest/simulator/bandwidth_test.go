@@ -128,7 +128,8 @@ func buildVaryingTrace(meanKbps float64) string {
 func TestLayersFitDifficultLinksInTime(t *testing.T) {
 	t.Parallel()
 	expectLateDownshift := func(name, knownBug, scenario string) regressionCase {
-		return regressionCase{name: name, scenario: scenario, seedCount: rareBugSeedCount, knownBug: knownBug, failurePattern: lateDownshiftPattern}
+		// Only check 10 shows these bugs. TestViolationsOnDifficultLinksAreRare bounds check 12.
+		return regressionCase{name: name, scenario: scenario, seedCount: rareBugSeedCount, knownBug: knownBug, failurePattern: lateDownshiftPattern, maxSentLayerShare: 1}
 	}
 	runRegressionCases(t, []regressionCase{
 		expectLateDownshift("distant-collapse-with-jitter", "long-round-trip-late-downshift", distantCollapseScenario),

@@ -32,25 +32,28 @@ func TestViolationsOnDifficultLinksAreRare(t *testing.T) {
 	t.Parallel()
 	const seedCount = 8
 	for _, c := range []struct {
-		scenario          *scenario.Scenario
-		maxViolationCount float64
+		scenario *scenario.Scenario
+		// maxViolationCount covers checks 1 to 11, and maxSentLayerCount check 12.
+		maxViolationCount, maxSentLayerCount float64
 	}{
-		{parseScenario(t, "name: distant-collapse\n"+distantCollapseScenario), 24},
-		{parseScenario(t, "name: jitter-excess\n"+jitterExcessScenario), 6},
-		{parseScenario(t, "name: download-start\n"+downloadStartScenario), 24},
-		{parseScenario(t, "name: bucket-excess\n"+bucketExcessScenario), 6},
-		{parseScenario(t, "name: nearly-full-link\n"+nearlyFullLinkScenario), 16},
-		{parseVaryingRateScenario(t), 8},
+		{parseScenario(t, "name: distant-collapse\n"+distantCollapseScenario), 24, 4},
+		{parseScenario(t, "name: jitter-excess\n"+jitterExcessScenario), 6, 80},
+		{parseScenario(t, "name: download-start\n"+downloadStartScenario), 24, 4},
+		{parseScenario(t, "name: bucket-excess\n"+bucketExcessScenario), 6, 42},
+		{parseScenario(t, "name: nearly-full-link\n"+nearlyFullLinkScenario), 16, 0},
+		{parseVaryingRateScenario(t), 8, 0},
 	} {
 		t.Run(c.scenario.Name, func(t *testing.T) {
 			t.Parallel()
-			violationCount := 0.0
+			violationCount, sentLayerCount := 0.0, 0.0
 			for offset := range uint64(seedCount) {
 				result := runPackets(t, simulator.Options{Scenario: c.scenario, Seed: *seed + offset}, t.TempDir())
 				requireCorrectDelivery(t, result)
 				violationCount += result.Metrics["promise_violation_count"]
+				sentLayerCount += result.Metrics["sent_layer_violation_count"]
 			}
-			require.LessOrEqual(t, violationCount, c.maxViolationCount)
+			require.LessOrEqual(t, violationCount-sentLayerCount, c.maxViolationCount)
+			require.LessOrEqual(t, sentLayerCount, c.maxSentLayerCount)
 		})
 	}
 }

@@ -38,6 +38,8 @@ type linkCase struct {
 	workload                  string
 	durationS, forwarderCount int
 	linkChanges, criteria     string
+	// maxSentLayerShare is the argument of boundSentLayerViolations.
+	maxSentLayerShare float64
 }
 
 // knownBugSeedCount is the number of consecutive seeds of which one must show a known bug. The first that does ends the test.
@@ -55,7 +57,7 @@ func requireCriteria(t *testing.T, cases []linkCase) {
 	for _, c := range cases {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			result := c.run(t, simulator.Options{})
+			result := boundSentLayerViolations(t, c.run(t, simulator.Options{}), c.maxSentLayerShare)
 			for _, criterion := range result.Criteria {
 				t.Logf("%s %.4g", criterion.Metric, result.Metrics[criterion.Metric])
 				if !criterion.Passed {
@@ -85,7 +87,7 @@ func TestLayersFollowCapacitySteps(t *testing.T) {
 		{name: "frequent-keyframes", workload: classGroups + "media: {periodic_keyframe_interval_s: 1}\n", linkChanges: randomSteps, criteria: stepCriteria},
 		{name: "slow-decline", linkChanges: strings.Join(decline, ", "), criteria: "min_downswitch_count: 20, max_downswitch_ms: 2000, min_smooth_session_share: 0.9"},
 		{
-			name: "token-bucket", linkChanges: "{type: step, at_s: 0, token_bucket_bytes: 30000, queue_bytes: 3000}, " + randomSteps,
+			name: "token-bucket", linkChanges: "{type: step, at_s: 0, token_bucket_bytes: 30000, queue_bytes: 3000}, " + randomSteps, maxSentLayerShare: 0.2,
 			criteria: "min_downswitch_share_within_2s: 0.95, min_upswitch_share_within_5s: 0.85, min_smooth_session_share: 0.75, min_aggregate_enhancement_ratio: 0.9",
 		},
 	})

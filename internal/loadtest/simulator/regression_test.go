@@ -31,6 +31,8 @@ type regressionCase struct {
 	// knownBug names an open bug. Some seed must then fail, with a report that matches failurePattern. The seeds
 	// after that one do not run, so a high seedCount makes the case robust and costs no time.
 	knownBug, failurePattern string
+	// maxSentLayerShare is the argument of boundSentLayerViolations.
+	maxSentLayerShare float64
 }
 
 func runRegressionCases(t *testing.T, cases []regressionCase) {
@@ -40,7 +42,7 @@ func runRegressionCases(t *testing.T, cases []regressionCase) {
 			runWithKnownBug(t, c.knownBug, c.failurePattern, func(t *testing.T) {
 				for offset := range cmp.Or(c.seedCount, 1) {
 					c.options.Seed, c.options.Scenario = *seed+offset, parseScenario(t, "name: "+c.name+"\n"+c.scenario)
-					requireNoFailure(t, runPackets(t, c.options, t.TempDir()), c.failurePattern)
+					requireNoFailure(t, boundSentLayerViolations(t, runPackets(t, c.options, t.TempDir()), c.maxSentLayerShare), c.failurePattern)
 				}
 			})
 		})

@@ -16,7 +16,7 @@ func TestSmallTokenBucketGetsACeilingDespiteApparentVariation(t *testing.T) {
 func TestNearlyFullTokenBucketKeepsItsLayersAfterATrial(t *testing.T) {
 	t.Parallel()
 	runRegressionCases(t, []regressionCase{{
-		name: "nearly-full-token-bucket",
+		name: "nearly-full-token-bucket", maxSentLayerShare: 0.05,
 		scenario: buildClassScenario(30, 12, 12, "publisher_share: 0.3, layout_shares: {phone: 1}",
 			"downlink_kbps: [3000, 10000], rtt_ms: [20, 80], token_bucket_bytes: [10000, 60000], queue_bytes: [6000, 16000]",
 			"link_changes: [{type: random_steps, target: 'link_class:viewer', start_s: 6, end_s: 9, hold_s: 15, restore_hold_s: 30, downlink_kbps: [440, 475]}]",

@@ -56,6 +56,7 @@ func writeSession(writer *history.Writer, session *history.Session) {
 	writeAll(session.ConnectedTransports, write)
 	writeAll(session.LinkSaturations, write)
 	writeAll(session.Duplicates, write)
+	writeAll(session.SentLayers, write)
 	writeAll(session.ScreenPictures, write)
 	writeAll(session.UplinkTransmissions, write)
 	write(&session.ReceivedBytes)

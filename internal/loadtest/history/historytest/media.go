@@ -97,6 +97,8 @@ func deliverPicture(viewer, source *history.Session, layer int, media scenario.M
 	})
 	viewer.ReceivedBytes.MediaBytes += int64(getPictureBytes(media, layer))
 	if sent.IsKeyframe {
+		period := scenario.Interval{Start: sent.CapturedAt, End: sent.CapturedAt + (KeyframeInterval-1)*media.GetFrameInterval()}
+		viewer.SentLayers = append(viewer.SentLayers, history.SentLayer{Interval: period, Source: source.ID, Layer: uint8(layer)})
 		stream := history.Stream{Source: source.ID}
 		run := history.SequenceRun{FirstSequence: uint64(sent.Number) * 100, LastSequence: uint64(sent.Number)*100 + 5, PacketCount: 6}
 		viewer.DeliveredRuns = append(viewer.DeliveredRuns, history.DeliveredRun{Stream: stream, At: at, SequenceRun: run})

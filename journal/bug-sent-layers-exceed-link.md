@@ -1,0 +1,20 @@
+# sent-layers-exceed-link
+
+**Found by** check 12, when it was first run.
+
+**How it showed.** From 2 to 2.5 s after feedback could show a reduction, the forwarder sends layers that exceed the link. Check 10 misses most of these, because it ends at the first 500 ms that fit.
+
+| Simulation | Violations | Downshifts |
+|---|---|---|
+| `home-population.yaml`, 16 seeds from 8810001 | 6 | 527 |
+| `smoke.yaml` (24 seeds), `link-steps.yaml` (2), `provider-collapse.yaml` and `provider-ramp.yaml` (1 each, scaled down) | 0 | 2,647 |
+| 30 ms of jitter, and a link up to 2% below the layers, 8 seeds | 59 | At most 240 |
+| A token bucket up to 24% below the layers, 8 seeds | 27 | At most 144 |
+
+**Cause.** Three of the population's cases were traced. In two, on aggregating Wi-Fi, the layers had fitted and then rose again; in one of them the reported estimate doubled for 90 ms. In the third, the viewer took 2.9 s to yield to a download. Base layers are also kept up to 106% of an uncertain estimate, by design.
+
+**Fix.** None.
+
+**Limit of the check.** It reads the layer from the packets that pass the link, so it cannot see a layer of which the link drops every packet.
+
+**Test.** `TestSentLayersFitDifficultLinks` is expected to fail. `TestViolationsOnDifficultLinksAreRare` and two token bucket cases bound the rate. `TestSentLayersThatExceedTheLinkAreReported` injects violations.
