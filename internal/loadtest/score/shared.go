@@ -20,7 +20,7 @@ const (
 // sharedUsage sums what the viewers of one shared link received.
 type sharedUsage struct {
 	// renderedKbps has bins of one second, and the others bins of sharedBinWidth.
-	renderedKbps                              Series
+	renderedKbps                                        Series
 	selectedKbps, sentKbps, viewerCount, recoveredCount Series
 }
 
