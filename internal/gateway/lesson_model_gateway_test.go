@@ -100,14 +100,14 @@ func (c *virtualCluster) callLeader(call func(core.Reply)) (*clusterpb.Assignmen
 // setSchedule makes the calls of the global controller's service.
 func (c *virtualCluster) setSchedule(request *clusterpb.SetScheduleRequest) error {
 	_, err := c.callLeader(func(reply core.Reply) {
-		lessonIDs := map[string]int64{}
-		for _, meetingID := range c.leader.ListUnscheduledMeetings(request) {
-			if stored := c.rosters[meetingID]; stored != nil {
+		heads := map[string]*clusterpb.RosterHeadRecord{}
+		for _, key := range c.leader.ListRosterKeys(request) {
+			if stored := c.rosters[key]; stored != nil {
 				state, _ := stored.ReadState()
-				lessonIDs[meetingID] = state.Head.Lesson.ID
+				heads[key] = &clusterpb.RosterHeadRecord{LessonId: state.Head.Lesson.ID, Ended: state.Head.IsEnded}
 			}
 		}
-		c.leader.SetUnscheduledLessonIDs(lessonIDs, func() { reply(nil, nil) })
+		c.leader.SetRosterHeads(heads, func() { reply(nil, nil) })
 	})
 	if err == nil {
 		_, err = c.callLeader(func(reply core.Reply) { c.leader.SetSchedule(time.Now(), request, func(err error) { reply(nil, err) }) })

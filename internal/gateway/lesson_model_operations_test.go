@@ -138,7 +138,7 @@ func (r *modelRun) storeSchedule(l *modelLesson, s modelSchedule) *modelLesson {
 
 func (r *modelRun) deleteSchedule(l *modelLesson) {
 	r.logOperation("delete", l.label)
-	l.isDeleted = true
+	l.isDeleted, l.hadStarted = true, l.isRunning || l.isEnded
 	r.sendScheduleRequest(&clusterpb.SetScheduleRequest{Schedule: &clusterpb.Schedule{LessonId: r.lessonIDs[l]}, Remove: true})
 }
 
@@ -183,17 +183,22 @@ func (r *modelRun) runRandomOperation() {
 	}
 }
 
+// mayBeRemembered reports whether l is deleted and was used within 10 minutes. The documents leave open when it is forgotten.
+func mayBeRemembered(l *modelLesson) bool {
+	return l.isRemoved && (time.Since(l.lastUseTime) < modelEmptyTimeout+time.Minute || time.Since(l.deletionTime) < time.Minute)
+}
+
 func (r *modelRun) startRandomSession() {
+	if !r.model.hasStoredSchedule() && slices.ContainsFunc(r.model.lessons, func(l *modelLesson) bool { return l.hadStarted && mayBeRemembered(l) }) {
+		return
+	}
 	s := modelSession{participantID: drawElement(r, modelStudentIDs), hasLobbyClaim: r.drawPercent(15)}
 	if r.drawPercent(30) {
 		s = modelSession{participantID: drawElement(r, []string{"t1", "t2"}), isTeacher: true}
 	}
 	var named *modelLesson
 	if r.drawPercent(40) {
-		named = drawMatch(r, r.model.lessons, func(l *modelLesson) bool {
-			// The documents leave open whether a deleted lesson can be named in the 10 minutes after its last use.
-			return l.schedule != nil && (!l.isRemoved || time.Since(l.lastUseTime) > modelEmptyTimeout+time.Minute && time.Since(l.deletionTime) > time.Minute)
-		})
+		named = drawMatch(r, r.model.lessons, func(l *modelLesson) bool { return l.schedule != nil && !mayBeRemembered(l) })
 		s.hasLessonClaim = named != nil && r.drawPercent(60)
 	}
 	for _, other := range r.sessions {

@@ -58,6 +58,8 @@ type modelLesson struct {
 	schedule *modelSchedule
 	// isEnded is the wait for a teacher of rule 9.
 	isRunning, isEnded, hasEverEnded, isDeleted bool
+	// hadStarted describes the time of the deletion.
+	hadStarted bool
 	// isRemoved is set once a deleted or expired lesson has left the timetable.
 	isRemoved                                       bool
 	members, lobby                                  map[string]*modelSession
@@ -304,7 +306,7 @@ func (m *lessonModel) applyTimeouts(l *modelLesson) {
 	if len(l.members) > 0 {
 		return
 	}
-	if (l.isDeleted || m.isExpired(l)) && !l.isRemoved {
+	if !l.isRemoved && (l.isDeleted && !m.isKeptAfterDeletion(l) || m.isExpired(l)) {
 		m.removeSchedule(l)
 	}
 	endTime := l.emptyTime.Add(modelEmptyTimeout)
@@ -316,6 +318,15 @@ func (m *lessonModel) applyTimeouts(l *modelLesson) {
 	if l.isRunning && !m.now.Before(endTime) {
 		l.endLesson(len(l.lobby) > 0 && (l.Lobby || l.Locked))
 	}
+}
+
+// isKeptAfterDeletion applies to a lesson without members.
+func (m *lessonModel) isKeptAfterDeletion(l *modelLesson) bool {
+	return l.hadStarted && (l.isRunning || l.isEnded || len(l.lobby) > 0) && l.beginTime.IsZero() && len(m.unscheduled.members) == 0 && !m.hasStoredSchedule()
+}
+
+func (m *lessonModel) hasStoredSchedule() bool {
+	return slices.ContainsFunc(m.listScheduled(), func(l *modelLesson) bool { return !l.isDeleted })
 }
 
 func (m *lessonModel) removeSchedule(l *modelLesson) {

@@ -76,6 +76,26 @@ func TestLobbyOfDeletedLessonWaitsForTeacher(t *testing.T) {
 	})
 }
 
+func TestDeletionLiftsNeitherBansOfEmptyLessonNorWaitAfterEnd(t *testing.T) {
+	for isEnded, expectedStatus := range map[bool]string{false: "banned", true: "waiting"} {
+		runWithModel(t, 0, func(r *modelRun) {
+			deleted := r.addLessonAfter(0)
+			teacher := r.requireJoin("t1", "joined")
+			if r.sendAction(teacher, "ban", "s1"); isEnded {
+				r.sendAction(teacher, "end", "")
+			} else {
+				r.leaveLesson(teacher)
+			}
+			r.deleteSchedule(deleted)
+			r.advanceAndCompare(5 * time.Minute)
+			r.requireJoin("s1", expectedStatus)
+			replacement := r.addLessonAfter(time.Hour)
+			r.advanceAndCompare(10 * virtualStoreLatency)
+			require.Equal(r.t, r.lessonIDs[replacement], r.requireJoin("t1", "joined").client.lessonID)
+		})
+	}
+}
+
 func TestScheduleAddedAfterTeacherEnteredLaterLessonKeepsClassTogether(t *testing.T) {
 	knownbug.ExpectFailure(t, "added-lesson-omits-early-teacher", "the student is not in the teacher's lesson", func(t *testing.T) {
 		runWithModel(t, 0, func(r *modelRun) {

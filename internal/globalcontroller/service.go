@@ -198,7 +198,7 @@ func (r *replica) SetDrain(ctx context.Context, request *clusterpb.SetDrainReque
 func (r *replica) SetSchedule(ctx context.Context, request *clusterpb.SetScheduleRequest) (*clusterpb.SetScheduleResponse, error) {
 	current, err := r.getServingTerm(ctx, apiRoles...)
 	if err == nil {
-		err = current.reportUnscheduledLessons(ctx, request)
+		err = current.reportRosterHeads(ctx, request)
 	}
 	if err != nil {
 		return nil, err

@@ -27,6 +27,8 @@ type meeting struct {
 	lessonsValidity unixInterval
 	// unscheduledLessonID is Assignment.unscheduled_lesson_id.
 	unscheduledLessonID int64
+	// hasStarted is set if, at the last SetRosterHeads, the lesson was running or its students had to wait after its end.
+	hasStarted bool
 
 	// committed is nil until the first write commits. It is never modified.
 	committed *clusterpb.Assignment

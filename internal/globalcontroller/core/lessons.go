@@ -111,10 +111,16 @@ func (l *Leader) selectLessonKey(request *clusterpb.ResolveMeetingRequest) (stri
 	return key, nil
 }
 
+// getLessonID returns the ID that the schedule of m has, if there is one.
+func (m *meeting) getLessonID() int64 {
+	_, lessonID := lesson.ParseKey(m.id)
+	return cmp.Or(lessonID, m.unscheduledLessonID)
+}
+
 // buildLessons returns Assignment.lessons for target, which spares its joins a read of the store, and sets target.lessonsValidity.
 func (l *Leader) buildLessons(target *meeting) []*clusterpb.Lesson {
-	meetingID, lessonID := lesson.ParseKey(target.id)
-	lessonID = cmp.Or(lessonID, target.unscheduledLessonID)
+	meetingID, _ := lesson.ParseKey(target.id)
+	lessonID := target.getLessonID()
 	current, validity := l.schedules.findCurrent(meetingID)
 	if target.lessonsValidity = validity; current == nil {
 		return nil

@@ -157,6 +157,10 @@ func TestRunningLessonOutlastsDeletionAndExpiry(t *testing.T) {
 	require.NoError(t, leader.deleteLessons(&clusterpb.Schedule{LessonId: lessonID}))
 	leader.SetMemberCount(leader.now, getMathKey(0), 0)
 	leader.advanceToMinute(2)
+	require.Equal(t, getMathKey(0), leader.resolveLesson(0, false).GetAssignment().GetMeetingId(), "the empty lesson still has its decisions")
+	leader.EndMeeting(newEndRequest(leader.assignments[getMathKey(0)]), func(err error) { require.NoError(t, err) })
+	leader.commitAll()
+	leader.advanceToMinute(3)
 	require.Zero(t, leader.SnapshotSchedules().CountAll())
 }
 
@@ -199,7 +203,7 @@ func TestNearestScheduleOfBatchAdoptsUnscheduledLesson(t *testing.T) {
 	leader, lessonID := newTestLeader(t, 2), getUnixMs(-2)
 	assignment := leader.createMeeting("math", 2)
 	leader.advanceToMinute(0)
-	leader.SetUnscheduledLessonIDs(map[string]int64{"math": lessonID}, func() {})
+	leader.SetRosterHeads(map[string]*clusterpb.RosterHeadRecord{"math": {LessonId: lessonID}}, func() {})
 	request := &clusterpb.SetScheduleRequest{Schedule: &clusterpb.Schedule{StartUnixMs: getUnixMs(10), DeclaredSize: 3, OriginZone: "north"}}
 	for _, startMinute := range []int64{-60, 0} {
 		request.Schedules = append(request.Schedules, &clusterpb.Schedule{MeetingId: "math", StartUnixMs: getUnixMs(startMinute), DeclaredSize: 3, OriginZone: "north"})

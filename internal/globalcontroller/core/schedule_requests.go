@@ -71,7 +71,7 @@ func (l *Leader) planScheduleDeletions(wallTime time.Time, request *clusterpb.Se
 		selected = append(selected, l.schedules.FindByID(meetingID, request.Schedule.LessonId))
 	case request.Schedule.StartUnixMs != 0:
 		stored := l.schedules.FindByStart(meetingID, request.Schedule.StartUnixMs)
-		if timetable.IsListed(stored) && l.isLessonRunning(stored) {
+		if timetable.IsListed(stored) && l.findLessonMeeting(stored).isRunning() {
 			return nil, fmt.Errorf("the lesson is running, and another start_time would be another lesson; move it with PATCH, or delete it with DELETE, "+
 				"on /v1/schedules/%s/%[2]d (commands take --lesson %[2]d)", meetingID, stored.LessonId)
 		}

@@ -120,18 +120,39 @@ func (l *Leader) findLessonMeeting(schedule *clusterpb.Schedule) *meeting {
 	return l.meetings[l.getAssignmentKey(schedule.MeetingId, schedule.LessonId)]
 }
 
-func (l *Leader) isLessonRunning(schedule *clusterpb.Schedule) bool {
-	return l.findLessonMeeting(schedule).isRunning()
+// isScheduleInUse reports whether schedule must not expire. A lesson without members keeps its decisions and its lobby.
+// A deleted one does so only while its joins would otherwise start an unscheduled lesson, which lacks those decisions.
+func (l *Leader) isScheduleInUse(schedule *clusterpb.Schedule) bool {
+	switch target := l.findLessonMeeting(schedule); {
+	case target == nil:
+		return false
+	case target.isRunning() || timetable.IsListed(schedule):
+		return true
+	case !timetable.IsJoinable(schedule) || target.id == schedule.MeetingId || l.hasUnscheduledMembers(target):
+		return false
+	}
+	for other := range l.schedules.ScanListed(&clusterpb.ListSchedulesRequest{MeetingId: schedule.MeetingId}) {
+		// A pending write may be a deletion.
+		if l.schedules.pendingCounts[getLessonKey(other)] == 0 {
+			return false
+		}
+	}
+	return true
 }
 
-// isScheduleInUse reports whether schedule must not expire. A lesson without members keeps its decisions and its lobby, unless it was deleted.
-func (l *Leader) isScheduleInUse(schedule *clusterpb.Schedule) bool {
-	return l.isLessonRunning(schedule) || timetable.IsListed(schedule) && l.findLessonMeeting(schedule) != nil
+// removeUnusedDeletions removes the deleted lessons of meetingID without waiting for ExpireSchedules.
+func (l *Leader) removeUnusedDeletions(meetingID string) {
+	for _, target := range l.meetingsByMeetingID[meetingID] {
+		stored := l.schedules.FindByID(meetingID, target.getLessonID())
+		if stored.GetState() == clusterpb.ScheduleState_SCHEDULE_STATE_DELETED && l.schedules.pendingCounts[getLessonKey(stored)] == 0 && !l.isScheduleInUse(stored) {
+			l.writeSchedule(l.buildDeletion(stored, l.schedules.wallTime), func() {})
+		}
+	}
 }
 
 // buildDeletion returns the change that deletes stored, or that keeps it in a clusterpb.ScheduleState for as long as it is needed.
 func (l *Leader) buildDeletion(stored *clusterpb.Schedule, wallTime time.Time) ScheduleChange {
-	if l.isLessonRunning(stored) {
+	if target := l.findLessonMeeting(stored); target.isRunning() || target != nil && target.hasStarted && timetable.IsListed(stored) {
 		deleted := proto.CloneOf(stored)
 		deleted.State = clusterpb.ScheduleState_SCHEDULE_STATE_DELETED
 		return ScheduleChange{Schedule: deleted}
@@ -159,6 +180,7 @@ func (l *Leader) writeSchedule(change ScheduleChange, handleCommit func()) {
 		} else {
 			index.Put(schedule)
 		}
+		l.removeUnusedDeletions(schedule.MeetingId)
 		l.refreshMeetingLessons(schedule.MeetingId)
 		handleCommit()
 	})

@@ -7,44 +7,10 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/timetable"
 	"github.com/galewood-learning/galemeet/internal/lesson"
-	"github.com/galewood-learning/galemeet/internal/ordered"
 )
 
 // A schedule adopts a running unscheduled lesson by taking its ID. A key cannot change while its assignment exists, so that
 // lesson stays under the meeting ID until then. The assignment stores the ID first, and the schedule's write alone decides.
-
-// ListUnscheduledMeetings returns the meetings of request that may have an unscheduled lesson. Before SetSchedule,
-// the caller reads their stored rosters and calls SetUnscheduledLessonIDs.
-func (l *Leader) ListUnscheduledMeetings(request *clusterpb.SetScheduleRequest) (meetingIDs []string) {
-	for _, schedule := range append(slices.Clip(request.Schedules), request.Schedule) {
-		if !request.Remove && schedule.GetLessonId() == 0 && l.findUnscheduled(schedule.GetMeetingId()) != nil {
-			meetingIDs = append(meetingIDs, schedule.MeetingId)
-		}
-	}
-	slices.Sort(meetingIDs)
-	return slices.Compact(meetingIDs)
-}
-
-// SetUnscheduledLessonIDs stores the ID of each meeting's running unscheduled lesson, or zero, and then calls handleCommit.
-func (l *Leader) SetUnscheduledLessonIDs(lessonIDs map[string]int64, handleCommit func()) {
-	remainingCount := 1
-	countCommit := func(*clusterpb.AssignmentResponse, error) {
-		if remainingCount--; remainingCount == 0 {
-			handleCommit()
-		}
-	}
-	for meetingID, lessonID := range ordered.Entries(lessonIDs) {
-		if target := l.findUnscheduled(meetingID); target != nil {
-			if target.unscheduledLessonID != lessonID {
-				target.unscheduledLessonID = lessonID
-				l.commitMeeting(target, nil)
-			}
-			remainingCount++
-			target.replyWhenCommitted(countCommit)
-		}
-	}
-	countCommit(nil, nil)
-}
 
 // findUnscheduled returns the assignment with the key meetingID, or nil if it is absent or a schedule has adopted it.
 func (l *Leader) findUnscheduled(meetingID string) *meeting {

@@ -13,33 +13,33 @@ import (
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
-// reportUnscheduledLessons tells the core which running lessons the schedules of request may adopt.
-func (t *term) reportUnscheduledLessons(ctx context.Context, request *clusterpb.SetScheduleRequest) error {
-	var meetingIDs []string
-	t.update(func(time.Duration) { meetingIDs = t.leader.ListUnscheduledMeetings(request) })
-	if len(meetingIDs) == 0 {
+// reportRosterHeads gives the core the stored heads on which the effect of request depends.
+func (t *term) reportRosterHeads(ctx context.Context, request *clusterpb.SetScheduleRequest) error {
+	var keys []string
+	t.update(func(time.Duration) { keys = t.leader.ListRosterKeys(request) })
+	if len(keys) == 0 {
 		return nil
 	}
-	reads := make([]clientv3.Op, len(meetingIDs))
-	for index, meetingID := range meetingIDs {
-		reads[index] = clientv3.OpGet(store.GetRosterPrefix(meetingID) + store.RosterHeadSuffix)
+	reads := make([]clientv3.Op, len(keys))
+	for index, key := range keys {
+		reads[index] = clientv3.OpGet(store.GetRosterPrefix(key) + store.RosterHeadSuffix)
 	}
 	response, err := (*registry)(t).commit(ctx, reads...)
 	if err != nil {
 		return errNotLeader
 	}
-	lessonIDs := map[string]int64{}
-	for index, meetingID := range meetingIDs {
+	heads := map[string]*clusterpb.RosterHeadRecord{}
+	for index, key := range keys {
 		var head clusterpb.RosterHeadRecord
 		for _, pair := range response.Responses[index].GetResponseRange().Kvs {
 			if err := store.DecodeRecord(pair.Value, &head); err != nil {
 				return status.Errorf(codes.Internal, "store key %q: %v", pair.Key, err)
 			}
 		}
-		lessonIDs[meetingID] = head.LessonId
+		heads[key] = &head
 	}
 	_, err = callTerm(ctx, t, func(_ time.Duration, leader *core.Leader, reply func(*struct{}, error)) {
-		leader.SetUnscheduledLessonIDs(lessonIDs, func() { reply(nil, nil) })
+		leader.SetRosterHeads(heads, func() { reply(nil, nil) })
 	})
 	return err
 }

@@ -1,0 +1,50 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/lesson"
+	"github.com/galewood-learning/galemeet/internal/ordered"
+)
+
+// ListRosterKeys returns the assignments on whose rosters the effect of request depends.
+// Before SetSchedule, the caller reads their stored heads and calls SetRosterHeads.
+func (l *Leader) ListRosterKeys(request *clusterpb.SetScheduleRequest) (keys []string) {
+	for _, schedule := range append(slices.Clip(request.Schedules), request.Schedule) {
+		for _, target := range l.meetingsByMeetingID[schedule.GetMeetingId()] {
+			if request.Remove || schedule.LessonId == 0 && target == l.findUnscheduled(schedule.MeetingId) {
+				keys = append(keys, target.id)
+			}
+		}
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+// SetRosterHeads takes the heads for ListRosterKeys. It calls handleCommit once each Assignment.unscheduled_lesson_id is stored.
+func (l *Leader) SetRosterHeads(heads map[string]*clusterpb.RosterHeadRecord, handleCommit func()) {
+	remainingCount := 1
+	countCommit := func(*clusterpb.AssignmentResponse, error) {
+		if remainingCount--; remainingCount == 0 {
+			handleCommit()
+		}
+	}
+	for key, head := range ordered.Entries(heads) {
+		target := l.meetings[key]
+		if target == nil {
+			continue
+		}
+		target.hasStarted = head.LessonId != 0 || head.Ended
+		if meetingID, _ := lesson.ParseKey(key); target != l.findUnscheduled(meetingID) {
+			continue
+		}
+		if target.unscheduledLessonID != head.LessonId {
+			target.unscheduledLessonID = head.LessonId
+			l.commitMeeting(target, nil)
+		}
+		remainingCount++
+		target.replyWhenCommitted(countCommit)
+	}
+	countCommit(nil, nil)
+}
