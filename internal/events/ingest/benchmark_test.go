@@ -27,7 +27,7 @@ var (
 func BenchmarkStoreThroughDatabaseOutage(b *testing.B) {
 	cluster := &config.Cluster{Directory: b.TempDir()}
 	if !*isEmbedded {
-		cluster = databasetest.StartPostgreSQL(b, "shared_buffers=2GB", "max_wal_size=2GB").GetCluster()
+		cluster = databasetest.StartPostgreSQL(b, "shared_buffers=2GB", "max_wal_size=1GB").GetCluster()
 	}
 	tables := eventdb.New(databasetest.Open(b, cluster))
 	options := store.MemberOptions{
@@ -50,7 +50,7 @@ func BenchmarkStoreThroughDatabaseOutage(b *testing.B) {
 	f := measureRestart("empty")
 	require.NoError(b, f.client.ReportClock(b.Context(), "global-1", time.Now()))
 	for bellIndex := range *outageBellCount {
-		eventstest.CommitInGroups(b, f.client, slices.Concat(eventstest.GenerateBell(bellIndex)), 20, 0)
+		eventstest.CommitInGroups(b, f.client, slices.Concat(eventstest.GenerateBell(bellIndex)), 200, 0)
 	}
 	f = measureRestart("outage")
 	f.compactStore()

@@ -22,11 +22,12 @@ import (
 const (
 	// pollInterval is the pause after the backlog was found empty.
 	pollInterval = 250 * time.Millisecond
-	// requestTimeout leaves a part of stepTimeout for the confirmation in the database.
+	// requestTimeout leaves a part of stepTimeout for the database.
 	requestTimeout = 10 * time.Second
 	stepTimeout    = 20 * time.Second
-	// maxBatchEventCount is more than a body of maxBatchBytes holds.
-	maxBatchEventCount = 400
+	// A step posts up to maxStepEventCount events for up to maxUnconfirmedTime, so that few requests wait for the database.
+	maxStepEventCount  = 4000
+	maxUnconfirmedTime = time.Second
 	// reportInterval separates the updates of the gauges, and recordInterval the calls of RecordSender.
 	reportInterval = time.Second
 	recordInterval = time.Hour
@@ -110,9 +111,9 @@ func (s *Sender) runTerm(ctx context.Context) (err error) {
 	return err
 }
 
-// runStep sends at most one request, and returns the pause before the next step.
+// runStep sends requests until one fails, and returns the pause before the next step.
 func (s *Sender) runStep(ctx context.Context) (time.Duration, error) {
-	backlog, err := s.tables.ListBacklog(ctx, math.MinInt64, maxBatchEventCount)
+	backlog, err := s.tables.ListBacklog(ctx, math.MinInt64, maxStepEventCount)
 	if err == nil && time.Since(s.reportTime) >= reportInterval {
 		s.retry.mayHaveWork, err = true, s.reportBacklog(ctx, backlog)
 	}
@@ -125,7 +126,7 @@ func (s *Sender) runStep(ctx context.Context) (time.Duration, error) {
 	if len(backlog) == 0 {
 		return pollInterval, nil
 	}
-	return s.deliverBatch(ctx, backlog)
+	return s.deliverBacklog(ctx, backlog)
 }
 
 func (s *Sender) reportBacklog(ctx context.Context, backlog []eventdb.QueuedEvent) error {
@@ -150,7 +151,7 @@ func (s *Sender) reportBacklog(ctx context.Context, backlog []eventdb.QueuedEven
 	return s.tables.RecordSender(ctx, clusterTime)
 }
 
-func (s *Sender) deliverBatch(ctx context.Context, backlog []eventdb.QueuedEvent) (time.Duration, error) {
+func (s *Sender) deliverBacklog(ctx context.Context, backlog []eventdb.QueuedEvent) (time.Duration, error) {
 	probedIndex := slices.IndexFunc(backlog, func(event eventdb.QueuedEvent) bool { return event.ID == s.probedID })
 	switch isSuspect := backlog[0].ID == s.suspect.ID; {
 	case probedIndex == 0:
@@ -163,6 +164,23 @@ func (s *Sender) deliverBatch(ctx context.Context, backlog []eventdb.QueuedEvent
 	case probedIndex > 0:
 		backlog = backlog[:probedIndex]
 	}
+	stepTime, deliveredCount := time.Now(), 0
+	var pause time.Duration
+	var err error
+	for acceptedCount := -1; acceptedCount != 0 && deliveredCount < len(backlog) && time.Since(stepTime) < maxUnconfirmedTime; deliveredCount += acceptedCount {
+		acceptedCount, pause, err = s.postBatch(ctx, backlog[deliveredCount:], probedIndex > 0)
+	}
+	if deliveredCount > 0 {
+		// A gateway that stops still confirms, so that its successor repeats nothing.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+		defer cancel()
+		err = errors.Join(err, s.tables.ConfirmDelivery(ctx, backlog[:deliveredCount]))
+	}
+	return pause, err
+}
+
+// postBatch sends the first events of backlog in one request.
+func (s *Sender) postBatch(ctx context.Context, backlog []eventdb.QueuedEvent, isLaterEventAccepted bool) (acceptedCount int, pause time.Duration, _ error) {
 	// If each request times out, halving takes minutes to reach one event. The last request before failureTimeout therefore has only one.
 	requestTime, batchBytes := time.Now(), s.pacer.batchBytes
 	if !s.failureStartTime.IsZero() && requestTime.Sub(s.failureStartTime) >= s.failureTimeout-requestTimeout {
@@ -172,14 +190,15 @@ func (s *Sender) deliverBatch(ctx context.Context, backlog []eventdb.QueuedEvent
 	refusal, err := s.postEvents(ctx, body, len(batch))
 	if s.suspect.ID = ""; err == nil {
 		s.pacer.recordSuccess()
-		return 0, s.tables.ConfirmDelivery(ctx, batch)
+		return len(batch), 0, nil
 	}
 	pause, isIsolated := s.pacer.recordFailure(err, len(body), len(batch))
-	if s.failureStartTime = cmp.Or(s.failureStartTime, requestTime); isIsolated && (len(backlog) > 1 || probedIndex > 0) {
+	if s.failureStartTime = cmp.Or(s.failureStartTime, requestTime); isIsolated && (len(backlog) > 1 || isLaterEventAccepted) {
 		s.suspect = eventdb.RejectedEvent{ID: batch[0].ID, StatusCode: refusal.statusCode}
-		return refusal.retryAfter, nil
+		return 0, refusal.retryAfter, nil
 	}
-	return s.pauseOrResign(pause, refusal, len(batch))
+	pause, err = s.pauseOrResign(pause, refusal, len(batch))
+	return 0, pause, err
 }
 
 // pauseOrResign ends a step whose request of eventCount events has failed.

@@ -1,0 +1,40 @@
+# History moves from the store to a SQL database
+
+## Problem
+
+Events had four forms in etcd, three keyed by wall clocks ([event-storage](event-storage.md)). With 14 days stored, a member restarted in 69 s. Nothing could be read by student or school.
+
+## Reading the outbox
+
+| Option | Outcome |
+|---|---|
+| Poll from the first key | Not built. Each read visits the tombstones of the last minutes |
+| Seal records into numbered segments in the store | Not built. It is a second stored form, and a restore numbers the segments again |
+| A watch, and a scan by key whenever the watch's history is compacted | Built. The cursor commits with each batch and is compared first, which fences a stale worker and detects a database that went back |
+
+The cursor has one revision per generation, because a restore brings back older records. It is keyed by a random outbox ID, so several stores can share a database.
+
+For read-your-writes, merging a meeting's outbox into each answer would not serve a student's query. A reader writes a barrier record and waits for the cursor instead, at the cost of one store commit per read.
+
+A year of both events per session would double the rows, so sessions have one row, and events stay only for the webhook. Retention is in the database: in the cluster file a stale copy shortened it, and in the store a restore would.
+
+## Ingestion at 50 million sessions
+
+Real processes on 4 vCPUs of a shared AMD EPYC VM, one run each. The load of other work varied, so the steps are not separated well.
+
+| Change | Events/s | Load average of 32 vCPUs |
+|---|---|---|
+| 5,000 events per batch, `unnest` with `ON CONFLICT` | 11,602 and 10,461 | 56 to 79 |
+| 20,000 per batch, `COPY`, rows sorted by meeting, the lesson's indexed time rounded | 14,127 | 49 |
+| Ended sessions on two further connections, no sort | 19,662 | 110, with 25% steal |
+| The same code at a higher priority | 21,575 | 173 |
+
+One server process was the limit: of its time, 27% went to the webhook's rows, 25% to ended sessions and 17% to the upsert of lessons. The sort cost about 6 s per million events, and was removed. In the second row, the generator gave two events one ID, so the webhook's rows fell back to `ON CONFLICT`. Full-page writes made 4 KB of log per event with `max_wal_size=4GB`. The next step would be to decode a batch during the previous one's commit.
+
+A first benchmark did not finish: a store client in the member's process counts the whole range for each page.
+
+## Webhook
+
+The first rule set an event aside after two failures of its own. A receiver that answered 500 to everything then lost its backlog to the list of rejected events, which an existing test found. The sender now first needs a later event to be accepted.
+
+With a read and a confirmation per request, a storm's last event came 55 s late. One read and confirmation per second gave 9 s. Parallel requests would serve a slow receiver, but receivers were promised one request at a time.
