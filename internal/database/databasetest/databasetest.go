@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
@@ -42,7 +43,8 @@ type Server struct {
 	t         testing.TB
 	directory string
 	arguments []string
-	process   *exec.Cmd
+	// exited is closed when the server ends. It is nil while the server is stopped.
+	exited chan struct{}
 }
 
 // StartPostgreSQL starts a server with settings of the form NAME=VALUE, and deletes it when the test ends.
@@ -93,8 +95,17 @@ func (s *Server) newCommand(program string, arguments ...string) *exec.Cmd {
 
 // Start returns once the stopped server accepts connections again.
 func (s *Server) Start() {
-	s.process = s.newCommand("postgres", s.arguments...)
-	require.NoError(s.t, s.process.Start())
+	command, startErrs, exited := s.newCommand("postgres", s.arguments...), make(chan error), make(chan struct{})
+	go func() {
+		defer close(exited)
+		// Linux signals the server when the thread that started it exits, so no other goroutine may lock and end that thread.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		startErrs <- command.Start()
+		_ = command.Wait() // Any exit status is expected.
+	}()
+	require.NoError(s.t, <-startErrs)
+	s.exited = exited
 	require.Eventually(s.t, func() bool {
 		connection, err := pgx.Connect(s.t.Context(), s.getURL())
 		return err == nil && connection.Close(s.t.Context()) == nil
@@ -103,11 +114,11 @@ func (s *Server) Start() {
 
 // Kill ends all processes of the server without a checkpoint, so that Start runs crash recovery.
 func (s *Server) Kill() {
-	if s.process == nil {
+	if s.exited == nil {
 		return
 	}
 	output, err := s.newCommand("pg_ctl", "stop", "--no-wait", "--mode=immediate", "-D", "data").CombinedOutput()
 	require.NoError(s.t, err, "%s", output)
-	_ = s.process.Wait() // Any exit status is expected.
-	s.process = nil
+	<-s.exited
+	s.exited = nil
 }
