@@ -115,10 +115,14 @@ func (d *draft) addChatWrites(commit *Commit) {
 	}
 }
 
+// CountChatBytes returns about the encoded size of message.
+func CountChatBytes(message *signaling.ChatMessage) int {
+	return chatOverheadBytes + len(message.ParticipantID) + len(message.Name) + len(message.Text)
+}
+
 func (b *ChatBatch) countBytes() (byteCount int) {
 	for index := range b.Messages {
-		message := &b.Messages[index]
-		byteCount += chatOverheadBytes + len(message.ParticipantID) + len(message.Name) + len(message.Text)
+		byteCount += CountChatBytes(&b.Messages[index])
 	}
 	return byteCount
 }

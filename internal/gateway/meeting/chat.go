@@ -23,9 +23,13 @@ const (
 	gatewayChatBytesPerSecond, gatewayChatBurstBytes = 128 << 10, 2 << 20
 	// chatWriteOverheadBytes is about what a message adds to the store besides its text.
 	chatWriteOverheadBytes = 256
+
+	// Every member receives every message beside its video, so a meeting's students send at most a
+	// fifth of one base layer's rate. The owner of the largest meeting then sends 160 Mbit/s of chat.
+	deliveredChatBytesPerSecond, deliveredChatBurstBytes = 4000, 32_000
 )
 
-var errChatBusy = &signaling.Error{Code: signaling.CodeRateLimited, Message: "the store cannot take more chat messages now"}
+var errChatBusy = &signaling.Error{Code: signaling.CodeRateLimited, Message: "the meeting cannot take more chat messages now"}
 
 // ChatBudget limits the chat of all meetings of a gateway.
 type ChatBudget struct {
@@ -45,6 +49,8 @@ type chatRelay struct {
 	roster   *roster.Roster
 	// byteLimiter is the meeting's own part of the chat budget.
 	byteLimiter *rate.Limiter
+	// deliveryLimiter bounds what each member receives.
+	deliveryLimiter *rate.Limiter
 	// sentVersion is the roster version up to which the chat was broadcast.
 	sentVersion uint64
 	// commitCount is the number of requests that wait for the store.
@@ -65,12 +71,15 @@ type chatRequest struct {
 }
 
 func newChatRelay(services *Services, stored *roster.Roster) *chatRelay {
-	return &chatRelay{services: services, roster: stored, sentVersion: stored.GetVersion(), byteLimiter: rate.NewLimiter(meetingChatBytesPerSecond, meetingChatBurstBytes)}
+	return &chatRelay{
+		services: services, roster: stored, sentVersion: stored.GetVersion(), byteLimiter: rate.NewLimiter(meetingChatBytesPerSecond, meetingChatBurstBytes),
+		deliveryLimiter: rate.NewLimiter(deliveredChatBytesPerSecond, deliveredChatBurstBytes),
+	}
 }
 
 // submit returns an error, or else the request gets an outcome for finishRequest.
 func (c *chatRelay) submit(now time.Duration, client *Client, message *Message) *signaling.Error {
-	if client.claims.Role != signaling.RoleTeacher && !c.allowMessage(message.Chat) {
+	if client.claims.Role != signaling.RoleTeacher && !c.allowMessage(client, message.Chat) {
 		return errChatBusy
 	}
 	err := c.roster.Submit(now, &roster.Request{Origin: client.origin, ID: message.RequestID, Chat: message.Chat, Tag: chatRequest{client: client, requestID: message.RequestID}})
@@ -80,14 +89,16 @@ func (c *chatRelay) submit(now time.Duration, client *Client, message *Message) 
 	return err
 }
 
-// allowMessage charges a student's message to the meeting's budget, or else to the gateway's.
-func (c *chatRelay) allowMessage(chat *signaling.Chat) bool {
+// allowMessage charges a student's message to deliveryLimiter, and to the meeting's store budget or else the gateway's.
+func (c *chatRelay) allowMessage(sender *Client, chat *signaling.Chat) bool {
 	shared := c.services.ChatBudget
 	if c.commitCount == 0 && shared.commitCount.Load() >= maxChatCommitCount || c.commitCount+len(c.committed) >= maxPendingChatCount {
 		return false
 	}
 	now, byteCount := c.services.System.ReadWallClock(), chatWriteOverheadBytes+len(chat.Text)
-	return c.byteLimiter.AllowN(now, byteCount) || shared.byteLimiter.AllowN(now, byteCount)
+	deliveredByteCount := roster.CountChatBytes(&signaling.ChatMessage{ParticipantID: sender.claims.ParticipantID, Name: sender.claims.Name, Text: chat.Text})
+	return c.deliveryLimiter.TokensAt(now) >= float64(deliveredByteCount) &&
+		(c.byteLimiter.AllowN(now, byteCount) || shared.byteLimiter.AllowN(now, byteCount)) && c.deliveryLimiter.AllowN(now, deliveredByteCount)
 }
 
 func (c *chatRelay) finishRequest(request chatRequest, outcome roster.Outcome) {

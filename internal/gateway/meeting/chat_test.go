@@ -1,6 +1,7 @@
 package meeting
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -200,5 +201,31 @@ func TestChatThatSharesCommitWithLeaveIsAcknowledgedAtItsVersion(t *testing.T) {
 		state, _ := c.store.ReadState()
 		answer := student.findLast(func(message *signaling.ServerMessage) bool { return message.RequestID == 10 })
 		require.Equal(t, state.Chat[0].Version, answer.Acknowledgement.RosterVersion)
+	})
+}
+
+func TestChatOfManyStudentsStaysBelowQuarterOfBaseLayer(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		const secondCount, textBytes, maxBytesPerSecond = 5, 1000, 150_000 / 8 / 4
+		teacher, students := c.addTeacher(), make([]*participant, 60)
+		for index := range students {
+			students[index] = c.addStudent(strconv.Itoa(index))
+		}
+		sendRound := func() (totalCount int) {
+			for _, student := range students {
+				student.lastRequestID++
+				student.notify(signaling.ClientMessage{RequestID: student.lastRequestID, Chat: &signaling.Chat{Text: strings.Repeat("x", textBytes)}})
+			}
+			c.advance(time.Second)
+			return len(teacher.listChat())
+		}
+		burstCount, totalCount := sendRound(), 0
+		for range secondCount {
+			totalCount = sendRound()
+		}
+		require.LessOrEqual(t, burstCount*textBytes, deliveredChatBurstBytes)
+		require.InDelta(t, 0.75*maxBytesPerSecond, (totalCount-burstCount)*textBytes/secondCount, 0.25*maxBytesPerSecond)
+		require.Equal(t, signaling.CodeRateLimited, students[59].findErrorCode())
+		teacher.sendChat(strings.Repeat("x", textBytes))
 	})
 }
