@@ -41,6 +41,7 @@ func newSimulateCommand() *cobra.Command {
 	flags.Float64Var(&options.Scale, "scale", 1, "factor for each meeting_count")
 	flags.Float64Var(&options.FleetScale, "fleet-scale", 1, "factor for each forwarder_count")
 	flags.Float64Var(&options.CPUFactor, "cpu-factor", 1, "factor for the CPU time of a forwarder's work")
+	flags.Float64Var(&options.ControlFactor, "control-factor", 1, "without --packets: factor for the time that the global leader and the store take")
 	flags.StringVar((*string)(&options.Policy), "policy", string(placement.PolicyReservations), fmt.Sprintf("placement policy, one of %v", placement.ListPolicies()))
 	flags.IntVar(&options.FailedZoneStartCount, "failed-zone-starts", 0, "number of each overflow zone's first start commands that fail")
 	flags.BoolVar(&options.isTraced, "trace", false, "print each fault and move, and with --packets each forwarder's load every second")
@@ -94,6 +95,8 @@ func (o *simulateOptions) validateFlags(isDrawn bool, isSet func(flagName string
 	switch {
 	case !(o.Scale > 0 && o.FleetScale > 0 && o.FleetScale <= simulator.MaxFleetScale):
 		return fmt.Errorf("--scale is %v and --fleet-scale is %v; expected positive numbers, the second at most %d", o.Scale, o.FleetScale, simulator.MaxFleetScale)
+	case !(o.ControlFactor > 0 && o.ControlFactor <= simulator.MaxCPUFactor):
+		return fmt.Errorf("--control-factor is %v; expected a positive number of at most %d", o.ControlFactor, simulator.MaxCPUFactor)
 	case !(o.CPUFactor > 0 && o.CPUFactor <= simulator.MaxCPUFactor):
 		return fmt.Errorf("--cpu-factor is %v; expected a positive number of at most %d", o.CPUFactor, simulator.MaxCPUFactor)
 	case o.seedCount == 0 || o.MeanStall < 0:

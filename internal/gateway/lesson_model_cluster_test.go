@@ -18,6 +18,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
 	"github.com/galewood-learning/galemeet/internal/roster/rostertest"
+	"github.com/galewood-learning/galemeet/internal/store/commitqueue"
 )
 
 const (
@@ -199,6 +200,9 @@ func (c *virtualCluster) Load(key string, ownerEpoch uint64, handleResult func(r
 		handleResult(state, nil)
 	})
 }
+
+// RaisePriority has no effect, because the store has no queue.
+func (c *virtualCluster) RaisePriority(string, commitqueue.Priority) {}
 
 // Commit times out during a fault of the store. Such an attempt is lost, or applies before or after its timeout.
 func (c *virtualCluster) Commit(key string, ownerEpoch uint64, commit *roster.Commit, handleResult func(roster.CommitStatus, uint64)) {

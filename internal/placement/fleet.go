@@ -82,6 +82,8 @@ type Zone struct {
 	ScheduledMemberCount, OverQuotaMemberCount int
 
 	forwarders []*Forwarder
+	// work is that of the Fleet.
+	work *Work
 	// demandKbps is the imminent load of the meetings that originate here, wherever they run.
 	demandKbps    int64
 	demandHistory []demandSample
@@ -137,6 +139,7 @@ type Fleet struct {
 	memberCost       costEstimator
 	history          growthHistory
 	reserve          budget.Reserve
+	work             Work
 	// pastBaseShares has the last two samples of reserve.BaseShare, which sets the unit of load reports.
 	pastBaseShares        [2]float64
 	nextBaseShareSampleAt time.Duration
@@ -148,6 +151,17 @@ type Fleet struct {
 	now, completeAt, failedAt time.Duration
 }
 
+// Work counts the steps of a Fleet's calls, from which the simulator computes their time.
+type Work struct {
+	ForwarderVisitCount, MeetingVisitCount int
+}
+
+// TakeWork returns the work since its last call.
+func (f *Fleet) TakeWork() (work Work) {
+	work, f.work = f.work, Work{}
+	return work
+}
+
 // NewFleet returns a fleet with no zones.
 func NewFleet(now time.Duration, options Options) *Fleet {
 	options.Policy = cmp.Or(options.Policy, PolicyReservations)
@@ -156,7 +170,7 @@ func NewFleet(now time.Duration, options Options) *Fleet {
 
 // AddZone adds an empty zone.
 func (f *Fleet) AddZone(name string, isOverflow bool) *Zone {
-	zone := &Zone{Name: name, IsOverflow: isOverflow}
+	zone := &Zone{Name: name, IsOverflow: isOverflow, work: &f.work}
 	f.zones = append(f.zones, zone)
 	return zone
 }
@@ -250,7 +264,7 @@ type Summary struct {
 // SummarizeZones adds up the active forwarders of zones.
 func SummarizeZones(zones ...*Zone) (summary Summary) {
 	for _, zone := range zones {
-		for _, forwarder := range zone.forwarders {
+		for _, forwarder := range zone.scanForwarders() {
 			if forwarder.IsActive() {
 				summary.ForwarderCount++
 				summary.CapacityKbps, summary.LargestCapacityKbps = summary.CapacityKbps+forwarder.capacityKbps, max(summary.LargestCapacityKbps, forwarder.capacityKbps)
@@ -259,6 +273,12 @@ func SummarizeZones(zones ...*Zone) (summary Summary) {
 		}
 	}
 	return summary
+}
+
+// scanForwarders returns all forwarders of the zone, and counts a visit of each.
+func (z *Zone) scanForwarders() []*Forwarder {
+	z.work.ForwarderVisitCount += len(z.forwarders)
+	return z.forwarders
 }
 
 // HasAvailableForwarder reports whether any forwarder of the zone runs, active or not.

@@ -45,7 +45,7 @@ func (f *Fleet) PlanMoves(now time.Duration) []*Meeting {
 		return moved
 	}
 	for _, zone := range f.zones {
-		for _, forwarder := range zone.forwarders {
+		for _, forwarder := range zone.scanForwarders() {
 			moved = append(moved, f.PlanRelief(now, forwarder)...)
 		}
 	}
@@ -53,7 +53,8 @@ func (f *Fleet) PlanMoves(now time.Duration) []*Meeting {
 	var sources []*Forwarder
 	for _, zone := range f.zones {
 		ceiling := f.getBalanceCeiling(zone)
-		for _, forwarder := range zone.forwarders {
+		for _, forwarder := range zone.scanForwarders() {
+			f.work.MeetingVisitCount += len(forwarder.shares)
 			for _, share := range forwarder.shares {
 				if len(moved) < maxMoveCount && f.consolidateMeeting(share.Meeting) {
 					moved = append(moved, share.Meeting)
@@ -97,7 +98,7 @@ func (f *Fleet) PlanDrains(now time.Duration) []*Meeting {
 	var moved []*Meeting
 	standbyUtilization := f.computeDrainUtilization()
 	for _, zone := range f.zones {
-		for _, forwarder := range zone.forwarders {
+		for _, forwarder := range zone.scanForwarders() {
 			if forwarder.IsActive() || forwarder.IsUnavailable && !forwarder.MayHandOver {
 				continue
 			}

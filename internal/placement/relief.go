@@ -73,7 +73,7 @@ func (f *Fleet) PlanRelief(now time.Duration, forwarder *Forwarder) []*Meeting {
 func (f *Fleet) canRelieve(forwarder *Forwarder) bool {
 	var sheddingCount, relievedCount int
 	for _, zone := range f.zones {
-		for _, other := range zone.forwarders {
+		for _, other := range zone.scanForwarders() {
 			if other != forwarder && other.report.Shedding && (other.report.Starved || !f.isOverfull(other)) {
 				sheddingCount++
 			}

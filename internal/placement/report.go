@@ -17,6 +17,7 @@ func (f *Fleet) ApplyReport(now time.Duration, forwarder *Forwarder, measuredAt 
 	if report.Starved {
 		forwarder.avoidedUntil = now + budget.RecoveryTime
 	}
+	f.work.MeetingVisitCount += len(report.Meetings)
 	for _, entry := range report.Meetings {
 		// The meeting may have ended or moved since the report.
 		if meeting := f.meetings[entry.MeetingId]; meeting != nil {
@@ -49,6 +50,7 @@ func (f *Fleet) setShareReport(share *Share, kbps int64, memberCount int) {
 // share has its reported load. The rest, which is unreported joins, members who
 // are changing forwarder and growth, goes where the allotments leave free capacity.
 func (f *Fleet) updateLoad(meeting *Meeting) {
+	f.work.MeetingVisitCount++
 	var reportedKbps, openKbps int64
 	var reportedMemberCount int
 	var lastShare *Share

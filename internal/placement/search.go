@@ -90,13 +90,13 @@ func (f *Fleet) getRank(forwarder *Forwarder, query *search) float64 {
 func (f *Fleet) findInZones(zones []*Zone, query *search) *Forwarder {
 	if f.options.Policy == PolicyTwoChoices {
 		if eligible := f.listEligible(zones, query); len(eligible) > 0 {
-			zones = []*Zone{{forwarders: []*Forwarder{eligible[f.options.Random.IntN(len(eligible))], eligible[f.options.Random.IntN(len(eligible))]}}}
+			zones = []*Zone{{work: &f.work, forwarders: []*Forwarder{eligible[f.options.Random.IntN(len(eligible))], eligible[f.options.Random.IntN(len(eligible))]}}}
 		}
 	}
 	var best *Forwarder
 	bestRank := math.Inf(1)
 	for _, zone := range zones {
-		for _, forwarder := range zone.forwarders {
+		for _, forwarder := range zone.scanForwarders() {
 			if rank := f.getRank(forwarder, query); rank < bestRank && f.isEligible(forwarder, query) {
 				best, bestRank = forwarder, rank
 			}
@@ -107,7 +107,7 @@ func (f *Fleet) findInZones(zones []*Zone, query *search) *Forwarder {
 
 func (f *Fleet) listEligible(zones []*Zone, query *search) (eligible []*Forwarder) {
 	for _, zone := range zones {
-		for _, forwarder := range zone.forwarders {
+		for _, forwarder := range zone.scanForwarders() {
 			if f.isEligible(forwarder, query) {
 				eligible = append(eligible, forwarder)
 			}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/store/commitqueue"
 )
 
 const (
@@ -24,7 +25,8 @@ type Commit struct {
 	ExpectedVersion uint64
 	// IsRetry is set if an earlier attempt of this same commit has an unknown outcome.
 	// If the writer is still the owner but the version differs, that attempt applied.
-	IsRetry bool
+	IsRetry  bool
+	Priority commitqueue.Priority
 	// Head is nil if it is unchanged.
 	Head         *Head
 	Participants []*Participant
@@ -77,6 +79,8 @@ type pendingCommit struct {
 	outcomes   []Outcome
 	deadline   time.Duration
 	isInFlight bool
+	// isPriorityRaised is set until TakeRaisedPriority.
+	isPriorityRaised bool
 	// isContinuation is set if an earlier commit has left its action unfinished.
 	isContinuation bool
 	// expiringIDs has the members that the commit expires. unconfirmedIDs becomes presence.confirmedIDs. Both are sorted.
@@ -134,6 +138,7 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 	if d.head != r.head || (len(d.edited) == 0 && len(d.events) > 0) || r.chat.isGapUnwritten {
 		pending.commit.Head = &d.head
 	}
+	pending.commit.Priority = r.computePriority(pending)
 	return pending
 }
 
@@ -152,7 +157,7 @@ func (r *Roster) FinishCommit(now time.Duration, status CommitStatus, version ui
 		r.pending = nil
 		return failOutcomes(pending, errOverloaded)
 	default:
-		pending.commit.IsRetry = true
+		pending.commit.IsRetry, pending.commit.Priority = true, commitqueue.PriorityModeration
 		return Update{}
 	}
 }

@@ -161,6 +161,7 @@ func (r *Roster) Submit(now time.Duration, request *Request) *signaling.Error {
 		return errOverloaded
 	}
 	r.queue = append(r.queue, queuedRequest{request, now + r.options.RequestTimeout})
+	r.inheritPriority(request)
 	return nil
 }
 

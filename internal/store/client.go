@@ -1,17 +1,16 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
@@ -22,14 +21,11 @@ import (
 )
 
 const (
-	// DefaultRequestTimeout bounds one attempt on one member. etcd itself holds a
+	// DefaultRequestTimeout bounds one attempt on a member that may have failed. etcd itself holds a
 	// write that it forwarded to a dead leader for 6 s.
 	DefaultRequestTimeout = time.Second
-	// probeTimeout bounds the search for the leader after a failed request.
-	probeTimeout = 300 * time.Millisecond
-	// probeInterval is how often a client checks that its member is the leader.
-	// A follower serves writes too, at the cost of one more round trip.
-	probeInterval = 2 * time.Second
+	// maxAttemptTimeout bounds an attempt on a leader that keeps its term. It exceeds etcd's own timeout.
+	maxAttemptTimeout = 7 * time.Second
 	// retryInterval separates attempts while no member serves.
 	retryInterval = 25 * time.Millisecond
 	// maxReconnectDelay replaces gRPC's default of 120 s.
@@ -44,15 +40,17 @@ type ClientOptions struct {
 	TLS *tls.Config
 	// Dial opens a TCP connection to one of Addresses. Nil uses the default dialer.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
-	// RequestTimeout bounds one attempt. Zero selects DefaultRequestTimeout.
+	// RequestTimeout is the timeout of Client.Attempt. Zero selects DefaultRequestTimeout.
 	RequestTimeout time.Duration
 }
 
 // Client sends requests to one member at a time, preferably the leader, and
 // changes the member after a failure. It is safe for concurrent use.
 type Client struct {
-	members        []*clientv3.Client
-	currentIndex   atomic.Int32
+	members      []*clientv3.Client
+	currentIndex atomic.Int32
+	// leader is nil until a probe has found one. The client of an embedded member makes no probes.
+	leader         atomic.Pointer[leaderRecord]
 	requestTimeout time.Duration
 	probeRequests  chan struct{}
 	cancel         context.CancelFunc
@@ -108,7 +106,7 @@ func newClient(members []*clientv3.Client, requestTimeout time.Duration) *Client
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	client := &Client{members: members, requestTimeout: requestTimeout, probeRequests: make(chan struct{}, 1), cancel: cancel}
-	if len(members) > 1 {
+	if members[0].ActiveConnection() != nil {
 		client.prober.Go(func() { client.trackLeader(ctx) })
 	}
 	return client
@@ -131,14 +129,20 @@ func closeMembers(members []*clientv3.Client) error {
 	return errors.Join(errs...)
 }
 
-// Attempt runs request once against the current member, within the request
-// timeout. After an error, later attempts go to another member. A write that
-// returned an error may still be applied.
+// Attempt runs request once against the current member. It fails after the request timeout, unless that
+// member is still the leader and answers probes. After an error, later attempts go to another member.
+// A write that returned an error may still be applied.
 func (c *Client) Attempt(ctx context.Context, request func(context.Context, *clientv3.Client) error) error {
-	index := c.currentIndex.Load()
-	attemptContext, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), c.requestTimeout)
-	defer cancel()
+	index, leader := c.currentIndex.Load(), c.leader.Load()
+	boundedContext, release := context.WithTimeout(clientv3.WithRequireLeader(ctx), max(c.requestTimeout, maxAttemptTimeout))
+	defer release()
+	attemptContext, cancel := context.WithCancelCause(boundedContext)
+	defer cancel(nil)
+	defer time.AfterFunc(c.requestTimeout/2, func() { c.superviseAttempt(attemptContext, cancel, index, leader) }).Stop()
 	err := request(attemptContext, c.members[index])
+	if errors.Is(err, context.Canceled) {
+		err = cmp.Or(context.Cause(attemptContext), err)
+	}
 	if err != nil && ctx.Err() == nil {
 		c.abandonMember(index)
 	}
@@ -161,68 +165,5 @@ func (c *Client) Retry(ctx context.Context, request func(context.Context, *clien
 
 func (c *Client) abandonMember(index int32) {
 	c.currentIndex.CompareAndSwap(index, (index+1)%int32(len(c.members)))
-	select {
-	case c.probeRequests <- struct{}{}:
-	default:
-	}
-}
-
-// trackLeader directs requests to the leader until ctx ends.
-func (c *Client) trackLeader(ctx context.Context) {
-	for ctx.Err() == nil {
-		if !c.selectLeader(ctx) {
-			clock.Sleep(ctx, 2*retryInterval)
-			continue
-		}
-		select {
-		case <-ctx.Done():
-		case <-c.probeRequests:
-		case <-time.After(probeInterval):
-		}
-	}
-}
-
-// selectLeader asks all members for their status at once. It selects the leader
-// if that answers, else a member that has a leader, and reports whether it found the leader.
-//
-// A leader with a stalled disk still names itself after its successor's election. Only the
-// highest Raft term therefore counts, and one of any majority of the members reports it.
-func (c *Client) selectLeader(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	var mutex sync.Mutex
-	var highestTerm uint64
-	var followerIndexes []int32
-	leaderIndex, answerCount := -1, 0
-	var probes sync.WaitGroup
-	for index, member := range c.members {
-		probes.Go(func() {
-			status, err := etcdserverpb.NewMaintenanceClient(member.ActiveConnection()).Status(ctx, &etcdserverpb.StatusRequest{})
-			if err != nil || status.IsLearner {
-				return
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			if status.RaftTerm > highestTerm {
-				highestTerm, leaderIndex, followerIndexes = status.RaftTerm, -1, nil
-			}
-			switch {
-			case status.RaftTerm < highestTerm || status.Leader == 0:
-			case status.Leader == status.Header.MemberId:
-				leaderIndex = index
-			default:
-				followerIndexes = append(followerIndexes, int32(index))
-			}
-			if answerCount++; leaderIndex >= 0 && answerCount > len(c.members)/2 {
-				cancel()
-			}
-		})
-	}
-	probes.Wait()
-	if leaderIndex >= 0 {
-		c.currentIndex.Store(int32(leaderIndex))
-	} else if len(followerIndexes) > 0 && !slices.Contains(followerIndexes, c.currentIndex.Load()) {
-		c.currentIndex.Store(followerIndexes[0])
-	}
-	return leaderIndex >= 0
+	c.requestProbe()
 }

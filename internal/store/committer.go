@@ -12,16 +12,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/store/commitqueue"
 )
 
 const (
-	// maxGroupOperationCount bounds the time for which one group occupies the
-	// store's single apply thread.
-	maxGroupOperationCount = 1024
-	// maxGroupBytes leaves room for one more large transaction below maxRequestBytes.
-	maxGroupBytes = 1 << 20
-	// maxGroupsInFlight lets a group replicate while the previous ones are applied.
-	maxGroupsInFlight = 4
 	// DefaultGroupInterval limits each gateway to 100 Raft proposals per second
 	// (journal/store-group-commit.md). An idle committer does not wait for it.
 	DefaultGroupInterval = 10 * time.Millisecond
@@ -38,6 +32,8 @@ var (
 	// ErrOutcomeUnknown means that the transaction may be applied, now or later.
 	// Only a later write that invalidates its guards resolves that; a read does not.
 	ErrOutcomeUnknown = errors.New("transaction outcome is unknown")
+
+	errQueueFull = fmt.Errorf("%w: the queue is full", ErrNotSubmitted)
 )
 
 // Transaction is one atomic, guarded write.
@@ -46,6 +42,7 @@ type Transaction struct {
 	// meeting ID. etcd evaluates all guards of a group before any of its writes, so
 	// transactions with equal conflict keys go into successive groups, in order.
 	ConflictKey string
+	Priority    commitqueue.Priority
 	// Guards must all hold for Operations to run.
 	Guards []clientv3.Cmp
 	// Operations must not write one key twice.
@@ -107,17 +104,13 @@ type Committer struct {
 	// outdated value costs one round trip.
 	barrierVersion atomic.Uint64
 
-	mutex sync.Mutex
-	queue []*submission
-	// busyKeys holds the conflict keys of all groups in flight.
-	busyKeys           map[string]struct{}
-	inFlightGroupCount int
-	isClosed           bool
+	mutex    sync.Mutex
+	queue    *commitqueue.Queue[*submission]
+	isClosed bool
 }
 
 type submission struct {
 	Transaction
-	submittedAt  time.Time
 	handleResult func(Result, error)
 }
 
@@ -130,7 +123,9 @@ func NewCommitter(client *Client, options CommitterOptions) *Committer {
 		options.MaxQueueLength = DefaultMaxQueueLength
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	committer := &Committer{client: client, options: options, wakeups: make(chan struct{}, 1), cancel: cancel, busyKeys: map[string]struct{}{}}
+	committer := &Committer{
+		client: client, options: options, wakeups: make(chan struct{}, 1), cancel: cancel, queue: commitqueue.New[*submission](options.MaxQueueLength, client.requestTimeout),
+	}
 	committer.workers.Go(func() { committer.dispatchGroups(ctx) })
 	return committer
 }
@@ -138,8 +133,8 @@ func NewCommitter(client *Client, options CommitterOptions) *Committer {
 // Close fails all unfinished transactions and returns after their callbacks.
 func (c *Committer) Close() {
 	c.mutex.Lock()
-	queue := c.queue
-	c.queue, c.isClosed = nil, true
+	queue := c.queue.TakeAll(clock.ReadBootTime())
+	c.isClosed = true
 	c.mutex.Unlock()
 	c.cancel()
 	c.workers.Wait()
@@ -149,9 +144,10 @@ func (c *Committer) Close() {
 // Submit queues transaction without blocking. If it returns nil, handleResult is
 // called exactly once, on another goroutine, and must not block. Every error,
 // returned or passed to handleResult, wraps ErrNotSubmitted or ErrOutcomeUnknown.
-// A transaction that waits longer than the client's request timeout is not sent.
+// A transaction that waits longer than the client's request timeout, while others are sent, fails.
 func (c *Committer) Submit(transaction Transaction, handleResult func(Result, error)) error {
-	if count, size := transaction.countOperations(), transaction.estimateBytes(); count > MaxTransactionOperationCount || size > maxTransactionBytes {
+	count, size := transaction.countOperations(), transaction.estimateBytes()
+	if count > MaxTransactionOperationCount || size > maxTransactionBytes {
 		return fmt.Errorf("%w: %d operations of %d bytes exceed the limits of %d operations and %d bytes",
 			ErrNotSubmitted, count, size, MaxTransactionOperationCount, maxTransactionBytes)
 	}
@@ -160,12 +156,20 @@ func (c *Committer) Submit(transaction Transaction, handleResult func(Result, er
 	if c.isClosed {
 		return fmt.Errorf("%w: committer is closed", ErrNotSubmitted)
 	}
-	if len(c.queue) >= c.options.MaxQueueLength {
-		return fmt.Errorf("%w: %d transactions are queued", ErrNotSubmitted, len(c.queue))
+	if !c.queue.AddEntry(clock.ReadBootTime(), commitqueue.Entry[*submission]{
+		Value: &submission{transaction, handleResult}, ConflictKey: transaction.ConflictKey, Priority: transaction.Priority, OperationCount: count, ByteCount: size,
+	}) {
+		return errQueueFull
 	}
-	c.queue = append(c.queue, &submission{transaction, time.Now(), handleResult})
 	c.wakeDispatcher()
 	return nil
+}
+
+// RaisePriority gives the queued transactions of conflictKey at least priority.
+func (c *Committer) RaisePriority(conflictKey string, priority commitqueue.Priority) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.queue.RaisePriority(conflictKey, priority)
 }
 
 // Commit submits transaction and waits for its result. If ctx ends first, the
@@ -191,7 +195,7 @@ func (c *Committer) Commit(ctx context.Context, transaction Transaction) (Result
 func (c *Committer) GetQueueLength() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.queue)
+	return c.queue.GetLength()
 }
 
 func (c *Committer) wakeDispatcher() {
@@ -208,14 +212,16 @@ func (c *Committer) dispatchGroups(ctx context.Context) {
 			return
 		case <-c.wakeups:
 		}
-		group, expired, isFull := c.takeGroup()
+		c.mutex.Lock()
+		group, expired := c.queue.TakeGroup(clock.ReadBootTime())
+		c.mutex.Unlock()
 		failAll(expired, fmt.Errorf("%w: queued for more than %v", ErrNotSubmitted, c.client.requestTimeout))
-		if len(group) == 0 {
+		if group == nil {
 			continue
 		}
 		c.workers.Go(func() { c.commitGroup(ctx, group) })
 		switch {
-		case isFull:
+		case group.IsFull:
 			c.wakeDispatcher()
 		case c.options.IsCongested != nil && c.options.IsCongested():
 			clock.Sleep(ctx, congestedGroupInterval)
@@ -225,53 +231,17 @@ func (c *Committer) dispatchGroups(ctx context.Context) {
 	}
 }
 
-// takeGroup removes the next group and the expired transactions from the queue.
-func (c *Committer) takeGroup() (group, expired []*submission, isFull bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.inFlightGroupCount == maxGroupsInFlight {
-		return nil, nil, false
-	}
-	oldestAllowed := time.Now().Add(-c.client.requestTimeout)
-	operationCount, byteCount := 0, 0
-	remaining := c.queue[:0]
-	for _, queued := range c.queue {
-		if queued.submittedAt.Before(oldestAllowed) {
-			expired = append(expired, queued)
-			continue
-		}
-		if _, isBusy := c.busyKeys[queued.ConflictKey]; isFull || isBusy {
-			remaining = append(remaining, queued)
-			continue
-		}
-		c.busyKeys[queued.ConflictKey] = struct{}{}
-		group = append(group, queued)
-		operationCount += max(1, queued.countOperations())
-		byteCount += queued.estimateBytes()
-		isFull = operationCount >= maxGroupOperationCount || byteCount >= maxGroupBytes
-	}
-	clear(c.queue[len(remaining):])
-	c.queue = remaining
-	if len(group) > 0 {
-		c.inFlightGroupCount++
-	}
-	return group, expired, isFull
-}
-
-func (c *Committer) commitGroup(ctx context.Context, group []*submission) {
-	results, err := c.sendGroup(ctx, group)
+func (c *Committer) commitGroup(ctx context.Context, group *commitqueue.Group[*submission]) {
+	results, err := c.sendGroup(ctx, group.Values)
 	if err != nil {
-		failAll(group, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err))
+		failAll(group.Values, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err))
 	}
 	for index, result := range results {
-		group[index].handleResult(result, nil)
+		group.Values[index].handleResult(result, nil)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, member := range group {
-		delete(c.busyKeys, member.ConflictKey)
-	}
-	c.inFlightGroupCount--
+	c.queue.FinishGroup(clock.ReadBootTime(), group)
 	c.wakeDispatcher()
 }
 

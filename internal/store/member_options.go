@@ -10,6 +10,8 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
+
+	"github.com/galewood-learning/galemeet/internal/store/commitqueue"
 )
 
 const (
@@ -124,7 +126,7 @@ func newEtcdConfig(options MemberOptions) (*embed.Config, error) {
 	config.ElectionMs = uint(cmp.Or(options.ElectionTimeout, DefaultElectionTimeout).Milliseconds())
 	config.TickMs = config.ElectionMs / heartbeatsPerElectionTimeout
 	// etcd subtracts a group's operation count from the limit of each nested transaction.
-	config.MaxTxnOps = MaxTransactionOperationCount + maxGroupOperationCount + groupOverheadOperationCount
+	config.MaxTxnOps = MaxTransactionOperationCount + commitqueue.MaxGroupOperationCount + groupOverheadOperationCount
 	config.MaxRequestBytes = maxRequestBytes
 	config.QuotaBackendBytes = -1 // See QuotaBytes.
 	// Package checkpoint decides when to compact the database and to delete log segments.

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
 
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/storetest"
@@ -36,13 +35,7 @@ func TestClientSelectsLeaderOfHighestTerm(t *testing.T) {
 	for _, member := range []*statusServer{
 		{memberID: 1, leaderID: 1, term: 2}, {memberID: 2, leaderID: 3, term: 3, delay: 20 * time.Millisecond}, {memberID: 3, leaderID: 3, term: 3, delay: 40 * time.Millisecond},
 	} {
-		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		server := grpc.NewServer()
-		etcdserverpb.RegisterMaintenanceServer(server, member)
-		go func() { _ = server.Serve(listener) }()
-		t.Cleanup(server.Stop)
-		addresses = append(addresses, listener.Addr().String())
+		addresses = append(addresses, startProbeServer(t, member))
 	}
 	client, err := store.NewClient(store.ClientOptions{Addresses: addresses})
 	require.NoError(t, err)

@@ -36,6 +36,9 @@ func (m *Meeting) submitRequest(client *Client, message *Message) {
 }
 
 func (m *Meeting) beginCommit() {
+	if priority, isRaised := m.roster.TakeRaisedPriority(); isRaised {
+		m.services.Rosters.RaisePriority(m.id, priority)
+	}
 	commit := m.roster.BeginCommit(m.services.System.ReadWallClock())
 	if commit == nil {
 		return

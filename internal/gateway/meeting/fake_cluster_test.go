@@ -21,6 +21,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
 	"github.com/galewood-learning/galemeet/internal/roster/rostertest"
+	"github.com/galewood-learning/galemeet/internal/store/commitqueue"
 	"github.com/galewood-learning/galemeet/internal/system"
 )
 
@@ -58,6 +59,8 @@ type fakeCluster struct {
 	extensionCount, endCount       int
 	suspects                       []uint64
 	pendingJoinCount, maxJoinCount int
+	// priorities has that of each commit, and each raise.
+	priorities []commitqueue.Priority
 }
 
 type transportKey struct{ memberIndex, transportID uint32 }
@@ -167,7 +170,12 @@ func (c *fakeCluster) Load(_ string, ownerEpoch uint64, handleResult func(roster
 	})
 }
 
-func (c *fakeCluster) Commit(_ string, ownerEpoch uint64, commit *roster.Commit, handleResult func(roster.CommitStatus, uint64)) {
+func (c *fakeCluster) RaisePriority(_ string, priority commitqueue.Priority) {
+	c.update(func() { c.priorities = append(c.priorities, priority) })
+}
+
+func (c *fakeCluster) Commit(meetingID string, ownerEpoch uint64, commit *roster.Commit, handleResult func(roster.CommitStatus, uint64)) {
+	c.RaisePriority(meetingID, commit.Priority)
 	time.AfterFunc(commitLatency, func() {
 		status, version := roster.StatusUnknown, uint64(0)
 		c.update(func() {

@@ -12,6 +12,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
 	"github.com/galewood-learning/galemeet/internal/panics"
 	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/store/commitqueue"
 	"github.com/galewood-learning/galemeet/internal/system"
 )
 
@@ -46,6 +47,7 @@ type Services struct {
 type RosterStore interface {
 	Load(meetingID string, ownerEpoch uint64, handleResult func(roster.State, error))
 	Commit(meetingID string, ownerEpoch uint64, commit *roster.Commit, handleResult func(roster.CommitStatus, uint64))
+	RaisePriority(meetingID string, priority commitqueue.Priority)
 }
 
 // ForwarderPool is implemented by forwarderlink.Pool.

@@ -85,6 +85,9 @@ func (l *Leader) TakeEffects() Effects {
 	return effects
 }
 
+// TakeWork returns the placement work of all calls since the last TakeWork.
+func (l *Leader) TakeWork() placement.Work { return l.fleet.TakeWork() }
+
 // CompleteWrite reports that write was committed at version.
 func (l *Leader) CompleteWrite(now time.Duration, write Write, version uint64) {
 	l.pendingWriteCount--

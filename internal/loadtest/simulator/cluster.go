@@ -47,6 +47,8 @@ type Options struct {
 	Policy placement.Policy
 	// CPUFactor multiplies the CPU time of a forwarder's work, so that fewer viewers fill it.
 	CPUFactor float64
+	// ControlFactor multiplies the time that the global leader and the store take in flow mode.
+	ControlFactor float64
 	// MeanStall is the mean duration of an event loop's stalls, of which it has about one per second.
 	MeanStall time.Duration
 	// HasFixedStalls makes each stall last exactly MeanStall, and lets the loop run for 2 to 4 s between two.
@@ -61,7 +63,7 @@ type Options struct {
 
 func (o *Options) applyDefaults() {
 	o.Scale, o.FleetScale, o.CPUFactor = cmp.Or(o.Scale, 1), cmp.Or(o.FleetScale, 1), cmp.Or(o.CPUFactor, 1)
-	o.Policy = cmp.Or(o.Policy, config.NewCluster().Placement.Policy)
+	o.Policy, o.ControlFactor = cmp.Or(o.Policy, config.NewCluster().Placement.Policy), cmp.Or(o.ControlFactor, 1)
 }
 
 // cluster is the state of one run. The embedded process is the world outside the nodes, which no fault affects.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"time"
 
 	"google.golang.org/grpc"
@@ -13,12 +14,17 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
 	"github.com/galewood-learning/galemeet/internal/ordered"
+	"github.com/galewood-learning/galemeet/internal/store/commitqueue"
 )
 
 const (
 	// leaderLatency is the one-way delay between a node and the global leader.
 	leaderLatency    = 10 * time.Millisecond
 	electionDuration = 800 * time.Millisecond
+	// These follow the committer of a term.
+	leaderGroupInterval, leaderWriteTimeout = 2 * time.Millisecond, 5 * time.Second
+	// operationsPerWrite is the number of guards of a leader's write.
+	operationsPerWrite = 2
 )
 
 var errNoLeader = errors.New("no global controller is the leader")
@@ -35,21 +41,13 @@ type controlPlane struct {
 	// openCalls fail if the term ends before their reply.
 	openCalls  map[uint64]core.Reply
 	lastCallID uint64
-	timing     leaderTiming
-}
-
-// leaderTiming is the real time that the leader has computed. It is not charged to the virtual clock.
-type leaderTiming struct {
-	second                                                   time.Duration
-	secondTotal, busiestSecond, longestCall, longestTakeover time.Duration
-}
-
-func (t *leaderTiming) addCall(now, elapsed time.Duration) {
-	if second := now.Truncate(time.Second); second != t.second {
-		t.second, t.secondTotal = second, 0
-	}
-	t.secondTotal += elapsed
-	t.busiestSecond, t.longestCall = max(t.busiestSecond, t.secondTotal), max(t.longestCall, elapsed)
+	// committer belongs to the current term. lastBatchID numbers its transactions.
+	committer   *committer
+	lastBatchID int
+	// thread delays the leader's effects by its modelled work. realTiming and realTakeover are what it really computed.
+	thread       serialThread
+	realTiming   callTiming
+	realTakeover time.Duration
 }
 
 func newControlPlane(c *cluster) *controlPlane {
@@ -65,7 +63,8 @@ func (p *controlPlane) electLeader() {
 		Nodes: slices.Collect(maps.Values(p.store.nodes)), Assignments: slices.Collect(maps.Values(p.store.assignments)),
 		Attendance: p.store.attendance, Overflow: maps.Clone(p.store.overflow),
 	})
-	p.timing.longestTakeover = max(p.timing.longestTakeover, time.Since(startTime))
+	p.realTakeover, p.committer = max(p.realTakeover, time.Since(startTime)), p.store.newCommitter(p.Process, leaderGroupInterval, leaderWriteTimeout)
+	p.chargeLeader(time.Duration(len(p.store.assignments))*restoredMeetingCost, p.leader.TakeWork())
 	p.updateLeader(func(now time.Duration, leader *core.Leader) {
 		leader.SetUnavailable(maps.Clone(p.fenced))
 		leader.SetSilent(maps.Clone(p.silent))
@@ -101,9 +100,10 @@ func (p *controlPlane) updateLeader(change func(now time.Duration, leader *core.
 	startTime := time.Now()
 	change(p.ReadClock(), leader)
 	effects := leader.TakeEffects()
-	p.timing.addCall(p.GetTime(), time.Since(startTime))
-	if writes := effects.Writes; len(writes) > 0 {
-		p.continueTerm(commitLatency, func(now time.Duration, leader *core.Leader) { p.commitWrites(now, leader, writes) })
+	p.realTiming.addCall(p.GetTime(), time.Since(startTime))
+	p.chargeLeader(leaderCallCost+time.Duration(len(effects.Writes))*leaderWriteCost, leader.TakeWork())
+	for writes := range slices.Chunk(effects.Writes, commitqueue.MaxGroupOperationCount/operationsPerWrite) {
+		p.runAfterLeaderWork(func() { p.submitWrites(leader, writes) })
 	}
 	for _, notification := range effects.Notifications {
 		p.notifyGateway(notification.GatewayIncarnation, notification.Assignment)
@@ -132,6 +132,29 @@ func (p *controlPlane) continueTerm(delay time.Duration, change func(time.Durati
 	})
 }
 
+// runAfterLeaderWork calls run once the leader has done the work that was charged so far.
+func (p *controlPlane) runAfterLeaderWork(run func()) {
+	if delay := p.thread.getDelay(p.GetTime()); delay > 0 {
+		p.Schedule(delay, run)
+	} else {
+		run()
+	}
+}
+
+// submitWrites commits writes unless the term of leader ends first. A refusal ends it.
+func (p *controlPlane) submitWrites(leader *core.Leader, writes []core.Write) {
+	p.lastBatchID++
+	p.committer.submitTransaction(strconv.Itoa(p.lastBatchID), commitqueue.PriorityControl, operationsPerWrite*len(writes), func(isSubmitted bool) {
+		switch {
+		case p.leader != leader:
+		case isSubmitted:
+			p.updateLeader(func(now time.Duration, leader *core.Leader) { p.commitWrites(now, leader, writes) })
+		default:
+			p.endTerm(0)
+		}
+	})
+}
+
 func (p *controlPlane) commitWrites(now time.Duration, leader *core.Leader, writes []core.Write) {
 	version := p.store.advanceVersion()
 	p.counters.writeCount += len(writes)
@@ -143,7 +166,7 @@ func (p *controlPlane) commitWrites(now time.Duration, leader *core.Leader, writ
 
 func (p *controlPlane) notifyGateway(incarnation uint64, assignment *clusterpb.Assignment) {
 	if n := p.nodes[incarnation]; n != nil {
-		n.Post(leaderLatency, func() { n.gateway.applyAssignment(assignment) })
+		n.Post(leaderLatency+p.thread.getDelay(p.GetTime()), func() { n.gateway.applyAssignment(assignment) })
 	}
 }
 
@@ -186,7 +209,7 @@ func (p *controlPlane) sendRequest(caller *node, call func(time.Duration, *core.
 		id := p.lastCallID
 		reply := func(response *clusterpb.AssignmentResponse, err error) {
 			delete(p.openCalls, id)
-			caller.Post(leaderLatency, func() { handleReply(response, err) })
+			caller.Post(leaderLatency+p.thread.getDelay(p.GetTime()), func() { handleReply(response, err) })
 		}
 		if p.leader == nil {
 			reply(nil, errNoLeader)

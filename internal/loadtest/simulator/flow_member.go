@@ -172,6 +172,7 @@ func (m *member) recordAdmission() {
 	delay := r.GetTime() - s.start
 	m.isJoined, s.wasAdmitted = true, delay <= generator.JoinGracePeriod
 	s.meeting.hasAdmittedHost = s.meeting.hasAdmittedHost || s.isHost && s.wasAdmitted
+	r.addLatency("join", delay)
 	r.memberCount++
 	r.admissionCount++
 	r.peakMemberCount, r.longestJoin = max(r.peakMemberCount, r.memberCount), max(r.longestJoin, delay)

@@ -13,7 +13,7 @@ const smallMeetingSize = 40
 
 // computeMetrics uses the bench's metric names where the meaning is the same.
 func (r *flowRun) computeMetrics() map[string]float64 {
-	counted, timing := &r.counters, &r.control.timing
+	counted, timing := &r.counters, &r.control.realTiming
 	metrics := map[string]float64{
 		"safety_violation_count": float64(counted.violationCount), "session_count": float64(len(r.workload.sessions)),
 		"peak_member_count": float64(r.peakMemberCount), "longest_admission_ms": score.ConvertToMilliseconds(r.longestJoin),
@@ -21,8 +21,12 @@ func (r *flowRun) computeMetrics() map[string]float64 {
 		"assignment_write_count": float64(counted.writeCount), "origin_zone_share": divideCounts(r.originZoneAdmissionCount, r.admissionCount),
 		"overloaded_forwarder_count": float64(counted.overloadedForwarderCount), "full_forwarder_count": float64(counted.fullForwarderCount),
 		"overflow_start_count": float64(counted.overflowStartCount), "overflow_stop_count": float64(counted.overflowStopCount),
-		"first_overflow_start_s": counted.firstOverflowStartTime.Seconds(), "leader_takeover_ms": score.ConvertToMilliseconds(timing.longestTakeover),
+		"first_overflow_start_s": counted.firstOverflowStartTime.Seconds(), "leader_takeover_ms": score.ConvertToMilliseconds(r.control.realTakeover),
 		"leader_busiest_second_ms": score.ConvertToMilliseconds(timing.busiestSecond), "leader_longest_call_ms": score.ConvertToMilliseconds(timing.longestCall),
+	}
+	for name, thread := range map[string]*serialThread{"leader": &r.control.thread, "store": &r.store.thread} {
+		metrics["charged_"+name+"_busiest_second_ms"] = score.ConvertToMilliseconds(thread.timing.busiestSecond)
+		metrics["charged_"+name+"_delay_ms"] = score.ConvertToMilliseconds(thread.longestDelay)
 	}
 	for _, sample := range r.samples {
 		metrics["peak_forwarder_utilization"] = max(metrics["peak_forwarder_utilization"], sample.PeakUtilization)

@@ -12,6 +12,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/loadtest/virtual"
 	"github.com/galewood-learning/galemeet/internal/membership"
 	"github.com/galewood-learning/galemeet/internal/roster"
+	productionstore "github.com/galewood-learning/galemeet/internal/store"
 )
 
 const (
@@ -50,8 +51,9 @@ func startGateway(n *node) {
 		heartbeatInterval = flowHeartbeatInterval
 	}
 	g.services = meeting.Services{
-		GatewayName: n.name, RosterOptions: roster.Options{MemberTimeout: c.config.Gateway.MemberTimeout}, Rosters: c.store, ChatBudget: meeting.NewChatBudget(),
-		Leader: leaderClient{caller: n}, Cluster: g, Observer: g, Logger: slog.New(slog.DiscardHandler),
+		GatewayName: n.name, RosterOptions: roster.Options{MemberTimeout: c.config.Gateway.MemberTimeout}, ChatBudget: meeting.NewChatBudget(),
+		Rosters: c.store.newCommitter(n.Process, productionstore.DefaultGroupInterval, productionstore.DefaultRequestTimeout),
+		Leader:  leaderClient{caller: n}, Cluster: g, Observer: g, Logger: slog.New(slog.DiscardHandler),
 		PromptMessages: meeting.NewPromptMessageLimiter(), GetHeartbeatInterval: func() time.Duration { return heartbeatInterval },
 	}
 	n.Repeat(membership.LoadReportInterval, func() {

@@ -19,7 +19,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/roster/rostertest"
 )
 
-// commitLatency is the time from a write's request to its answer.
+// commitLatency is the time from a write's request to its answer, without the store's own work.
 const commitLatency = 25 * time.Millisecond
 
 var errStoreUnavailable = errors.New("the store has no leader")
@@ -28,6 +28,7 @@ var errStoreUnavailable = errors.New("the store has no leader")
 type store struct {
 	cluster     *cluster
 	version     uint64
+	thread      serialThread
 	nodes       map[uint64]*clusterpb.Node
 	assignments map[string]*clusterpb.Assignment
 	rosters     map[string]*rostertest.Store
@@ -112,42 +113,31 @@ func hasForwarder(assignment *clusterpb.Assignment, incarnation uint64) bool {
 	return false
 }
 
-// Load implements meeting.RosterStore.
-func (s *store) Load(meetingID string, ownerEpoch uint64, handleResult func(roster.State, error)) {
-	s.cluster.Schedule(commitLatency, func() {
-		switch {
-		case s.cluster.control.leader == nil:
-			handleResult(roster.State{}, errStoreUnavailable)
-		case s.assignments[meetingID].GetOwnerEpoch() != ownerEpoch:
-			handleResult(roster.State{}, rosterstore.ErrOwnerChanged)
-		default:
-			state, _ := s.rosters[meetingID].ReadState()
-			handleResult(state, nil)
-		}
-	})
+func (s *store) isAvailable() bool { return s.cluster.control.leader != nil }
+
+func (s *store) loadRoster(meetingID string, ownerEpoch uint64) (roster.State, error) {
+	if s.assignments[meetingID].GetOwnerEpoch() != ownerEpoch {
+		return roster.State{}, rosterstore.ErrOwnerChanged
+	}
+	state, _ := s.rosters[meetingID].ReadState()
+	return state, nil
 }
 
-// Commit implements meeting.RosterStore.
-func (s *store) Commit(meetingID string, ownerEpoch uint64, commit *roster.Commit, handleResult func(roster.CommitStatus, uint64)) {
-	s.cluster.Schedule(commitLatency, func() {
-		switch stored := s.rosters[meetingID]; {
-		case s.cluster.control.leader == nil:
-			handleResult(roster.StatusNotSubmitted, 0)
-		case stored == nil:
-			handleResult(roster.StatusOwnerChanged, 0)
-		default:
-			stored.SetVersion(s.advanceVersion())
-			status, version := stored.Apply(ownerEpoch, commit)
-			if version == s.version {
-				s.recordRoster(meetingID, history.StoredRoster{Version: version}, commit.Participants)
-				if commit.Chat != nil && s.cluster.hasMedia {
-					s.writeRecord(meetingID, history.NewStoredChat(s.cluster.GetTime(), version, commit.Chat.Messages))
-				}
-				s.storeMemberCount(meetingID, commit.MemberCount)
-			}
-			handleResult(status, version)
+func (s *store) commitRoster(meetingID string, ownerEpoch uint64, commit *roster.Commit) (roster.CommitStatus, uint64) {
+	stored := s.rosters[meetingID]
+	if stored == nil {
+		return roster.StatusOwnerChanged, 0
+	}
+	stored.SetVersion(s.advanceVersion())
+	status, version := stored.Apply(ownerEpoch, commit)
+	if version == s.version {
+		s.recordRoster(meetingID, history.StoredRoster{Version: version}, commit.Participants)
+		if commit.Chat != nil {
+			s.writeRecord(meetingID, history.NewStoredChat(s.cluster.GetTime(), version, commit.Chat.Messages))
 		}
-	})
+		s.storeMemberCount(meetingID, commit.MemberCount)
+	}
+	return status, version
 }
 
 // hasRequest reports whether the store has applied request, the latest of its kind from participantID, by version.

@@ -30,6 +30,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/store"
+	"github.com/galewood-learning/galemeet/internal/store/commitqueue"
 )
 
 // Suffixes of the keys below store.GetRosterPrefix.
@@ -155,6 +156,7 @@ func (s *Store) Commit(meetingID string, ownerEpoch uint64, commit *roster.Commi
 	versionKey := store.GetMemberCountKey(meetingID)
 	s.submit(store.Transaction{
 		ConflictKey: meetingID,
+		Priority:    commit.Priority,
 		// The owner guards already compare the generation.
 		Guards:            append(store.GuardOwner(meetingID, ownerEpoch), store.GuardVersion(versionKey, commit.ExpectedVersion)[0]),
 		Operations:        operations,
@@ -164,6 +166,11 @@ func (s *Store) Commit(meetingID string, ownerEpoch uint64, commit *roster.Commi
 	}, func(result store.Result, err error) {
 		handleResult(interpretResult(ownerEpoch, commit, result, err))
 	})
+}
+
+// RaisePriority gives the meeting's commit at least priority, if it is still queued.
+func (s *Store) RaisePriority(meetingID string, priority commitqueue.Priority) {
+	s.committer.RaisePriority(meetingID, priority)
 }
 
 // getVerifiedVersion returns a version at which the guards of commit held, or zero if the store must evaluate them.
