@@ -88,6 +88,6 @@ func (c *Checker) addThroughputMetrics(summary *score.Summary) {
 	surge, lowestRate := c.scorer.Plan.Scenario.Churn.Surge, peakCommitRate
 	for second := int(surge.Min/time.Second) + 1; second+rateWindowSeconds <= int(surge.Max/time.Second); second++ {
 		lowestRate = min(lowestRate, c.commitCounts.computeRate(second))
-		summary.Metrics["surge_commit_rate_share"] = lowestRate / peakCommitRate
+		summary.Metrics["surge_commits_per_s"], summary.Metrics["surge_commit_rate_share"] = lowestRate, lowestRate/peakCommitRate
 	}
 }

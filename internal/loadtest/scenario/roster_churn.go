@@ -25,7 +25,7 @@ type RosterChurn struct {
 // The metrics of RosterChurn.
 var (
 	rosterDistributions = []string{"change_acknowledgement", "moderation_acknowledgement", "chat_acknowledgement", "post_surge_acknowledgement"}
-	rosterMetrics       = []string{"roster_change_count", "roster_changes_per_s", "roster_commits_per_s", "surge_commit_rate_share"}
+	rosterMetrics       = []string{"roster_change_count", "roster_changes_per_s", "roster_commits_per_s", "surge_commits_per_s", "surge_commit_rate_share"}
 )
 
 var changeAfterJoinDelay = DurationRange{2 * time.Second, minSessionDuration}
