@@ -92,7 +92,7 @@ func (s *Selector) ObservePacket(now time.Duration, sourceID uint32, level uint8
 	for index := range s.talkers {
 		s.talkers[index].applyDecay(now)
 	}
-	s.updateDominant()
+	s.updateDominant(now)
 	return s.updateLoudest(now)
 }
 
@@ -122,7 +122,7 @@ func (s *Selector) addSound(now time.Duration, sourceID uint32, level uint8, isT
 	}
 }
 
-func (s *Selector) updateDominant() {
+func (s *Selector) updateDominant(now time.Duration) {
 	var best, incumbent talker
 	var secondScore float64
 	for _, current := range s.talkers {
@@ -134,7 +134,7 @@ func (s *Selector) updateDominant() {
 			incumbent = current
 		}
 	}
-	isSustained := best.speechDuration >= minSpeechDuration
+	isSustained := best.speechDuration >= minSpeechDuration && now <= best.speechEndTime
 	if isSustained && best.score > dominantScore && (best.score > incumbentScoreFactor*incumbent.score || best.power > dominantPowerFactor*incumbent.power) {
 		s.Dominant = best.sourceID
 	}

@@ -95,3 +95,11 @@ func TestShortNoiseDuringPauseDoesNotReplaceDominantSpeaker(t *testing.T) {
 		require.Equal(t, uint32(1), meeting.Dominant)
 	}
 }
+
+func TestNoiseOfEarlierSpeakerDoesNotBecomeDominantInAPause(t *testing.T) {
+	var meeting conversation
+	meeting.sendAudio(time.Second, 20, 0)
+	meeting.sendAudio(3*time.Second, 55, 20)
+	meeting.sendAudio(3*time.Second, 55, 0)
+	require.Equal(t, uint32(2), meeting.Dominant)
+}
