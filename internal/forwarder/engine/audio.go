@@ -130,12 +130,14 @@ func (s *slot) sendAudioRepair(sequence uint16) {
 	if !session.canSend() || session.bandwidth.controller.HasLongQueue() || !s.cursor.ReadAudioRepair(sequence, &packet.output, &packet.joinedAudio, session.opusPayloadType) {
 		return
 	}
-	if loop.now-packet.output.Packet.ArrivalTime > lateAudioRepairAge && session.config.Parameters.RedPayloadType != 0 {
+	sentBytes := int(s.cursor.GetAudioRecord(packet.output.Index).DatagramBytes)
+	// A packet that was never sent was lost on the publisher's uplink, which says nothing about the viewer's link.
+	if sentBytes > 0 && loop.now-packet.output.Packet.ArrivalTime > lateAudioRepairAge && session.config.Parameters.RedPayloadType != 0 {
 		session.redundancyEndTime = loop.now + redundancyDuration
 	}
 	packet.slot = s
 	builder.sizes[0] = burst.Packet{Bytes: rtpOverheadBytes + len(packet.output.Packet.Payload), Lane: s.index, Short: true}
-	datagramBytes := max(int(s.cursor.GetAudioRecord(packet.output.Index).DatagramBytes), builder.sizes[0].Bytes)
+	datagramBytes := max(sentBytes, builder.sizes[0].Bytes)
 	datagram := builder.appendDatagram(loop.reserveMessage(datagramBytes), 0, datagramBytes)
 	session.meeting.clientBytes += uint64(loop.commitMessage(datagram, session.address, datagramBytes, 1))
 	loop.counters.Retransmissions++
