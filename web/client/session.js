@@ -431,6 +431,7 @@ export class MeetingSession extends EventTarget {
     this.#media.handleMessage(message);
     this.lobby = message.lobby ?? this.lobby;
     this.timetable = message.timetable ?? (message.joined ? {} : this.timetable);
+    if (message.timetable) delete this.#options.lessonID;
     if (message.bans) this.bans = message.bans.participants ?? [];
     if (message.joined || message.enforcement) this.#isEnforcing = message.enforcement?.pending ?? false;
     if (!this.#participantID && this.#isHandRaised && this.#lessonID === message.joined?.lesson_id) {
