@@ -14,4 +14,4 @@
 
 **Fix.** Each scheduled lesson has its own roster, so no ban is copied (explicit-lessons.md).
 
-**Test.** `TestConsecutiveLessonsShareNothing`, on real processes.
+**Tests.** `TestShortPeriodInheritsNoBanAfterEarlyEnd` has both cases. `TestConsecutiveLessonsShareNothing` runs on real processes.

@@ -20,9 +20,9 @@ A resume names its lesson. One that does not, as the earlier protocol allowed, g
 
 `end` resets a scheduled lesson and keeps its ID. A final `end` would lock a class out after one wrong click, and a new ID would invalidate the tokens that name it.
 
-**Given up.** Members no longer pass into the next lesson at its start; the page offers it. A schedule that is added during an unscheduled lesson is another lesson. With a token that names no lesson, somebody who opens the link again in the last 5 minutes reaches the next lesson, and the page offers the previous one. The migration drops the bans that held only until the next lesson's start, at most 15 minutes.
+**Given up.** Members no longer pass into the next lesson at its start; the page offers it. With a token that names no lesson, somebody who opens the link again in the last 5 minutes reaches the next lesson, and the page offers the previous one.
 
-Letting such a schedule adopt the running lesson was rejected: that lesson would have two IDs, and a time window would again have to tell it from the next period.
+Letting an added schedule adopt a running unscheduled lesson was first rejected, because that lesson would have two IDs. lesson-model.md has the design that avoids this.
 
 ## Cost of a join
 

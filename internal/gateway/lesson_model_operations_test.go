@@ -166,6 +166,11 @@ func (r *modelRun) runRandomOperation() {
 	member := drawMatch(r, r.sessions, func(s *pairedSession) bool { return s.status == "joined" })
 	teacher := drawMatch(r, r.sessions, func(s *pairedSession) bool { return s.isTeacher })
 	switch {
+	case len(r.plannedOperations) > 0:
+		r.plannedOperations[0]()
+		r.plannedOperations = r.plannedOperations[1:]
+	case teacher != nil && r.drawPercent(4):
+		r.planDelayedAdmitAll(teacher)
 	case r.drawPercent(r.schedulePercent):
 		r.changeRandomSchedule()
 	case teacher != nil && r.drawPercent(20):
@@ -180,6 +185,27 @@ func (r *modelRun) runRandomOperation() {
 		r.leaveLesson(drawElement(r, r.sessions))
 	default:
 		r.startRandomSession()
+	}
+}
+
+// planDelayedAdmitAll changes the lobby between its reading and admit_all, which independent operations rarely do.
+func (r *modelRun) planDelayedAdmitAll(teacher *pairedSession) {
+	guardOperation := func(operation func()) func() {
+		return func() {
+			if teacher.isActive() {
+				operation()
+			}
+		}
+	}
+	leaveLobby := func() {
+		if s := drawMatch(r, r.sessions, func(s *pairedSession) bool { return s.status == "waiting" && s.lesson == teacher.lesson }); s != nil {
+			r.leaveLesson(s)
+		}
+	}
+	r.plannedOperations = []func(){
+		guardOperation(func() { r.sendAction(teacher, "enable_lobby", "") }), r.startRandomSession, r.startRandomSession,
+		guardOperation(func() { r.readLobby(teacher) }), leaveLobby, r.startRandomSession,
+		guardOperation(func() { r.sendAction(teacher, "admit_all", "") }), r.startRandomSession,
 	}
 }
 

@@ -41,7 +41,7 @@ func TestShortPeriodInheritsNoBanAfterEarlyEnd(t *testing.T) {
 	}
 }
 
-func TestLongLessonKeepsItsBansThroughBreak(t *testing.T) {
+func TestLongLessonKeepsItsBansForTenEmptyMinutesThroughTakeovers(t *testing.T) {
 	runWithModel(t, 0, func(r *modelRun) {
 		r.addLessonAfter(-115 * time.Minute)
 		teacher := r.requireJoin("t1", "joined")
@@ -49,6 +49,10 @@ func TestLongLessonKeepsItsBansThroughBreak(t *testing.T) {
 		r.advanceAndCompare(10 * time.Minute)
 		r.leaveLesson(teacher)
 		r.advanceAndCompare(5 * time.Minute)
+		for index := range r.cluster.gateways {
+			r.cluster.update(func() { r.cluster.restartGateway(index) })
+			r.advanceAndCompare(4 * time.Second)
+		}
 		r.requireJoin("s1", "banned")
 		r.advanceAndCompare(6 * time.Minute)
 		r.requireJoin("s1", "joined")

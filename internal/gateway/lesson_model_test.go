@@ -60,6 +60,8 @@ type modelRun struct {
 	hasFault  bool
 	// schedulePercent is the share of the portal's operations.
 	schedulePercent int
+	// plannedOperations precede further random ones.
+	plannedOperations []func()
 }
 
 type pairedSession struct {
@@ -168,7 +170,8 @@ func listSortedIDs(participants []signaling.LobbyParticipant) (participantIDs []
 // findLessonLabel returns the label of the schedule with lessonID, else of the unscheduled lesson that began at that time.
 func (r *modelRun) findLessonLabel(lessonID int64) (label string) {
 	for _, beginning := range r.model.beginnings {
-		if latency := time.UnixMilli(lessonID).Sub(beginning.time); latency >= 0 && latency < 10*time.Second {
+		// The model notices a timeout up to a second late.
+		if latency := time.UnixMilli(lessonID).Sub(beginning.time); latency > -time.Second && latency < 10*time.Second {
 			label = beginning.label
 		}
 	}

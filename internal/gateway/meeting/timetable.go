@@ -162,6 +162,10 @@ func (m *Meeting) redirectClient(client *Client) {
 // The global leader sends every unknown ID to the meeting's unscheduled use.
 func (m *Meeting) isMisrouted(client *Client) bool {
 	join := client.join.Join
+	if participant := m.roster.FindParticipant(client.origin.ParticipantID); participant != nil && participant.LobbyEntry.SessionID == join.SessionID {
+		// The join has waited here, and must learn of a removal or an end.
+		return false
+	}
 	return m.getScheduledID() == 0 && client.claims.LessonID == 0 &&
 		!slices.Contains([]int64{0, join.LessonID, m.roster.GetLesson().ID}, join.RequestedLessonID) && !m.isOpen()
 }
