@@ -10,6 +10,8 @@ const LIMIT_KBPS = 3000;
 const ANNOUNCED_KBPS = 2400;
 const REACTION_MS = 4000;
 const MEASUREMENT_MS = 6000;
+const SAMPLE_MS = 500;
+const FRAME_RATE = 10;
 
 // Runs in the publisher's page, as a client would that sets its own rates.
 function raiseCameraRates() {
@@ -18,6 +20,46 @@ function raiseCameraRates() {
     for (const encoding of parameters.encodings) encoding.maxBitrate = 8_000_000;
     if (parameters.encodings[0].scalabilityMode) parameters.encodings[0].scalabilityMode = 'L1T1';
     return setParameters.call(this, parameters);
+  };
+}
+
+// Runs in the publisher's page. Its camera skips pictures on a loaded machine, so rates are relative to pictureCount.
+function startCamera(frameRate) {
+  const { drawClock } = fixture;
+  fixture.pictureCount = 0;
+  fixture.drawClock = (canvas) => {
+    fixture.pictureCount++;
+    drawClock(canvas);
+  };
+  fixture.camera = fixture.createCamera(1280, 720, frameRate, 1000);
+}
+
+function readProgress(publisher) {
+  return publisher.evaluate(async () => {
+    const videos = await fixture.listStatistics('teacher', 'outbound-rtp', 'video');
+    return { bitCount: videos.reduce((sum, video) => sum + 8 * video.bytesSent, 0), pictureCount: fixture.pictureCount, timeMs: performance.now() };
+  });
+}
+
+// Samples the publisher's rate without gaps. The returned function completes the current sample, and gives the results.
+async function startSampling(publisher) {
+  let [isRunning, previous] = [true, await readProgress(publisher)];
+  const sampleRates = async () => {
+    let [excessMs, peakKbps] = [0, 0];
+    while (isRunning) {
+      await sleep(SAMPLE_MS);
+      const current = await readProgress(publisher);
+      const [bitCount, pictureCount, durationMs] = ['bitCount', 'pictureCount', 'timeMs'].map((name) => current[name] - previous[name]);
+      if (bitCount / durationMs > LIMIT_KBPS) excessMs += SAMPLE_MS;
+      if (pictureCount > 0) peakKbps = Math.max(peakKbps, Math.round((bitCount * FRAME_RATE) / pictureCount / 1000));
+      previous = current;
+    }
+    return { excessMs, peakKbps };
+  };
+  const results = sampleRates();
+  return () => {
+    isRunning = false;
+    return results;
   };
 }
 
@@ -41,7 +83,9 @@ test('a publisher above the rate limit follows REMB, and stays visible', async (
     const [publisher, viewer] = [await openClientPage(browsers[name], site, (page) => page.evaluateOnNewDocument(raiseCameraRates)), await openClientPage(browsers.Chromium, site)];
     context.after(() => Promise.all([publisher.close(), viewer.close()]));
     await callFixture(publisher, 'allowAutoplay');
-    await publisher.evaluate((token) => fixture.join('teacher', token, { camera: fixture.createCamera(1280, 720, 10, 1000) }), site.createToken({ meeting: name, id: 'teacher' }));
+    await publisher.evaluate(startCamera, FRAME_RATE);
+    await publisher.evaluate((token) => fixture.join('teacher', token, { camera: fixture.camera }), site.createToken({ meeting: name, id: 'teacher' }));
+    const stopSampling = await startSampling(publisher);
     await callFixture(viewer, 'join', 'viewer', site.createToken({ meeting: name, id: 'viewer' }));
     const initialRateLimitCount = await countRateLimits();
     await callFixture(viewer, 'watch', 'viewer', ['teacher', 2]);
@@ -50,23 +94,20 @@ test('a publisher above the rate limit follows REMB, and stays visible', async (
       await sleep(durationMs);
       return Math.round((8 * (await getSent()).bytesSent) / (performance.now() - startTime));
     };
-    let [excessMs, peakKbps] = [0, 0];
-    await waitUntil('the forwarder announces the limit', async () => {
-      const kbps = await measureSentKbps(500);
-      if (kbps > LIMIT_KBPS) excessMs += 500;
-      peakKbps = Math.max(peakKbps, kbps);
-      return (await countRateLimits()) > initialRateLimitCount;
-    });
+    await waitUntil('the forwarder announces the limit', async () => (await countRateLimits()) > initialRateLimitCount || sleep(SAMPLE_MS));
+    const { excessMs, peakKbps } = await stopSampling();
     assert.ok(excessMs <= REACTION_MS, `excessMs is ${excessMs}`);
     assert.ok(peakKbps > 0.75 * ANNOUNCED_KBPS, `peakKbps is ${peakKbps}`);
     context.diagnostic(`a peak of ${peakKbps} kbps, and ${excessMs} ms above the limit before REMB`);
     await sleep(REACTION_MS - excessMs);
     const getReceived = await startCounting(viewer, 'viewer', 'inbound-rtp', 'video');
+    const initial = await readProgress(publisher);
     const [sentKbps, maxEstimateKbps] = await Promise.all([measureSentKbps(MEASUREMENT_MS), measureMaxEstimateKbps(publisher)]);
+    const pictureCount = (await readProgress(publisher)).pictureCount - initial.pictureCount;
     const { framesDecoded } = await getReceived();
-    context.diagnostic(`${sentKbps} kbps, and ${framesDecoded} pictures at the viewer`);
+    context.diagnostic(`${sentKbps} kbps, and ${framesDecoded} of ${pictureCount} pictures at the viewer`);
     assert.ok(maxEstimateKbps <= ANNOUNCED_KBPS, `maxEstimateKbps is ${maxEstimateKbps}`);
     assert.ok(sentKbps < 1.1 * ANNOUNCED_KBPS, `sentKbps is ${sentKbps}`);
-    assert.ok(framesDecoded > MEASUREMENT_MS / 200, `framesDecoded is ${framesDecoded}`);
+    assert.ok(framesDecoded > pictureCount / 2, `framesDecoded is ${framesDecoded} of ${pictureCount}`);
   });
 });
