@@ -72,7 +72,7 @@ func newFullFleet(t *testing.T) *Fleet {
 func TestRestartedForwarderTakesRunningMeetingsFirst(t *testing.T) {
 	fleet := newFullFleet(t)
 	require.Equal(t, budget.Reserve{BaseShare: 1.0 / 3}, fleet.UpdateReserve())
-	require.Len(t, fleet.RemoveForwarders([]uint64{1}), 5)
+	require.Len(t, removeForwarders(fleet, []uint64{1}), 5)
 	require.Equal(t, budget.Reserve{BaseShare: 1.0 / 3, ExtraShare: -1}, fleet.UpdateReserve(), "the members of the failed forwarder come first")
 	fleet.AdvanceClock(fleet.now + sustainedTime)
 	require.InDelta(t, 0.5, fleet.UpdateReserve().ExtraShare, 1e-9)
@@ -99,7 +99,7 @@ func TestRestartedForwarderFillsEvenlyAndAtALimitedPace(t *testing.T) {
 		placeMeeting(t, fleet, 10, 10)
 		runMoves(fleet, time.Second)
 	}
-	fleet.RemoveForwarders([]uint64{1})
+	removeForwarders(fleet, []uint64{1})
 	runMoves(fleet, time.Minute)
 	restarted := fleet.AddForwarder(8, fleet.zones[0], forwarderKbps)
 	for _, forwarder := range fleet.zones[0].forwarders[:6] {
@@ -115,21 +115,21 @@ func TestRestartedForwarderFillsEvenlyAndAtALimitedPace(t *testing.T) {
 
 func TestReserveOpensOnlyInAFullFleetAndForALimitedTime(t *testing.T) {
 	fleet := newFullFleet(t)
-	fleet.RemoveForwarders([]uint64{1})
+	removeForwarders(fleet, []uint64{1})
 	runMoves(fleet, openReserveTime)
 	require.Equal(t, budget.Reserve{ExtraShare: -1}, fleet.UpdateReserve())
 
 	fleet = newTestFleet(3)
 	placeMeeting(t, fleet, 0, 20)
 	runMoves(fleet, time.Minute)
-	require.Len(t, fleet.RemoveForwarders([]uint64{1}), 1)
+	require.Len(t, removeForwarders(fleet, []uint64{1}), 1)
 	runMoves(fleet, 2*sustainedTime)
 	require.Zero(t, fleet.UpdateReserve().ExtraShare)
 }
 
 func TestFailoverSplitsNoClass(t *testing.T) {
 	fleet := newFullFleet(t)
-	for _, meeting := range fleet.RemoveForwarders([]uint64{1}) {
+	for _, meeting := range removeForwarders(fleet, []uint64{1}) {
 		require.Len(t, meeting.Shares, 1)
 	}
 	require.InDelta(t, fleet.forwarders[2].load.Present, fleet.forwarders[3].load.Present, 34*memberKbps)

@@ -37,6 +37,20 @@ func (m *Meeting) canMoveOptionally(now time.Duration) bool {
 	}) && slices.ContainsFunc(m.Shares, func(share *Share) bool { return share.reportedMemberCount > 0 })
 }
 
+// consolidateMeetings returns the split classes of forwarder, at most maxCount, for which consolidateMeeting has started a move.
+func (f *Fleet) consolidateMeetings(forwarder *Forwarder, maxCount int) (moved []*Meeting) {
+	if forwarder.splitShareCount == 0 {
+		return nil
+	}
+	f.work.MeetingVisitCount += len(forwarder.shares)
+	for _, share := range forwarder.shares {
+		if len(moved) < maxCount && f.consolidateMeeting(share.Meeting) {
+			moved = append(moved, share.Meeting)
+		}
+	}
+	return moved
+}
+
 // consolidateMeeting merges one share of a split class into another, so that the members of the second
 // stay where they are. It selects the pair that leaves its target emptiest, and reports whether one fits.
 func (f *Fleet) consolidateMeeting(meeting *Meeting) bool {
@@ -50,7 +64,7 @@ func (f *Fleet) consolidateMeeting(meeting *Meeting) bool {
 			if target.IsFallback || source.isUsedFallback() {
 				continue
 			}
-			query := search{kbps: source.load.Imminent, fitHorizon: getImminentKbps, rankHorizon: getImminentKbps, maxUtilization: 1, meeting: meeting, includesCurrent: true}
+			query := search{kbps: source.load.Imminent, fitHorizon: horizonImminent, rankHorizon: horizonImminent, maxUtilization: 1, meeting: meeting, includesCurrent: true}
 			if rank := f.getRank(target.Forwarder, &query); source != target && rank < bestRank && f.isEligible(target.Forwarder, &query) {
 				bestSource, bestTarget, bestRank = source, target, rank
 			}
@@ -89,7 +103,7 @@ func (f *Fleet) canBalance(share *Share) bool {
 // moveToEmptiest moves the meeting that leaves source and the emptiest forwarder of zones
 // most even. That forwarder must stay minBalanceGain below the present utilization of source.
 func (f *Fleet) moveToEmptiest(source *Forwarder, zones []*Zone) *Meeting {
-	query := search{fitHorizon: getImminentKbps, rankHorizon: getImminentKbps, maxUtilization: min(f.getUsableShare(), source.getUtilization()-minBalanceGain), meeting: &Meeting{}, accepts: (*Forwarder).acceptsMoves}
+	query := search{fitHorizon: horizonImminent, rankHorizon: horizonImminent, maxUtilization: min(f.getUsableShare(), source.getUtilization()-minBalanceGain), meeting: &Meeting{}, accepts: (*Forwarder).acceptsMoves}
 	target := f.findInZones(zones, &query)
 	if target == nil {
 		return nil

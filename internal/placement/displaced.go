@@ -19,6 +19,16 @@ func (f *Fleet) AbandonShares(now time.Duration, meeting *Meeting, shares []*Sha
 	f.replaceLostShares(meeting)
 }
 
+// RemoveShares is AbandonShares for forwarders that can no longer send. It also drops the shares.
+func (f *Fleet) RemoveShares(now time.Duration, meeting *Meeting, shares []*Share) {
+	f.now = now
+	for _, share := range shares {
+		f.loseShare(share)
+		f.detachShare(share)
+	}
+	f.replaceLostShares(meeting)
+}
+
 func (f *Fleet) loseShare(share *Share) {
 	if f.failedAt = f.now; !share.IsLeaving {
 		f.applyStoredCost(share.Meeting)
@@ -59,9 +69,9 @@ func (f *Fleet) replaceLostShares(meeting *Meeting) bool {
 
 // allotStandby gives admitted members a standby forwarder after all active ones have failed them.
 func (f *Fleet) allotStandby(meeting *Meeting, kbps int64, maxUtilization float64) bool {
-	isStandby := func(forwarder *Forwarder) bool { return forwarder.IsStandby }
+	isStandby := func(forwarder *Forwarder) bool { return forwarder.state.IsStandby }
 	query := search{
-		kbps: kbps, fitHorizon: getPresentKbps, rankHorizon: getPresentKbps, maxUtilization: maxUtilization,
+		kbps: kbps, fitHorizon: horizonPresent, rankHorizon: horizonPresent, maxUtilization: maxUtilization,
 		meeting: meeting, includesAvoided: true, includesStandby: true, accepts: isStandby,
 	}
 	// A canceled move returns load to its forwarder whatever the utilization is.
@@ -74,19 +84,19 @@ func (f *Fleet) allotStandby(meeting *Meeting, kbps int64, maxUtilization float6
 
 // allotDisplacedLoad finds free capacity for members who must leave their forwarder, with a margin if possible, else up to maxUtilization.
 func (f *Fleet) allotDisplacedLoad(meeting *Meeting, kbps int64, maxUtilization float64) bool {
-	meeting.resetAllotments(getImminentKbps)
+	meeting.resetAllotments(horizonImminent)
 	if meeting.hasUnknownCost {
 		// Layouts may have outgrown the allotments, so the meeting's other forwarders may be at the spread limit.
-		query := f.newMarginSearch(meeting, kbps, getImminentKbps)
+		query := f.newMarginSearch(meeting, kbps, horizonImminent)
 		if query.includesCurrent = false; f.allotLoad(zonePreference{{meeting.getZone()}}, query) {
 			return true
 		}
 	}
-	if f.placeWithMargin(meeting, f.getZonePreference(meeting.getZone()), kbps, getImminentKbps) {
+	if f.placeWithMargin(meeting, f.getZonePreference(meeting.getZone()), kbps, horizonImminent) {
 		return true
 	}
 	query := search{
-		kbps: kbps, fitHorizon: getPresentKbps, rankHorizon: getImminentKbps, maxUtilization: maxUtilization,
+		kbps: kbps, fitHorizon: horizonPresent, rankHorizon: horizonImminent, maxUtilization: maxUtilization,
 		meeting: meeting, includesCurrent: true, includesAvoided: maxUtilization == unboundedUtilization,
 	}
 	for extra := 0.0; meeting.isLarge() && maxSpreadUtilization+extra < min(maxUtilization, 1+maxSpreadUtilization); extra += spreadUtilizationStep {

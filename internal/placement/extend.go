@@ -12,9 +12,9 @@ const relayMemberCount = 6
 // has refused. Only present load can refuse them. A class moves as a whole if the forwarders have no capacity for its relay.
 func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, memberCount int, requiredKbps int64, isRehoming bool) error {
 	f.now = now
-	query := search{kbps: requiredKbps, fitHorizon: getImminentKbps, rankHorizon: getImminentKbps, maxUtilization: f.getUsableShare() * (1 + f.reserve.ExtraShare), meeting: meeting}
+	query := search{kbps: requiredKbps, fitHorizon: horizonImminent, rankHorizon: horizonImminent, maxUtilization: f.getUsableShare() * (1 + f.reserve.ExtraShare), meeting: meeting}
 	fallback := query
-	fallback.kbps, fallback.fitHorizon, fallback.rankHorizon, fallback.includesAvoided = requiredKbps/int64(max(memberCount, 1)), getPresentKbps, getPresentKbps, true
+	fallback.kbps, fallback.fitHorizon, fallback.rankHorizon, fallback.includesAvoided = requiredKbps/int64(max(memberCount, 1)), horizonPresent, horizonPresent, true
 	if isRehoming {
 		fallback.maxUtilization = unboundedUtilization
 	} else {
@@ -29,7 +29,7 @@ func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, memberCount i
 	isFull := func(s *Share) bool {
 		return s.Forwarder.load.Present > scaleKbps(s.Forwarder.capacityKbps, f.getComfortableUtilization())
 	}
-	meeting.resetAllotments(getPresentKbps)
+	meeting.resetAllotments(horizonPresent)
 	switch {
 	case !slices.ContainsFunc(meeting.Shares, func(s *Share) bool { return !s.IsLeaving && !canRelay(s.Forwarder) }) && allot(0, canRelay):
 	case isRehoming && (f.cancelMove(meeting, (*Forwarder).IsActive) || f.allotStandby(meeting, requiredKbps, unboundedUtilization)):
@@ -49,10 +49,10 @@ func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, memberCount i
 // ExtendInOriginZone adds a forwarder for the first member of a pinned meeting, and reports whether one has memberKbps free.
 func (f *Fleet) ExtendInOriginZone(now time.Duration, meeting *Meeting, memberKbps int64) bool {
 	f.now = now
-	query := search{kbps: memberKbps, fitHorizon: getPresentKbps, rankHorizon: getExpectedKbps, maxUtilization: f.getUsableShare(), meeting: meeting, includesAvoided: true}
+	query := search{kbps: memberKbps, fitHorizon: horizonPresent, rankHorizon: horizonExpected, maxUtilization: f.getUsableShare(), meeting: meeting, includesAvoided: true}
 	forwarder := f.findInZones([]*Zone{meeting.originZone}, &query)
 	if forwarder != nil {
-		meeting.resetAllotments(getPresentKbps)
+		meeting.resetAllotments(horizonPresent)
 		f.attachShare(meeting, forwarder, max(memberKbps, meeting.load.Reserved))
 		f.updateLoad(meeting)
 	} else {
@@ -80,7 +80,7 @@ func (f *Fleet) cancelMove(meeting *Meeting, accepts func(*Forwarder) bool) (isC
 	for _, share := range meeting.Shares {
 		if share.IsLeaving && accepts(share.Forwarder) {
 			share.IsLeaving, isCanceled = false, true
-			share.Forwarder.leavingKbps -= share.reportedKbps
+			share.Forwarder.addLeavingKbps(-share.reportedKbps)
 			meeting.movedAt = f.now
 		}
 	}
@@ -117,7 +117,7 @@ func (f *Fleet) allotGrowth(meeting *Meeting) bool {
 	// Steps in proportion to the size keep the number of new epochs logarithmic.
 	preference := f.getZonePreference(meeting.getZone())
 	for _, divisor := range []int64{extensionGrowthDivisor, minShareDivisor} {
-		if f.placeWithMargin(meeting, preference, missingKbps+meeting.load.Present/divisor, getImminentKbps) {
+		if f.placeWithMargin(meeting, preference, missingKbps+meeting.load.Present/divisor, horizonImminent) {
 			f.updateLoad(meeting)
 			return true
 		}
@@ -129,7 +129,7 @@ func (f *Fleet) allotGrowth(meeting *Meeting) bool {
 func (m *Meeting) resetAllotments(selected horizon) {
 	for _, share := range m.Shares {
 		if !share.IsLeaving {
-			share.AllottedKbps = m.selectLoadKbps(selected(share.load), share.AllottedKbps)
+			share.AllottedKbps = m.selectLoadKbps(share.load.getKbps(selected), share.AllottedKbps)
 		}
 	}
 }

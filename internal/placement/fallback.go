@@ -70,7 +70,7 @@ func (f *Fleet) ReplaceUnreachedFallback(now time.Duration, meeting *Meeting, re
 // findReplaceableFallback returns nil if a move, or a forwarder that may have failed, explains a failure of the fallback.
 func (m *Meeting) findReplaceableFallback() *Share {
 	index := slices.IndexFunc(m.Shares, func(share *Share) bool { return share.IsFallback })
-	isExplained := slices.ContainsFunc(m.Shares, func(share *Share) bool { return share.IsLeaving || share.Forwarder.IsUnavailable })
+	isExplained := slices.ContainsFunc(m.Shares, func(share *Share) bool { return share.IsLeaving || share.Forwarder.state.IsUnavailable })
 	if index < 0 || len(m.Shares) == 1 || isExplained {
 		return nil
 	}
@@ -119,7 +119,7 @@ func (f *Fleet) listOtherHomeZones(meeting *Meeting) []*Zone {
 
 func (f *Fleet) allotFallback(meeting *Meeting, memberCount int, preference zonePreference) bool {
 	query := search{
-		kbps: int64(float64(memberCount) * f.estimateMemberKbps(meeting)), fitHorizon: getImminentKbps, rankHorizon: getExpectedKbps,
+		kbps: int64(float64(memberCount) * f.estimateMemberKbps(meeting)), fitHorizon: horizonImminent, rankHorizon: horizonExpected,
 		maxUtilization: f.getComfortableUtilization(), meeting: meeting,
 	}
 	for _, zones := range preference {

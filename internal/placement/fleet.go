@@ -75,15 +75,14 @@ func (l *Load) add(other Load, sign int64) {
 type Zone struct {
 	Name       string
 	IsOverflow bool
-	// IsExcluded keeps new load out of the zone and drains its forwarders.
-	IsExcluded bool
+	isExcluded bool
 	// ScheduledMemberCount counts the announced members who are about to join here. OverQuotaMemberCount
 	// of them start overflow zones, but refuse no other meeting.
 	ScheduledMemberCount, OverQuotaMemberCount int
 
 	forwarders []*Forwarder
-	// work is that of the Fleet.
-	work *Work
+	index      forwarderIndex
+	fleet      *Fleet
 	// demandKbps is the imminent load of the meetings that originate here, wherever they run.
 	demandKbps    int64
 	demandHistory []demandSample
@@ -93,10 +92,8 @@ type Zone struct {
 	pinnedRefusalExpiresAt time.Duration
 }
 
-// Forwarder is one incarnation of a forwarder. The caller may set the exported
-// flags at any time.
-type Forwarder struct {
-	Incarnation uint64
+// ForwarderState says what load a forwarder may get and keep.
+type ForwarderState struct {
 	// IsUnavailable keeps new load off a forwarder that may have failed.
 	IsUnavailable bool
 	// MayHandOver lets a drain move the meetings of an unavailable forwarder, which may have lost only its zone controllers.
@@ -105,13 +102,24 @@ type Forwarder struct {
 	IsDraining bool
 	// IsStandby marks a draining forwarder that keeps running. Its drain uses no reserve, and it takes members that fit nowhere else.
 	IsStandby bool
+}
 
-	zone         *Zone
-	capacityKbps int64
+// Forwarder is one incarnation of a forwarder.
+type Forwarder struct {
+	Incarnation uint64
+
+	state ForwarderState
+	// offset is the forwarder's index in Zone.forwarders, and leafIndex that in forwarderIndex.segments.
+	offset, leafIndex int
+	isIndexOutdated   bool
+	zone              *Zone
+	capacityKbps      int64
 	// report is the latest one, as of measuredAt.
 	report     *clusterpb.ForwarderLoad
 	measuredAt time.Duration
 	shares     []*Share
+	// splitShareCount counts the shares whose meeting has another.
+	splitShareCount int
 	// load is the sum over the shares that are not leaving.
 	load Load
 	// leavingKbps is the reported load of the leaving shares.
@@ -170,7 +178,7 @@ func NewFleet(now time.Duration, options Options) *Fleet {
 
 // AddZone adds an empty zone.
 func (f *Fleet) AddZone(name string, isOverflow bool) *Zone {
-	zone := &Zone{Name: name, IsOverflow: isOverflow, work: &f.work}
+	zone := &Zone{Name: name, IsOverflow: isOverflow, fleet: f}
 	f.zones = append(f.zones, zone)
 	return zone
 }
@@ -189,34 +197,14 @@ func (f *Fleet) FindZone(name string) *Zone {
 func (f *Fleet) AddForwarder(incarnation uint64, zone *Zone, capacityKbps int64) *Forwarder {
 	forwarder := &Forwarder{Incarnation: incarnation, zone: zone, capacityKbps: max(capacityKbps, 1), report: &clusterpb.ForwarderLoad{}}
 	f.forwarders[incarnation] = forwarder
-	zone.forwarders = append(zone.forwarders, forwarder)
+	zone.forwarders, zone.index.segments = append(zone.forwarders, forwarder), nil
 	return forwarder
 }
 
-// RemoveForwarders drops forwarders that can no longer send, spreads their load
-// over the others, and returns the meetings whose shares changed.
-func (f *Fleet) RemoveForwarders(incarnations []uint64) []*Meeting {
-	var affected []*Meeting
-	for _, incarnation := range incarnations {
-		if forwarder := f.forwarders[incarnation]; forwarder != nil {
-			for _, share := range slices.Clone(forwarder.shares) {
-				f.loseShare(share)
-				f.detachShare(share)
-				affected = append(affected, share.Meeting)
-			}
-			delete(f.forwarders, incarnation)
-			forwarder.zone.forwarders = removeElement(forwarder.zone.forwarders, forwarder)
-		}
-	}
-	// The largest meetings choose first, while the largest gaps remain.
-	slices.SortFunc(affected, func(a, b *Meeting) int {
-		return cmp.Or(cmp.Compare(b.unservedKbps, a.unservedKbps), cmp.Compare(a.ID, b.ID))
-	})
-	affected = slices.Compact(affected)
-	for _, meeting := range affected {
-		f.replaceLostShares(meeting)
-	}
-	return affected
+// RemoveForwarder drops a forwarder that has no shares.
+func (f *Fleet) RemoveForwarder(forwarder *Forwarder) {
+	delete(f.forwarders, forwarder.Incarnation)
+	forwarder.zone.forwarders, forwarder.zone.index.segments = removeElement(forwarder.zone.forwarders, forwarder), nil
 }
 
 // AdvanceClock lets reservations decay. Call it every few hundred milliseconds.
@@ -236,6 +224,23 @@ func (f *Fleet) AdvanceClock(now time.Duration) {
 	}
 	for _, zone := range f.zones {
 		zone.recordDemand(now)
+		zone.index.discardIfUnsorted()
+	}
+}
+
+// SetState replaces the forwarder's state.
+func (w *Forwarder) SetState(state ForwarderState) {
+	w.state = state
+	w.markIndexOutdated()
+}
+
+// IsExcluded returns the argument of the last SetExcluded.
+func (z *Zone) IsExcluded() bool { return z.isExcluded }
+
+// SetExcluded keeps new load out of the zone and drains its forwarders, or ends that.
+func (z *Zone) SetExcluded(isExcluded bool) {
+	if z.isExcluded != isExcluded {
+		z.isExcluded, z.index.segments = isExcluded, nil
 	}
 }
 
@@ -252,7 +257,9 @@ func (w *Forwarder) GetMeasuredKbps() int64 { return int64(w.report.MeasuredKbps
 func (w *Forwarder) GetShares() []*Share { return w.shares }
 
 // IsActive reports whether the forwarder takes new load.
-func (w *Forwarder) IsActive() bool { return !w.IsUnavailable && !w.IsDraining && !w.zone.IsExcluded }
+func (w *Forwarder) IsActive() bool {
+	return !w.state.IsUnavailable && !w.state.IsDraining && !w.zone.isExcluded
+}
 
 // Summary adds up active forwarders.
 type Summary struct {
@@ -261,29 +268,29 @@ type Summary struct {
 	Load                              Load
 }
 
+func (s *Summary) add(other Summary) {
+	s.ForwarderCount += other.ForwarderCount
+	s.CapacityKbps, s.LargestCapacityKbps = s.CapacityKbps+other.CapacityKbps, max(s.LargestCapacityKbps, other.LargestCapacityKbps)
+	s.Load.add(other.Load, 1)
+}
+
 // SummarizeZones adds up the active forwarders of zones.
 func SummarizeZones(zones ...*Zone) (summary Summary) {
 	for _, zone := range zones {
-		for _, forwarder := range zone.scanForwarders() {
-			if forwarder.IsActive() {
-				summary.ForwarderCount++
-				summary.CapacityKbps, summary.LargestCapacityKbps = summary.CapacityKbps+forwarder.capacityKbps, max(summary.LargestCapacityKbps, forwarder.capacityKbps)
-				summary.Load.add(forwarder.load, 1)
-			}
-		}
+		summary.add(zone.updateIndex()[1].Summary)
 	}
 	return summary
 }
 
 // scanForwarders returns all forwarders of the zone, and counts a visit of each.
 func (z *Zone) scanForwarders() []*Forwarder {
-	z.work.ForwarderVisitCount += len(z.forwarders)
+	z.fleet.work.ForwarderVisitCount += len(z.forwarders)
 	return z.forwarders
 }
 
 // HasAvailableForwarder reports whether any forwarder of the zone runs, active or not.
 func (z *Zone) HasAvailableForwarder() bool {
-	return slices.ContainsFunc(z.forwarders, func(forwarder *Forwarder) bool { return !forwarder.IsUnavailable })
+	return slices.ContainsFunc(z.forwarders, func(forwarder *Forwarder) bool { return !forwarder.state.IsUnavailable })
 }
 
 // HasMeetings reports whether any forwarder of the zone is in an assignment.

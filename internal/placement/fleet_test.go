@@ -219,11 +219,26 @@ func TestRefusedRehomingTriesEveryForwarderAndThenCancelsTheMove(t *testing.T) {
 	requireConsistentLoads(t, fleet)
 }
 
+// removeForwarders drops incarnations as the leader does after their expiry, and returns the meetings of their shares.
+func removeForwarders(fleet *Fleet, incarnations []uint64) (affected []*Meeting) {
+	for _, incarnation := range incarnations {
+		fleet.forwarders[incarnation].SetState(ForwarderState{IsUnavailable: true})
+	}
+	for _, incarnation := range incarnations {
+		for _, share := range slices.Clone(fleet.forwarders[incarnation].shares) {
+			fleet.RemoveShares(fleet.now, share.Meeting, []*Share{share})
+			affected = append(affected, share.Meeting)
+		}
+		fleet.RemoveForwarder(fleet.forwarders[incarnation])
+	}
+	return affected
+}
+
 func TestAssemblySharesItsLostForwarderEvenly(t *testing.T) {
 	fleet := newTestFleet(10)
 	meeting := placeMeeting(t, fleet, 1150, 1150)
 	fleet.AdvanceClock(time.Hour)
-	fleet.RemoveForwarders([]uint64{1})
+	removeForwarders(fleet, []uint64{1})
 	require.Len(t, meeting.Shares, 9)
 	for _, forwarder := range fleet.forwarders {
 		require.Less(t, forwarder.getUtilization(), 1150.0/9/200+spreadUtilizationStep)
@@ -263,33 +278,46 @@ func TestLoadSumsStayConsistent(t *testing.T) {
 				meetings = removeElement(meetings, meeting)
 			},
 			"report": func(t *rapid.T) { reportLoad(fleet, drawForwarder(t), rapid.Bool().Draw(t, "shedding")) },
-			"drain":  func(t *rapid.T) { drawForwarder(t).IsDraining = rapid.Bool().Draw(t, "draining") },
+			"drain": func(t *rapid.T) {
+				drawForwarder(t).SetState(ForwarderState{IsDraining: rapid.Bool().Draw(t, "draining")})
+			},
 			"crash": func(t *rapid.T) {
 				dead := drawForwarder(t)
-				fleet.RemoveForwarders([]uint64{dead.Incarnation})
+				removeForwarders(fleet, []uint64{dead.Incarnation})
 				lastID++
 				fleet.AddForwarder(lastID, dead.zone, forwarderKbps)
 				fleet.ServeUnservedMeetings()
 			},
-			"spread": func(*rapid.T) { fleet.ExtendGrowingMeetings() },
-			"plan":   func(*rapid.T) { fleet.PlanMoves(fleet.now) },
-			"settle": func(*rapid.T) { runMoves(fleet, 5*time.Second) },
-			"":       func(t *rapid.T) { requireConsistentLoads(t, fleet) },
+			"spread":  func(*rapid.T) { fleet.ExtendGrowingMeetings() },
+			"plan":    func(*rapid.T) { fleet.PlanMoves(fleet.now) },
+			"settle":  func(*rapid.T) { runMoves(fleet, 5*time.Second) },
+			"standby": func(t *rapid.T) { drawForwarder(t).SetState(ForwarderState{IsDraining: true, IsStandby: true}) },
+			"exclude": func(t *rapid.T) { fleet.zones[1].SetExcluded(rapid.Bool().Draw(t, "excluded")) },
+			"add": func(t *rapid.T) {
+				lastID++
+				fleet.AddForwarder(lastID, drawForwarder(t).zone, rapid.Int64Range(forwarderKbps/2, 4*forwarderKbps).Draw(t, "capacity"))
+			},
+			"": func(t *rapid.T) {
+				requireConsistentLoads(t, fleet)
+				requireIndexEqualsScan(t, fleet)
+			},
 		})
 	})
 }
 
 func requireConsistentLoads(t require.TestingT, fleet *Fleet) {
 	for _, forwarder := range fleet.forwarders {
-		load, leavingKbps := Load{}, int64(0)
+		load, leavingKbps, splitShareCount := Load{}, int64(0), 0
 		for _, share := range forwarder.shares {
 			require.Same(t, share, share.Meeting.FindShare(forwarder.Incarnation))
 			load.add(share.load, 1)
+			splitShareCount += min(len(share.Meeting.Shares)-1, 1)
 			if share.IsLeaving {
 				leavingKbps += share.reportedKbps
 			}
 		}
 		require.Equal(t, load, forwarder.load)
+		require.Equal(t, splitShareCount, forwarder.splitShareCount)
 		require.Equal(t, leavingKbps, forwarder.leavingKbps)
 		require.True(t, 0 <= load.Present && load.Present <= load.Imminent && load.Imminent <= load.Reserved, "%+v", load)
 	}

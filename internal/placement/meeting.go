@@ -205,7 +205,9 @@ func (f *Fleet) attachShare(meeting *Meeting, forwarder *Forwarder, allottedKbps
 		return share
 	}
 	share := &Share{Forwarder: forwarder, AllottedKbps: allottedKbps, Meeting: meeting}
+	meeting.countSplitShares(-1)
 	meeting.Shares = append(meeting.Shares, share)
+	meeting.countSplitShares(1)
 	forwarder.shares = append(forwarder.shares, share)
 	return share
 }
@@ -213,18 +215,35 @@ func (f *Fleet) attachShare(meeting *Meeting, forwarder *Forwarder, allottedKbps
 func (f *Fleet) detachShare(share *Share) {
 	f.setShareReport(share, 0, 0)
 	share.setLoad(Load{})
+	share.Meeting.countSplitShares(-1)
 	share.Meeting.Shares = removeElement(share.Meeting.Shares, share)
+	share.Meeting.countSplitShares(1)
 	share.Forwarder.shares = removeElement(share.Forwarder.shares, share)
+}
+
+// countSplitShares adds sign to Forwarder.splitShareCount for each share, if the meeting has several.
+func (m *Meeting) countSplitShares(sign int) {
+	if len(m.Shares) > 1 {
+		for _, share := range m.Shares {
+			share.Forwarder.splitShareCount += sign
+		}
+	}
 }
 
 func (s *Share) setLoad(load Load) {
 	s.Forwarder.load.add(s.load, -1)
 	s.Forwarder.load.add(load, 1)
+	s.Forwarder.markIndexOutdated()
 	s.load = load
+}
+
+func (w *Forwarder) addLeavingKbps(kbps int64) {
+	w.leavingKbps += kbps
+	w.markIndexOutdated()
 }
 
 func (s *Share) markLeaving() {
 	s.IsLeaving = true
-	s.Forwarder.leavingKbps += s.reportedKbps
+	s.Forwarder.addLeavingKbps(s.reportedKbps)
 	s.setLoad(Load{})
 }

@@ -54,12 +54,7 @@ func (f *Fleet) PlanMoves(now time.Duration) []*Meeting {
 	for _, zone := range f.zones {
 		ceiling := f.getBalanceCeiling(zone)
 		for _, forwarder := range zone.scanForwarders() {
-			f.work.MeetingVisitCount += len(forwarder.shares)
-			for _, share := range forwarder.shares {
-				if len(moved) < maxMoveCount && f.consolidateMeeting(share.Meeting) {
-					moved = append(moved, share.Meeting)
-				}
-			}
+			moved = append(moved, f.consolidateMeetings(forwarder, maxMoveCount-len(moved))...)
 			if forwarder.unbalanced.update(now, forwarder.getUtilization() > ceiling) {
 				sources = append(sources, forwarder)
 			}
@@ -99,17 +94,17 @@ func (f *Fleet) PlanDrains(now time.Duration) []*Meeting {
 	standbyUtilization := f.computeDrainUtilization()
 	for _, zone := range f.zones {
 		for _, forwarder := range zone.scanForwarders() {
-			if forwarder.IsActive() || forwarder.IsUnavailable && !forwarder.MayHandOver {
+			if forwarder.IsActive() || forwarder.state.IsUnavailable && !forwarder.state.MayHandOver {
 				continue
 			}
 			maxUtilization := 1.0
-			if forwarder.IsStandby {
+			if forwarder.state.IsStandby {
 				maxUtilization = standbyUtilization
 			}
 			for _, share := range slices.Clone(forwarder.shares) {
 				switch {
 				case share.IsLeaving || forwarder.leavingKbps >= maxLeavingKbps:
-				case forwarder.IsStandby && now < share.Meeting.nextDrainAt:
+				case forwarder.state.IsStandby && now < share.Meeting.nextDrainAt:
 				case f.moveShare(share, MoveReasonDrain, maxUtilization):
 					moved = append(moved, share.Meeting)
 				default:
@@ -131,7 +126,7 @@ func (f *Fleet) moveShare(share *Share, reason MoveReason, maxUtilization float6
 	meeting, kbps := share.Meeting, share.getDisplacedKbps()
 	share.IsLeaving = true // Excludes its forwarder from the search.
 	isAllotted := f.allotFallbackSuccessor(share) || f.allotDisplacedLoad(meeting, kbps, maxUtilization)
-	if !isAllotted && share.Forwarder.IsDraining && !share.Forwarder.IsStandby {
+	if !isAllotted && share.Forwarder.state.IsDraining && !share.Forwarder.state.IsStandby {
 		isAllotted = f.allotStandby(meeting, kbps, maxUtilization)
 	}
 	share.IsLeaving = false

@@ -60,9 +60,9 @@ func (f *Fleet) PlaceMeeting(now time.Duration, request Request) (*Meeting, erro
 	f.updateLoad(meeting)
 	zones := slices.Concat(preference...)
 	// Many reservations are never used, so they select a forwarder but refuse nothing.
-	fallback := search{kbps: request.FirstMemberKbps, fitHorizon: getPresentKbps, rankHorizon: getExpectedKbps, maxUtilization: f.getUsableShare(), meeting: meeting, includesAvoided: true}
+	fallback := search{kbps: request.FirstMemberKbps, fitHorizon: horizonPresent, rankHorizon: horizonExpected, maxUtilization: f.getUsableShare(), meeting: meeting, includesAvoided: true}
 	if f.sumFreeKbps(zones, request) < request.FirstMemberKbps ||
-		!f.placeWithMargin(meeting, preference, meeting.load.Reserved, getReservedKbps) && !f.allotLoad(zonePreference{zones}, fallback) {
+		!f.placeWithMargin(meeting, preference, meeting.load.Reserved, horizonReserved) && !f.allotLoad(zonePreference{zones}, fallback) {
 		f.RemoveMeeting(meeting)
 		if request.IsPinned {
 			request.OriginZone.recordPinnedRefusal(now)
@@ -83,7 +83,7 @@ func (f *Fleet) placeWithMargin(meeting *Meeting, preference zonePreference, kbp
 }
 
 func (f *Fleet) newMarginSearch(meeting *Meeting, kbps int64, selected horizon) search {
-	query := search{kbps: kbps, fitHorizon: selected, rankHorizon: getExpectedKbps, meeting: meeting, includesCurrent: true, maxUtilization: f.getComfortableUtilization()}
+	query := search{kbps: kbps, fitHorizon: selected, rankHorizon: horizonExpected, meeting: meeting, includesCurrent: true, maxUtilization: f.getComfortableUtilization()}
 	if meeting.isLarge() {
 		query.spreadUtilization = maxSpreadUtilization
 	}

@@ -14,6 +14,7 @@ func (f *Fleet) ApplyReport(now time.Duration, forwarder *Forwarder, measuredAt 
 		return
 	}
 	forwarder.report, forwarder.measuredAt, forwarder.capacityKbps = report, measuredAt, cmp.Or(int64(report.CapacityKbps), forwarder.capacityKbps)
+	forwarder.markIndexOutdated()
 	if report.Starved {
 		forwarder.avoidedUntil = now + budget.RecoveryTime
 	}
@@ -38,7 +39,7 @@ func (f *Fleet) setShareReport(share *Share, kbps int64, memberCount int) {
 	f.memberCost.reportedKbps += kbps - share.reportedKbps
 	f.memberCost.reportedMemberCount += memberCount - share.reportedMemberCount
 	if share.IsLeaving {
-		share.Forwarder.leavingKbps += kbps - share.reportedKbps
+		share.Forwarder.addLeavingKbps(kbps - share.reportedKbps)
 	}
 	share.reportedKbps, share.reportedMemberCount = kbps, memberCount
 	if memberCount > 0 {

@@ -25,10 +25,11 @@ func (f *Fleet) UpdateReserve() budget.Reserve {
 	// Moves can fill a forwarder beyond its capacity. Joins may then fill the others only to the level at which the total fits.
 	extraPercent := sort.Search(100*f.completeCount/max(summary.ForwarderCount, 1), func(percent int) bool {
 		var kbps int64
-		f.work.ForwarderVisitCount += len(f.forwarders)
-		for _, forwarder := range f.forwarders {
-			if forwarder.IsActive() {
-				kbps += max(forwarder.load.Present, forwarder.capacityKbps*int64(percent+1)/100)
+		for _, zone := range f.zones {
+			for _, forwarder := range zone.scanForwarders() {
+				if forwarder.IsActive() {
+					kbps += max(forwarder.load.Present, forwarder.capacityKbps*int64(percent+1)/100)
+				}
 			}
 		}
 		return kbps > permittedKbps

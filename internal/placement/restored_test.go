@@ -28,9 +28,9 @@ func TestFailoverBeforeFirstReportKeepsAssemblySpread(t *testing.T) {
 			for index := range uint64(shareCount) {
 				assignment.Forwarders = append(assignment.Forwarders, &clusterpb.AssignedForwarder{Node: &clusterpb.Node{Incarnation: index + 1}, ReservedKbps: testCase.storedKbps})
 			}
-			fleet.RemoveForwarders(testCase.lostBeforeTerm)
+			removeForwarders(fleet, testCase.lostBeforeTerm)
 			meeting := fleet.RestoreMeeting(assignment, fleet.zones[0], NewSettledAttendance(fleet.now, memberCount))
-			fleet.RemoveForwarders(testCase.lostDuringTerm)
+			removeForwarders(fleet, testCase.lostDuringTerm)
 			fleet.ServeUnservedMeetings()
 			var totalKbps, largestKbps int64
 			for _, share := range meeting.Shares {
@@ -67,7 +67,7 @@ func TestStoredCostAppliesOnlyToFailoverBeforeFirstReport(t *testing.T) {
 		if isReported {
 			fleet.setShareReport(meeting.Shares[0], memberCount*defaultMemberKbps, memberCount)
 		}
-		fleet.RemoveForwarders([]uint64{1})
+		removeForwarders(fleet, []uint64{1})
 		require.Equal(t, memberCount*expectedKbps, fleet.forwarders[2].load.Present, "isReported=%t", isReported)
 	}
 }

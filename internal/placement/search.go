@@ -6,17 +6,22 @@ import "math"
 const maxArrivingShare = 0.2
 
 // A horizon selects how much of a Load's growth counts.
-type horizon func(Load) int64
+type horizon int
 
-func getPresentKbps(l Load) int64  { return l.Present }
-func getImminentKbps(l Load) int64 { return l.Imminent }
-func getReservedKbps(l Load) int64 { return l.Reserved }
+const (
+	horizonPresent horizon = iota
+	horizonImminent
+	// horizonExpected is halfway, because a meeting that has stopped growing is as likely to be complete as to have slow members.
+	horizonExpected
+	horizonReserved
+	horizonCount
+)
 
-// getExpectedKbps is halfway, because a meeting that has stopped growing is as likely to be complete as to have slow members.
-func getExpectedKbps(l Load) int64 { return (l.Imminent + l.Reserved) / 2 }
+func (l Load) getKbps(selected horizon) int64 {
+	return [horizonCount]int64{l.Present, l.Imminent, (l.Imminent + l.Reserved) / 2, l.Reserved}[selected]
+}
 
-// search describes the forwarder that a caller needs. A linear scan of 400
-// forwarders takes about a microsecond, so the fleet keeps no index by load.
+// search describes the forwarder that a caller needs.
 type search struct {
 	// The forwarder's load at fitHorizon plus kbps must not exceed maxUtilization.
 	kbps           int64
@@ -42,7 +47,7 @@ func (f *Fleet) getLoadKbps(forwarder *Forwarder, selected horizon) int64 {
 	if f.options.Policy != PolicyReservations {
 		return int64(forwarder.report.CommittedKbps)
 	}
-	return selected(forwarder.load) + forwarder.leavingKbps
+	return forwarder.load.getKbps(selected) + forwarder.leavingKbps
 }
 
 // getFreeKbps returns how much load the forwarder can take within the search's limit.
@@ -59,7 +64,7 @@ func (f *Fleet) getFreeKbps(forwarder *Forwarder, query *search) int64 {
 }
 
 func (f *Fleet) isEligible(forwarder *Forwarder, query *search) bool {
-	isUsable := forwarder.IsActive() || query.includesStandby && forwarder.IsStandby
+	isUsable := forwarder.IsActive() || query.includesStandby && forwarder.state.IsStandby
 	if !isUsable || f.getFreeKbps(forwarder, query) < query.kbps || !query.includesAvoided && f.isAvoided(forwarder, query.meeting) {
 		return false
 	}
@@ -89,24 +94,32 @@ func (f *Fleet) getRank(forwarder *Forwarder, query *search) float64 {
 // findInZones returns the best forwarder of zones, or nil if none fits.
 func (f *Fleet) findInZones(zones []*Zone, query *search) *Forwarder {
 	if f.options.Policy == PolicyTwoChoices {
-		if eligible := f.listEligible(zones, query); len(eligible) > 0 {
-			zones = []*Zone{{work: &f.work, forwarders: []*Forwarder{eligible[f.options.Random.IntN(len(eligible))], eligible[f.options.Random.IntN(len(eligible))]}}}
-		}
+		return f.compareTwoChoices(f.listEligible(zones, query), query)
 	}
-	var best *Forwarder
-	bestRank := math.Inf(1)
+	result := indexSearch{query: query, bestRank: math.Inf(1)}
 	for _, zone := range zones {
-		for _, forwarder := range zone.scanForwarders() {
-			if rank := f.getRank(forwarder, query); rank < bestRank && f.isEligible(forwarder, query) {
-				best, bestRank = forwarder, rank
-			}
-		}
+		result.visitZone(zone)
 	}
-	return best
+	return result.best
+}
+
+// compareTwoChoices returns the better of two random forwarders of eligible, or nil if that is empty.
+func (f *Fleet) compareTwoChoices(eligible []*Forwarder, query *search) *Forwarder {
+	if len(eligible) == 0 {
+		return nil
+	}
+	first, second := eligible[f.options.Random.IntN(len(eligible))], eligible[f.options.Random.IntN(len(eligible))]
+	if f.getRank(second, query) < f.getRank(first, query) {
+		return second
+	}
+	return first
 }
 
 func (f *Fleet) listEligible(zones []*Zone, query *search) (eligible []*Forwarder) {
 	for _, zone := range zones {
+		if math.IsInf(zone.updateIndex()[1].computeRankBound(query), 1) {
+			continue
+		}
 		for _, forwarder := range zone.scanForwarders() {
 			if f.isEligible(forwarder, query) {
 				eligible = append(eligible, forwarder)

@@ -11,7 +11,7 @@ func ExceedsSpreadLimit(memberCount int, kbps, capacityKbps int64) bool {
 // with requiredKbps waiting. It reports false if none can take the load of a class with a margin.
 func (f *Fleet) SpreadMeeting(now time.Duration, meeting *Meeting, requiredKbps int64) bool {
 	f.now = now
-	query := search{fitHorizon: getImminentKbps, rankHorizon: getExpectedKbps, maxUtilization: f.getComfortableUtilization(), meeting: meeting}
+	query := search{fitHorizon: horizonImminent, rankHorizon: horizonExpected, maxUtilization: f.getComfortableUtilization(), meeting: meeting}
 	query.kbps = int64(initialMemberCount * f.estimateMemberKbps(meeting))
 	for _, zones := range f.getZonePreference(meeting.getZone()) {
 		if forwarder := f.findInZones(zones, &query); forwarder != nil {

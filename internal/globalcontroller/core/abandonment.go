@@ -63,28 +63,46 @@ func (l *Leader) countMembersOnSilentNodes(target *meeting) int {
 
 // AbandonNodes moves all meetings off unavailable incarnations that are fenced and have not expired.
 func (l *Leader) AbandonNodes(now time.Duration, incarnations []uint64) {
-	isAbandoned, affected := map[uint64]bool{}, map[*meeting]bool{}
+	isAbandoned := map[uint64]bool{}
 	for _, incarnation := range incarnations {
-		abandoned := l.nodes[incarnation]
-		if abandoned == nil {
-			continue
-		}
 		isAbandoned[incarnation] = true
-		for _, owned := range abandoned.ownedMeetings {
-			affected[owned] = true
-		}
-		if abandoned.forwarder != nil {
-			for _, carried := range abandoned.forwarder.GetShares() {
-				affected[l.meetings[carried.Meeting.ID]] = true
+	}
+	l.startBulkChange(now, &bulkChange{remaining: l.listMeetingsOfNodes(incarnations), changeMeeting: func(now time.Duration, target *meeting) {
+		l.abandonMeetingNodes(now, target, isAbandoned)
+	}})
+}
+
+// listMeetingsOfNodes returns the meetings that incarnations own or carry. The largest
+// come first, so that they choose their next forwarders while the largest gaps remain.
+func (l *Leader) listMeetingsOfNodes(incarnations []uint64) []*meeting {
+	// The copied keys keep the comparisons of a whole zone's meetings within the cache.
+	type sortEntry struct {
+		memberCount, number int
+		target              *meeting
+	}
+	var entries []sortEntry
+	addEntry := func(target *meeting) {
+		entries = append(entries, sortEntry{target.placement.GetMemberCount(), target.number, target})
+	}
+	for _, incarnation := range incarnations {
+		switch lost := l.nodes[incarnation]; {
+		case lost == nil:
+		case lost.isGateway():
+			for _, owned := range lost.ownedMeetings {
+				addEntry(owned)
+			}
+		default:
+			for _, carried := range lost.forwarder.GetShares() {
+				addEntry(l.meetings[carried.Meeting.ID])
 			}
 		}
 	}
-	// The largest meetings choose first, while the largest gaps remain.
-	for _, target := range slices.SortedFunc(maps.Keys(affected), func(a, b *meeting) int {
-		return cmp.Or(b.placement.GetMemberCount()-a.placement.GetMemberCount(), cmp.Compare(a.id, b.id))
-	}) {
-		l.abandonMeetingNodes(now, target, isAbandoned)
+	slices.SortFunc(entries, func(a, b sortEntry) int { return cmp.Or(b.memberCount-a.memberCount, a.number-b.number) })
+	meetings := make([]*meeting, 0, len(entries))
+	for _, entry := range slices.Compact(entries) {
+		meetings = append(meetings, entry.target)
 	}
+	return meetings
 }
 
 // abandonMeetingNodes commits at most one assignment.
@@ -98,8 +116,12 @@ func (l *Leader) abandonMeetingNodes(now time.Duration, target *meeting, isAband
 	if len(shares) > 0 {
 		l.fleet.AbandonShares(now, target.placement, shares)
 	}
-	isCommitting := isAbandoned[target.owner.registration.GetIncarnation()] && l.replaceOwner(target)
-	if len(shares) > 0 && !isCommitting {
+	l.commitLoss(target, isAbandoned[target.owner.registration.GetIncarnation()], len(shares) > 0)
+}
+
+// commitLoss replaces the owner of target if hasLostOwner, and commits one assignment if anything has changed.
+func (l *Leader) commitLoss(target *meeting, hasLostOwner, hasLostShares bool) {
+	if isCommitting := hasLostOwner && l.replaceOwner(target); hasLostShares && !isCommitting {
 		l.commitMeeting(target, nil)
 	}
 }

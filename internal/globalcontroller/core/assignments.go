@@ -12,7 +12,9 @@ import (
 // At most one write of a meeting is in flight; changes that arrive meanwhile share
 // the next write.
 type meeting struct {
-	id           string
+	id string
+	// number orders the meetings of a term by their addition.
+	number       int
 	originZone   string
 	isPinned     bool
 	declaredSize uint32
@@ -47,9 +49,10 @@ type meeting struct {
 func (l *Leader) restoreMeeting(assignment *clusterpb.Assignment, attendance placement.Attendance) {
 	restored := &meeting{
 		id: assignment.MeetingId, originZone: assignment.OriginZone, isPinned: assignment.IsPinned, declaredSize: assignment.DeclaredSize,
-		placement: l.fleet.RestoreMeeting(assignment, l.findZoneOrPlaceholder(assignment.OriginZone), attendance), committed: assignment,
+		placement:           l.fleet.RestoreMeeting(assignment, l.findZoneOrPlaceholder(assignment.OriginZone), attendance),
 		unscheduledLessonID: assignment.UnscheduledLessonId,
 	}
+	l.setCommitted(restored, assignment)
 	for _, forwarder := range assignment.Forwarders {
 		if forwarder.Abandoned {
 			restored.abandoned = append(restored.abandoned, forwarder.Node.GetIncarnation())
@@ -90,11 +93,22 @@ func (m *meeting) replyWhenCommitted(reply Reply) {
 	}
 }
 
-// isWrittenWithout reports whether the write in flight is current and omits incarnations.
-func (m *meeting) isWrittenWithout(incarnations []uint64) bool {
-	return m.inFlight != nil && !m.isDirty && !slices.ContainsFunc(m.inFlight.Forwarders, func(forwarder *clusterpb.AssignedForwarder) bool {
-		return slices.Contains(incarnations, forwarder.Node.Incarnation)
-	})
+// setCommitted replaces target.committed. assignment is nil after the meeting's deletion.
+func (l *Leader) setCommitted(target *meeting, assignment *clusterpb.Assignment) {
+	index, previousOwner, owner := l.meetingsByCommittedOwner, target.committed.GetOwner().GetIncarnation(), assignment.GetOwner().GetIncarnation()
+	if target.committed = assignment; owner == previousOwner {
+		return
+	}
+	if delete(index[previousOwner], target); len(index[previousOwner]) == 0 {
+		delete(index, previousOwner)
+	}
+	if assignment == nil {
+		return
+	}
+	if index[owner] == nil {
+		index[owner] = map[*meeting]bool{}
+	}
+	index[owner][target] = true
 }
 
 func (l *Leader) writeAssignment(target *meeting) {
@@ -138,7 +152,8 @@ func (l *Leader) completeAssignment(target *meeting, version uint64, isOwnerChan
 	}
 	l.effects.Notifications = append(l.effects.Notifications, Notification{assignment.Owner.GetIncarnation(), assignment})
 	replies := target.inFlightReplies
-	target.committed, target.inFlight, target.inFlightReplies = assignment, nil, nil
+	l.setCommitted(target, assignment)
+	target.inFlight, target.inFlightReplies = nil, nil
 	for _, reply := range replies {
 		reply(newAssignmentResponse(assignment), nil)
 	}

@@ -92,6 +92,7 @@ func (l *Leader) TakeWork() placement.Work { return l.fleet.TakeWork() }
 func (l *Leader) CompleteWrite(now time.Duration, write Write, version uint64) {
 	l.pendingWriteCount--
 	write.handleCommit(now, version)
+	l.advanceBacklog(now)
 }
 
 func (l *Leader) requestWrite(change any, handleCommit func(now time.Duration, version uint64)) {

@@ -58,13 +58,20 @@ type Leader struct {
 	overflow *provision.Machine
 
 	nodes map[uint64]*node
-	// newestNodes holds the latest incarnation of each node.
-	newestNodes map[nodeIdentity]*node
+	// nodesByIdentity holds the unexpired incarnations of each node in ascending order.
+	nodesByIdentity map[nodeIdentity][]*node
 	// gateways is in order of registration.
 	gateways []*node
 	// meetings is indexed by lesson.FormatKey. meetingsByMeetingID has the same values.
 	meetings            map[string]*meeting
 	meetingsByMeetingID map[string][]*meeting
+	// meetingsByCommittedOwner is indexed by the incarnation of meeting.committed.Owner.
+	meetingsByCommittedOwner map[uint64]map[*meeting]bool
+	lastMeetingNumber        int
+	// orderedMeetings is in the order of meeting.number. Up to half of them have been deleted.
+	orderedMeetings []*meeting
+	// backlog has the unfinished bulk changes.
+	backlog []*bulkChange
 	// orphanedMeetings holds the meetings whose owner expired while no gateway was active.
 	orphanedMeetings []*meeting
 	drains           map[DrainTarget]bool
@@ -95,8 +102,8 @@ func NewLeader(now time.Duration, cluster *config.Cluster, random *rand.Rand, st
 		fleet: placement.NewFleet(now, placement.Options{
 			Policy: settings.Policy, FailoverReserve: settings.FailoverReserve, Rebalancing: settings.Rebalancing, Random: random,
 		}),
-		nodes: map[uint64]*node{}, newestNodes: map[nodeIdentity]*node{}, meetings: map[string]*meeting{}, drains: map[DrainTarget]bool{},
-		suspects: map[*node]bool{}, meetingsByMeetingID: map[string][]*meeting{},
+		nodes: map[uint64]*node{}, nodesByIdentity: map[nodeIdentity][]*node{}, meetings: map[string]*meeting{}, drains: map[DrainTarget]bool{},
+		suspects: map[*node]bool{}, meetingsByMeetingID: map[string][]*meeting{}, meetingsByCommittedOwner: map[uint64]map[*meeting]bool{},
 	}
 	var overflowZones []provision.ZoneOptions
 	for _, zone := range cluster.Zones {

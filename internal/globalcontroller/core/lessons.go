@@ -23,6 +23,8 @@ const (
 type unixInterval struct{ from, until int64 }
 
 func (l *Leader) addMeeting(added *meeting) {
+	l.lastMeetingNumber++
+	added.number, l.orderedMeetings = l.lastMeetingNumber, append(l.orderedMeetings, added)
 	meetingID, _ := lesson.ParseKey(added.id)
 	l.meetings[added.id], l.meetingsByMeetingID[meetingID] = added, append(l.meetingsByMeetingID[meetingID], added)
 }
@@ -30,6 +32,10 @@ func (l *Leader) addMeeting(added *meeting) {
 func (l *Leader) deleteMeeting(deleted *meeting) {
 	meetingID, _ := lesson.ParseKey(deleted.id)
 	delete(l.meetings, deleted.id)
+	l.setCommitted(deleted, nil)
+	if len(l.orderedMeetings) > 2*len(l.meetings) {
+		l.orderedMeetings = slices.DeleteFunc(l.orderedMeetings, func(target *meeting) bool { return l.meetings[target.id] != target })
+	}
 	l.meetingsByMeetingID[meetingID] = slices.DeleteFunc(l.meetingsByMeetingID[meetingID], func(other *meeting) bool { return other == deleted })
 	if len(l.meetingsByMeetingID[meetingID]) == 0 {
 		delete(l.meetingsByMeetingID, meetingID)
@@ -169,17 +175,16 @@ func (l *Leader) refreshMeetingLessons(meetingID string) {
 
 // refreshAssignedLessons follows the wall clock, and completes the updates of an earlier leader.
 func (l *Leader) refreshAssignedLessons() {
-	var keys []string
 	unixMs := l.schedules.wallTime.UnixMilli()
-	for key, target := range l.meetings {
-		if unixMs < target.lessonsValidity.from || unixMs >= target.lessonsValidity.until {
-			keys = append(keys, key)
+	checkCount, writeCount := 0, 0
+	for _, target := range l.orderedMeetings {
+		if checkCount == maxLessonChecksPerScan || writeCount == maxLessonWritesPerScan {
+			return
 		}
-	}
-	slices.Sort(keys)
-	writeCount := 0
-	for _, key := range keys[:min(len(keys), maxLessonChecksPerScan)] {
-		if writeCount < maxLessonWritesPerScan && l.refreshLessons(l.meetings[key]) {
+		if target.isEnding || unixMs >= target.lessonsValidity.from && unixMs < target.lessonsValidity.until {
+			continue
+		}
+		if checkCount++; l.refreshLessons(target) {
 			writeCount++
 		}
 	}

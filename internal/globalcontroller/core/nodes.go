@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -24,6 +25,8 @@ type node struct {
 	isTerminating bool
 	// isSuperseded is set while a later incarnation of the same name is registered.
 	isSuperseded bool
+	// isExpired is set from ExpireNodes on, while the meetings leave the node.
+	isExpired bool
 	// isAwaitingLease is set from a registration in this term until the node reports its first lease.
 	isAwaitingLease bool
 	// suspicion is nil unless clients do not reach a forwarder.
@@ -79,16 +82,10 @@ func (l *Leader) AddNode(registration *clusterpb.Node) {
 		zone := l.findZoneOrPlaceholder(registration.Zone)
 		added.forwarder = l.fleet.AddForwarder(registration.Incarnation, zone, int64(registration.CapacityKbps))
 	}
-	older, newer := l.newestNodes[added.getIdentity()], added
-	if older != nil && older.registration.Incarnation > registration.Incarnation {
-		older, newer = newer, older
-	}
-	l.newestNodes[added.getIdentity()] = newer
-	if older != nil {
-		older.isSuperseded = true
-		l.updateNodeState(older)
-	}
-	l.updateNodeState(added)
+	incarnations := append(l.nodesByIdentity[added.getIdentity()], added)
+	slices.SortFunc(incarnations, func(a, b *node) int { return cmp.Compare(a.registration.Incarnation, b.registration.Incarnation) })
+	l.nodesByIdentity[added.getIdentity()] = incarnations
+	l.updateSuperseded(incarnations)
 }
 
 // AddUnleasedNode is AddNode for a node that gets no meetings before ConfirmLease or its first load report.
@@ -133,7 +130,7 @@ func (l *Leader) findZoneOrPlaceholder(name string) *placement.Zone {
 	zone := l.fleet.FindZone(name)
 	if zone == nil {
 		zone = l.fleet.AddZone(name, true)
-		zone.IsExcluded = true
+		zone.SetExcluded(true)
 	}
 	return zone
 }
@@ -141,15 +138,16 @@ func (l *Leader) findZoneOrPlaceholder(name string) *placement.Zone {
 func (l *Leader) updateNodeState(target *node) {
 	wasDraining := target.isDraining
 	registration := target.registration
-	target.isUnavailable = target.isSuperseded || target.isAwaitingLease || l.unavailable[registration.Incarnation] || l.quarantinedNames[registration.Name]
+	target.isUnavailable = target.isExpired || target.isSuperseded || target.isAwaitingLease || l.unavailable[registration.Incarnation] || l.quarantinedNames[registration.Name]
 	target.isDraining = target.isTerminating || target.isExcludedAsUnreachable() || l.drains[DrainTarget{NodeName: registration.Name}] ||
-		l.findZoneOrPlaceholder(registration.Zone).IsExcluded
+		l.findZoneOrPlaceholder(registration.Zone).IsExcluded()
 	if target.forwarder != nil {
-		target.forwarder.IsUnavailable, target.forwarder.IsDraining = target.isUnavailable, target.isDraining
-		target.forwarder.IsStandby = l.isStandby(target)
 		// A superseded incarnation that still renews its lease runs on another machine with the same name.
-		hasEnded := target.isSuperseded && l.unavailable[registration.Incarnation]
-		target.forwarder.MayHandOver = target.isDraining && !hasEnded && !l.silent[registration.Incarnation]
+		hasEnded := target.isExpired || target.isSuperseded && l.unavailable[registration.Incarnation]
+		target.forwarder.SetState(placement.ForwarderState{
+			IsUnavailable: target.isUnavailable, IsDraining: target.isDraining, IsStandby: l.isStandby(target),
+			MayHandOver: target.isDraining && !hasEnded && !l.silent[registration.Incarnation],
+		})
 	} else if wasDraining != target.isDraining {
 		l.effects.AreGatewaysChanged = true
 	}
@@ -185,58 +183,6 @@ func (l *Leader) updateNodeStates(incarnationSets ...map[uint64]bool) {
 				l.updateNodeState(target)
 			}
 		}
-	}
-}
-
-// ExpireNodes reassigns the meetings of incarnations that are fenced and whose
-// leases have expired, and deletes their registrations. A later leader treats an
-// incarnation with no registration as expired, so the writes need no order.
-func (l *Leader) ExpireNodes(now time.Duration, incarnations []uint64) {
-	l.fleet.AdvanceClock(now)
-	var deletions []uint64
-	for _, incarnation := range incarnations {
-		if expired := l.nodes[incarnation]; expired != nil {
-			l.removeNode(expired)
-			deletions = append(deletions, incarnation)
-		}
-	}
-	// A meeting that lost both its owner and a forwarder gets one new assignment.
-	placements := l.fleet.RemoveForwarders(deletions)
-	l.assignOrphanedMeetings()
-	for _, changed := range placements {
-		if meeting := l.meetings[changed.ID]; !meeting.isWrittenWithout(deletions) {
-			l.commitMeeting(meeting, nil)
-		}
-	}
-	for _, incarnation := range deletions {
-		l.requestWrite(NodeDeletion{incarnation}, func(time.Duration, uint64) {})
-	}
-}
-
-func (l *Leader) removeNode(expired *node) {
-	expired.isUnavailable = true
-	delete(l.nodes, expired.registration.Incarnation)
-	if l.newestNodes[expired.getIdentity()] == expired {
-		l.reinstatePredecessor(expired.getIdentity())
-	}
-	if expired.isGateway() {
-		l.gateways = slices.DeleteFunc(l.gateways, func(gateway *node) bool { return gateway == expired })
-		l.orphanedMeetings = append(l.orphanedMeetings, expired.listOwnedMeetings()...)
-		l.effects.AreGatewaysChanged = true
-	}
-}
-
-// reinstatePredecessor follows the expiry of the newest incarnation of identity. An earlier one outlives it if two machines had one name.
-func (l *Leader) reinstatePredecessor(identity nodeIdentity) {
-	var newest *node
-	for incarnation, candidate := range l.nodes {
-		if candidate.isSuperseded && candidate.getIdentity() == identity && (newest == nil || incarnation > newest.registration.Incarnation) {
-			newest = candidate
-		}
-	}
-	if delete(l.newestNodes, identity); newest != nil {
-		l.newestNodes[identity], newest.isSuperseded = newest, false
-		l.updateNodeState(newest)
 	}
 }
 
@@ -295,8 +241,8 @@ func (l *Leader) validateDrain(target DrainTarget, isDraining bool) error {
 		return fmt.Errorf("%w: expected either a node name or a zone", ErrInvalidRequest)
 	}
 	isKnown := l.cluster.FindZone(target.Zone) != nil ||
-		l.newestNodes[nodeIdentity{clusterpb.NodeRole_NODE_ROLE_FORWARDER, target.NodeName}] != nil ||
-		l.newestNodes[nodeIdentity{clusterpb.NodeRole_NODE_ROLE_GATEWAY, target.NodeName}] != nil
+		l.nodesByIdentity[nodeIdentity{clusterpb.NodeRole_NODE_ROLE_FORWARDER, target.NodeName}] != nil ||
+		l.nodesByIdentity[nodeIdentity{clusterpb.NodeRole_NODE_ROLE_GATEWAY, target.NodeName}] != nil
 	if _, wasDrained := l.drains[target]; !isKnown && (isDraining || !wasDrained) {
 		return fmt.Errorf("%w: no zone, forwarder or gateway has the name %q", ErrNotFound, target.NodeName+target.Zone)
 	}

@@ -61,7 +61,7 @@ func (l *Leader) updateExclusions() {
 	for index := range l.cluster.Zones {
 		zone := &l.cluster.Zones[index]
 		state := l.getZoneState(zone)
-		l.fleet.FindZone(zone.Name).IsExcluded = state != provision.StateRunning && state != provision.StateStarting
+		l.fleet.FindZone(zone.Name).SetExcluded(state != provision.StateRunning && state != provision.StateStarting)
 	}
 	for _, target := range l.nodes {
 		l.updateNodeState(target)

@@ -111,8 +111,8 @@ func (l *Leader) ListGateways() []*clusterpb.Node {
 // ListOwnedAssignments returns the committed assignments that a gateway incarnation owns.
 func (l *Leader) ListOwnedAssignments(gatewayIncarnation uint64) []*clusterpb.Assignment {
 	var assignments []*clusterpb.Assignment
-	for _, candidate := range l.meetings {
-		if candidate.committed != nil && candidate.committed.Owner.GetIncarnation() == gatewayIncarnation && !candidate.isEnding {
+	for candidate := range l.meetingsByCommittedOwner[gatewayIncarnation] {
+		if !candidate.isEnding {
 			assignments = append(assignments, candidate.committed)
 		}
 	}

@@ -29,16 +29,18 @@ func (l *Leader) announceReserve(now time.Duration) {
 		return
 	}
 	l.reserve, l.nextReserveTime = reserve, now
+	change := &bulkChange{changeMeeting: func(_ time.Duration, target *meeting) { l.commitMeeting(target, nil) }}
 	for _, target := range ordered.Entries(l.nodes) {
 		if target.forwarder == nil {
 			continue
 		}
 		for _, share := range target.forwarder.GetShares() {
 			if !share.IsLeaving {
-				l.commitMeeting(l.meetings[share.Meeting.ID], nil)
+				change.remaining = append(change.remaining, l.meetings[share.Meeting.ID])
 				l.nextReserveTime += reserveWriteInterval
 				break
 			}
 		}
 	}
+	l.startBulkChange(now, change)
 }
