@@ -21,6 +21,7 @@ const (
 
 func (i *Ingester) runMaintenance(ctx context.Context, databaseID string) error {
 	var watermarks []events.Watermark
+	var deleted events.Position
 	for clock.Sleep(ctx, i.MaintenanceInterval) {
 		// The barrier causes an insertion, which detects an idle database that has gone back in time.
 		if _, err := i.outbox.WriteBarrier(ctx); err != nil {
@@ -28,7 +29,9 @@ func (i *Ingester) runMaintenance(ctx context.Context, databaseID string) error 
 		}
 		_, cursor, err := i.readCursor(ctx)
 		if watermarks = append(watermarks, cursor.Inserted); err == nil && len(watermarks) > refillPassCount {
-			if cursor.Inserted.Position.ContainsAll(watermarks[0].Position) {
+			// A position stays the same during a long scan, and each pass reads every key.
+			if cursor.Inserted.Position.ContainsAll(watermarks[0].Position) && !deleted.ContainsAll(watermarks[0].Position) {
+				deleted = watermarks[0].Position
 				err = i.deleteRecords(ctx, databaseID, watermarks[0])
 			}
 			watermarks = watermarks[1:]
