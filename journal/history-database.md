@@ -31,10 +31,22 @@ Real processes on 4 vCPUs of a shared AMD EPYC VM, one run each. The load of oth
 
 One server process was the limit: of its time, 27% went to the webhook's rows, 25% to ended sessions and 17% to the upsert of lessons. The sort cost about 6 s per million events, and was removed. In the second row, the generator gave two events one ID, so the webhook's rows fell back to `ON CONFLICT`. Full-page writes made 4 KB of log per event with `max_wal_size=4GB`. The next step would be to decode a batch during the previous one's commit.
 
+The target of 25,000 is missed on this machine. Two further runs, with `wal_compression` and larger `wal_buffers`, exceeded their 280 s at up to 47% steal.
+
+| Run | p50 of a lesson and a student, in ms | p99 |
+|---|---|---|
+| 1 | 10 and 10 | 36 and 24 |
+| 2 and 3 | | 52 and 31; 47 and 29 |
+| 4 and 5, with the final query | 11 and 11 in the last | 83 and 73; 88 and 82 |
+
+The tail rose with the load while the median stayed, but no run on an idle machine has separated that from the query's change.
+
+An outbox of 2.52 million events, over six hours of lessons, made a store file of 631 MB, and all were inserted in 160 s. That run was stopped during the deletion, which five passes with an old position had delayed. They are now skipped.
+
 A first benchmark did not finish: a store client in the member's process counts the whole range for each page.
 
 ## Webhook
 
 The first rule set an event aside after two failures of its own. A receiver that answered 500 to everything then lost its backlog to the list of rejected events, which an existing test found. The sender now first needs a later event to be accepted.
 
-With a read and a confirmation per request, a storm's last event came 55 s late. One read and confirmation per second gave 9 s. Parallel requests would serve a slow receiver, but receivers were promised one request at a time.
+With a read and a confirmation per request, a storm's last event came 55 s late. One read and confirmation per second gave 9 s, although the overloaded generator took 111 s for the storm of 90 s. Parallel requests would serve a slow receiver, but receivers were promised one request at a time.
