@@ -251,6 +251,34 @@ paths:
                         ended_at: {type: string, format: date-time, description: Absent while the lesson has a member.}
                         participant_count: {type: integer}
         default: {$ref: "#/components/responses/Error"}
+  /v1/meetings/{meeting_id}/quality:
+    parameters: [{$ref: "#/components/parameters/MeetingID"}]
+    get:
+      operationId: readQuality
+      parameters:
+        - {name: lesson_id, in: query, required: true, schema: {$ref: "#/components/schemas/LessonID"}}
+        - {name: participant_id, in: query, schema: {$ref: "#/components/schemas/ID"}, description: List only this participant's sessions. The causes stay the same.}
+      tags: [meetings]
+      summary: Name the likely causes of a lesson's impaired media, with the timeline of each session.
+      responses:
+        "200":
+          description: Both lists start with the worst item, and have at most 100. docs/quality.md defines the kinds and metrics.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [meeting_id, lesson_id, started_at, participant_count, cause_count, causes, session_count, sessions]
+                properties:
+                  meeting_id: {$ref: "#/components/schemas/ID"}
+                  lesson_id: {$ref: "#/components/schemas/LessonID"}
+                  started_at: {type: string, format: date-time}
+                  ended_at: {type: string, format: date-time, description: Absent while the lesson has a member.}
+                  participant_count: {type: integer}
+                  cause_count: {type: integer}
+                  causes: {type: array, items: {$ref: "#/components/schemas/QualityCause"}}
+                  session_count: {type: integer}
+                  sessions: {type: array, items: {$ref: "#/components/schemas/QualitySession"}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/meetings/{meeting_id}/audit:
     parameters: [{$ref: "#/components/parameters/MeetingID"}]
     get:
@@ -714,6 +742,45 @@ components:
                   requested_layer: {type: integer}
                   forwarded_layer: {type: [integer, "null"]}
                   suspended: {type: boolean}
+    QualityCause:
+      type: object
+      required: [kind, start_unix_ms, end_unix_ms, affected_count, freeze_ms, description]
+      properties:
+        kind: {enum: [uplink, downlink, round_trip, cpu, shared_path, failover, move, takeover, unknown]}
+        participant_id: {$ref: "#/components/schemas/ID"}
+        server: {type: string}
+        start_unix_ms: {type: integer}
+        end_unix_ms: {type: integer}
+        affected_count: {type: integer}
+        freeze_ms: {type: integer, description: The sum for the affected participants.}
+        description: {type: string}
+    QualitySession:
+      type: object
+      required: [participant_id, name, role, member_index, periods, freeze_ms, impaired_ms]
+      properties:
+        participant_id: {$ref: "#/components/schemas/ID"}
+        name: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+        member_index: {type: integer}
+        freeze_ms: {type: integer}
+        impaired_ms: {type: integer, description: The duration of the periods with conditions.}
+        periods:
+          type: array
+          items:
+            type: object
+            required: [start_unix_ms, duration_ms]
+            properties:
+              start_unix_ms: {type: integer}
+              duration_ms: {type: integer}
+              forwarder: {type: string}
+              conditions: {type: array, items: {enum: [uplink, downlink, round_trip, cpu]}}
+            additionalProperties: {type: integer, description: A metric that is not zero.}
+        events:
+          type: array
+          items:
+            type: object
+            required: [unix_ms, kind, server]
+            properties: {unix_ms: {type: integer}, kind: {enum: [failover, move, takeover]}, server: {type: string}}
     Sessions:
       type: object
       properties:

@@ -71,6 +71,7 @@ func (e *Engine) HandleTimer(now time.Duration) {
 	e.environment.scheduledDeadline, e.environment.isHandlingTimer = never, true
 	e.membership.runTimers(now)
 	e.media.runTimers(now)
+	e.runQualityTimer(now)
 	e.environment.isHandlingTimer = false
 	if !e.environment.isClosed && e.environment.scheduledDeadline != never {
 		e.environment.host.ScheduleTimer(e.environment.scheduledDeadline)
@@ -115,6 +116,7 @@ func (e *Engine) HandleMessage(now time.Duration, connection ConnectionID, messa
 	isJoinAnswer := e.membership.handleAnswer(now, message)
 	e.meeting.applyRoster(now, message)
 	if isJoinAnswer {
+		e.startQualityReports(now)
 		e.environment.emitEvent(now, JoinedEvent{Joined: message.Joined, Resumed: wasMember})
 	}
 	if message.Roster != nil || message.RequestID != 0 {

@@ -57,6 +57,7 @@ type mediaConnection struct {
 	// adoptable is the last transport that connected, unless the session itself has given it up. It may be fenced.
 	adoptable *transport
 	sources   map[signaling.SourceID]*sourceState
+	quality   qualityReporter
 	// publisher is nil until the session publishes.
 	publisher *publisherState
 	// offerDeadline is when the session replaces a lost transport unasked, or never.

@@ -14,6 +14,7 @@ func (e *Engine) Change(now time.Duration, change signaling.Change) uint64 {
 
 // Leave requests the member's removal and returns the request's ID. The session closes after the answer.
 func (e *Engine) Leave(now time.Duration) uint64 {
+	e.sampleQuality(now, now-e.media.quality.unsentStartTime >= minFinalReportDuration)
 	return e.membership.submitRosterRequest(now, &signaling.ClientMessage{Leave: &signaling.Empty{}})
 }
 

@@ -32,6 +32,8 @@ type receiver struct {
 	repairDeadline time.Duration
 	// arrivals is nil until the first RTP packet, and after the transport has closed.
 	arrivals *twcc.Recorder
+	// lastTransportSequence is the highest that arrivals has recorded.
+	lastTransportSequence uint16
 	// ssrcBase is what the forwarder adds to the SSRC of each slot.
 	ssrcBase     uint32
 	extensionIDs rtpheader.ExtensionIDs
@@ -194,6 +196,7 @@ func (t *transport) recordArrival(now time.Duration, packet *AuthenticatedPacket
 	if !packet.hasTransportSequence {
 		return
 	}
+	t.media.quality.countPacket(&r.lastTransportSequence, packet.TransportSequence, r.arrivals == nil)
 	if r.arrivals == nil {
 		r.arrivals = new(twcc.Recorder)
 	}

@@ -48,6 +48,8 @@ type ClientMessage struct {
 	CloseTransport *TransportReference `json:"close_transport,omitempty"`
 	// ReportSilence says that a connected transport receives nothing.
 	ReportSilence *TransportReference `json:"report_silence,omitempty"`
+	// Quality describes the recent media, for the history.
+	Quality *QualityReport `json:"quality,omitempty"`
 
 	// LobbyVersion accompanies ActionAdmitAll. It is the last Lobby.Version before the first attempt, or zero.
 	LobbyVersion uint64 `json:"lobby_version,omitempty"`

@@ -95,6 +95,9 @@ func openPostgreSQL(cluster *config.Cluster) (*sql.DB, error) {
 	return stdlib.OpenDB(*options), nil
 }
 
+// DisableIdleConnections closes each connection after its use.
+func (d *Database) DisableIdleConnections() { d.pool.SetMaxIdleConns(0) }
+
 // Close releases the connections.
 func (d *Database) Close() error { return d.pool.Close() }
 

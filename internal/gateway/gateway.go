@@ -126,6 +126,11 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		return err
 	}
 	defer stopHistoryWorkers()
+	stopRecorder, err := startQualityRecorder(environment, g.registry.services)
+	if err != nil {
+		return err
+	}
+	defer stopRecorder()
 	g.admin = admin.NewClient(environment, storeClient)
 	defer g.admin.Close()
 	return g.serve(ctx, clientListener, controlListener)
@@ -233,6 +238,7 @@ func (g *gateway) newHandler(providers *providerexchange.Monitor) http.Handler {
 		Cluster: g.environment.Config, Keyring: g.router.keyring, CheckRevocation: g.checkRevocation, PublicURL: g.options.PublicURL,
 		Admin: g.admin, Providers: providers, Logger: g.environment.Logger,
 	}))
+	mux.Handle(httpapi.TeacherAttendancePattern, httpapi.NewTeacherAttendanceHandler(g.admin, g.router.verifyToken))
 	mux.HandleFunc("POST /check-token", g.router.checkToken)
 	mux.Handle("/", web.NewHandler())
 	return mux

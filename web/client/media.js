@@ -7,8 +7,9 @@ import { CPUMonitor } from './cpu_monitor.js';
 import { NetworkFrame } from './network_frame.js';
 import { PATH_POLL_INTERVAL_MS, PathMonitor } from './path_monitor.js';
 import { QualityMonitor } from './quality.js';
+import { QualityReporter } from './quality_reporter.js';
 import { SlotHistory } from './slot_history.js';
-import { assignSlots, getSourceKind } from './sources.js';
+import { assignSlots, getMemberIndex, getSourceKind } from './sources.js';
 import { IS_FIREFOX, Transport } from './transport.js';
 import { VoiceActivity } from './voice_activity.js';
 
@@ -73,6 +74,10 @@ export class MediaConnection {
   #pathTimer;
   #pathMonitor = new PathMonitor();
   #qualityMonitor = new QualityMonitor();
+  #qualityReporter = new QualityReporter((quality) => {
+    this.#listener.send({ quality });
+    return this.#listener.getJoinedDurationMs() > 0;
+  });
   /** @type {TileRequest[]} */
   #requests = [];
   /** The video slots of the next transport. */
@@ -94,6 +99,7 @@ export class MediaConnection {
   }
 
   close() {
+    this.#qualityReporter.flushPeriods(performance.now());
     clearInterval(this.#pollTimer);
     clearInterval(this.#pathTimer);
     for (const transport of this.#getTransports()) transport.close();
@@ -330,11 +336,21 @@ export class MediaConnection {
   #observeQuality(transport, statistics) {
     // A screen has the rate of a camera's middle layer.
     const getBitrate = (/** @type {Tile} */ tile) => LAYERS[getSourceKind(tile.source_id) === 'screen' ? 1 : tile.max_layer].bitrate;
-    this.#qualityMonitor.observeStatistics(statistics, {
+    const samples = this.#qualityMonitor.observeStatistics(statistics, {
       timeMs: performance.now(),
       requiredUplinkKbps: transport.getRequiredUplinkKbps(),
       requiredDownlinkKbps: this.tiles.reduce((sum, tile) => sum + getBitrate(tile) / 1000, 0),
       downlinkKbps: this.estimateKbps,
+    });
+    const cameras = [...this.#videoTracks].filter(([sourceID]) => getSourceKind(sourceID) === 'camera');
+    this.#qualityReporter.observePoll({
+      ...samples,
+      statistics,
+      timeMs: performance.now(),
+      isCPULimited: this.cpuMonitor.level > 0,
+      hasTiles: this.tiles.length > 0,
+      cameraTrackID: this.#localTracks.get('camera')?.id,
+      cameraIndexes: new Map(cameras.map(([sourceID, track]) => [track.id, getMemberIndex(sourceID)])),
     });
   }
 

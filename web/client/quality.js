@@ -17,7 +17,7 @@ const WINDOW_MS = 4000;
 /** A shorter history shows the start of the bandwidth estimation instead of the link. */
 const MIN_HISTORY_MS = 2000;
 /** Keeps one lost packet of a silent microphone from counting as a high loss. */
-const MIN_PACKET_COUNT = 50;
+export const MIN_PACKET_COUNT = 50;
 /** The first row with a limit that the link violates gives its quality. The rate shares are about those of the middle and the top layer. */
 const QUALITY_LIMITS = /** @type {const} */ ([
   { quality: 'poor', lossShare: 0.1, roundTripMs: 800, rateShare: 0.4 },
@@ -90,5 +90,6 @@ export class QualityMonitor {
     }
     this.#previousEntries = entries;
     this.quality = { uplink: this.#uplink.addSample(uplink), downlink: this.#downlink.addSample(downlink) };
+    return { uplink, downlink };
   }
 }

@@ -56,3 +56,8 @@ export function assignSlots(requests, previousTiles, slotCount) {
     max_layer: request.maxLayer,
   }));
 }
+
+/** @param {number} sourceID */
+export function getMemberIndex(sourceID) {
+  return Math.floor(sourceID / SOURCE_IDS_PER_MEMBER);
+}

@@ -9,6 +9,13 @@
 /** @typedef {{id: string, name?: string, role: string}} Member */
 /** @typedef {{participant_id: string, kind: string, requested_layer: number, forwarded_layer: number | null, suspended: boolean}} Tile */
 /** @typedef {Member & {gateway?: string, forwarder?: string, connected: boolean, estimate_kbps: number, tiles: Tile[]}} Participant */
+/** @typedef {{meeting_id: string, lesson_id?: number, started_at: string, ended_at?: string, participant_count: number}} AttendedLesson */
+/** @typedef {{description: string, start_unix_ms: number, end_unix_ms: number, affected_count: number, freeze_ms: number}} QualityCause */
+/** @typedef {'freeze_ms' | 'round_trip_ms' | 'cpu_limit_permille' | `${'received' | 'sent'}_height` | `${'up' | 'down'}link_${'loss' | 'deficit'}_permille`} MetricName */
+/** @typedef {{start_unix_ms: number, duration_ms: number, forwarder?: string, conditions?: string[]} & Partial<Record<MetricName, number>>} QualityPeriod */
+/** @typedef {{unix_ms: number, kind: 'failover' | 'move' | 'takeover', server: string}} QualityEvent */
+/** @typedef {{participant_id: string, name: string, role: string, freeze_ms: number, periods: QualityPeriod[], events?: QualityEvent[]}} QualitySession */
+/** @typedef {AttendedLesson & {cause_count: number, causes: QualityCause[], session_count: number, sessions: QualitySession[]}} LessonQuality */
 
 /** It outlasts a leader election, during which the gateway holds a request. */
 const REQUEST_TIMEOUT_MS = 8000;
@@ -58,15 +65,31 @@ export class API {
     return this.#get(['meetings', meetingID, 'participants', participantID], (body) => /** @type {Participant} */ (body));
   }
 
+  /** @param {Record<string, string>} query */
+  listLessons(query) {
+    return this.#get(['attendance', 'lessons'], (body) => /** @type {{lessons: AttendedLesson[], next_page_token?: string}} */ (body), query);
+  }
+
+  /**
+   * @param {AttendedLesson} lesson
+   * @param {string} participantID Empty for all.
+   */
+  getQuality(lesson, participantID) {
+    const query = { lesson_id: String(lesson.lesson_id ?? ''), participant_id: participantID };
+    return this.#get(['meetings', lesson.meeting_id, 'quality'], (body) => /** @type {LessonQuality} */ (body), query);
+  }
+
   /**
    * @template T
    * @param {string[]} segments
    * @param {(body: any) => T} convertBody
+   * @param {Record<string, string>} [query] Empty values are omitted.
    * @returns {Promise<T | APIError>}
    */
-  async #get(segments, convertBody) {
+  async #get(segments, convertBody, query = {}) {
+    const search = String(new URLSearchParams(Object.entries(query).filter(([, value]) => value)));
     try {
-      const response = await fetch(`v1/${segments.map(encodeURIComponent).join('/')}`, {
+      const response = await fetch(`v1/${segments.map(encodeURIComponent).join('/')}${search && '?'}${search}`, {
         headers: { Authorization: `Bearer ${encodeURI(this.#token)}` },
         signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
       });

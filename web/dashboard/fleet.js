@@ -1,5 +1,5 @@
 import { setText, setVisible } from '../page/dom.js';
-import { computeShare, formatCount, formatPercent, formatQuantity, formatRate, sumValues } from './format.js';
+import { computeShare, formatClockTime, formatCount, formatPercent, formatQuantity, formatRate, sumValues } from './format.js';
 import { RateMeter } from './series.js';
 import { classifyLoad, Figure, renderRows } from './widgets.js';
 import { getLoadShare, ZoneList } from './zones.js';
@@ -58,7 +58,7 @@ export class FleetView {
     for (const event of status.events) this.#events.set(`${status.leaderEpoch}/${event.sequenceNumber}`, event);
     this.#events = new Map([...this.#events].slice(-MAX_EVENT_COUNT));
     renderRows('#events', [...this.#events.values()].reverse().map((event) => [
-      new Date(event.unixTimeMs).toLocaleTimeString([], { hourCycle: 'h23' }),
+      formatClockTime(event.unixTimeMs),
       describeEvent(event),
     ]));
   }

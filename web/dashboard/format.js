@@ -21,6 +21,16 @@ export function formatRate(kbps) {
   return `${preciseFormat.format(kbps / 1000 ** exponent)} ${units[exponent]}`;
 }
 
+/** @param {number} durationMs */
+export function formatSeconds(durationMs) {
+  return `${preciseFormat.format(Math.round(durationMs / 100) / 10)} s`;
+}
+
+/** @param {number} unixMs */
+export function formatClockTime(unixMs) {
+  return new Date(unixMs).toLocaleTimeString([], { hourCycle: 'h23' });
+}
+
 /** @param {number} share */
 export function formatPercent(share) {
   return `${(100 * share).toFixed(share > 0 && share < 0.0995 ? 1 : 0)}%`;

@@ -3,6 +3,7 @@ import { findElement, setVisible } from '../page/dom.js';
 import { API, APIError } from './api.js';
 import { FleetView, renderProviderGroups } from './fleet.js';
 import { Inspector } from './inspector.js';
+import { LessonView } from './lessons.js';
 import { setCell } from './widgets.js';
 
 const POLL_INTERVAL_MS = 1000;
@@ -37,6 +38,7 @@ function showFailure(error) {
 function startDashboard(api) {
   const fleet = new FleetView();
   const inspector = new Inspector(api);
+  new LessonView(api);
   poll(async () => {
     const status = await api.getStatus();
     if (status instanceof APIError) return showFailure(status);

@@ -5,6 +5,7 @@
 import { MeetingSession } from '../client/galemeet.js';
 import { SOURCE_KINDS } from '../client/sources.js';
 import { ActionTracker } from './actions.js';
+import { AttendanceDownload } from './attendance.js';
 import { ChatPanel } from './chat.js';
 import { startClickGuard, trackDisplacements } from './click_guard.js';
 import { Controls } from './controls.js';
@@ -89,6 +90,7 @@ async function runMeeting(token, devices, picker, saved, { meeting: meetingID, r
     new PeoplePanel(session, stage, teacherControls),
     chatPanel,
     teacherControls,
+    new AttendanceDownload(session, token, meetingID),
   ];
   const render = () => {
     // After the end, the flag stays set and nothing is rendered again.

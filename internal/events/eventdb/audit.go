@@ -35,3 +35,9 @@ func (t *Tables) ListAudit(ctx context.Context, meetingID string, after *AuditPo
 		FROM audit_events WHERE meeting_id = $1 AND (commit_order, roster_key, event_index) > ($2, $3, $4) ORDER BY commit_order, roster_key, event_index LIMIT $5`,
 		meetingID, after.CommitOrder, after.RosterKey, after.Index, limit)
 }
+
+// ListFleetActions returns the actions in the fleet's audit log that start with prefix.
+func (t *Tables) ListFleetActions(ctx context.Context, prefix string) ([]string, error) {
+	return database.QueryRows(ctx, t.database, func(action *string) []any { return []any{action} },
+		"SELECT action FROM audit_events WHERE meeting_id = $1 AND substr(action, 1, length($2)) = $2", events.FleetID, prefix)
+}

@@ -20,7 +20,7 @@ const (
 )
 
 // lessonTables have the columns meeting_id, lesson_id and participant_id. Their rows expire with the lesson, and are erased with the participant.
-var lessonTables = []string{"open_sessions", "ended_sessions"}
+var lessonTables = []string{"open_sessions", "ended_sessions", "quality_summaries"}
 
 // ReadRetention returns how long the cluster keeps a lesson after its last join or leave, and an audit event.
 func (t *Tables) ReadRetention(ctx context.Context) (time.Duration, error) {

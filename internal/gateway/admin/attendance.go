@@ -100,14 +100,16 @@ func (c *Client) ListAttendedLessons(ctx context.Context, filter eventdb.Filter,
 	err = c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
 		page, err = readHistoryPage(request, func(after *eventdb.LessonPosition, limit int) ([]eventdb.Lesson, error) {
 			return tables.ListLessons(ctx, filter, after, limit)
-		}, func(row *eventdb.Lesson) (AttendedLesson, eventdb.LessonPosition) {
-			attended := AttendedLesson{MeetingID: row.MeetingID, LessonID: row.LessonID, StartedAt: time.UnixMilli(row.FirstUnixMs).UTC(), ParticipantCount: row.ParticipantCount}
-			if !row.IsRunning {
-				attended.EndedAt = time.UnixMilli(row.LastUnixMs).UTC()
-			}
-			return attended, row.LessonPosition
-		})
+		}, describeAttendedLesson)
 		return err
 	})
 	return page, err
+}
+
+func describeAttendedLesson(row *eventdb.Lesson) (AttendedLesson, eventdb.LessonPosition) {
+	attended := AttendedLesson{MeetingID: row.MeetingID, LessonID: row.LessonID, StartedAt: time.UnixMilli(row.FirstUnixMs).UTC(), ParticipantCount: row.ParticipantCount}
+	if !row.IsRunning {
+		attended.EndedAt = time.UnixMilli(row.LastUnixMs).UTC()
+	}
+	return attended, row.LessonPosition
 }

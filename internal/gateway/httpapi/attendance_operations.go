@@ -88,3 +88,12 @@ func (h *handler) listAttendedLessons(request *apiRequest) (any, error) {
 	page, err := h.Admin.ListAttendedLessons(request.Context(), filter, selection)
 	return describePage("lessons", page), err
 }
+
+func (h *handler) readQuality(request *apiRequest) (any, error) {
+	lessonID, err := request.parseLessonID("participant_id")
+	if err != nil {
+		return nil, err
+	}
+	query, _ := request.parseQuery("lesson_id", "participant_id") // parseLessonID has returned its error.
+	return h.Admin.ReadQuality(request.Context(), request.meetingID, lessonID, query.Get("participant_id"))
+}

@@ -25,6 +25,7 @@ func (h *handler) listOperations() map[string]operation {
 		"POST /v1/meetings/{meeting_id}/moderation":                   {meetings, h.moderateMeeting},
 		"GET /v1/meetings/{meeting_id}/attendance":                    {meetings, h.listAttendance},
 		"GET /v1/meetings/{meeting_id}/attendance.csv":                {meetings, h.exportAttendance},
+		"GET /v1/meetings/{meeting_id}/quality":                       {meetings, h.readQuality},
 		"GET /v1/meetings/{meeting_id}/audit":                         {meetings, h.readAudit},
 
 		"GET /v1/attendance":         {meetings, h.searchAttendance},

@@ -182,6 +182,8 @@ func (m *Meeting) handleMessage(client *Client, message *Message) {
 	case message.ReportSilence != nil:
 		client.hasReportedSilence = true
 		m.media.ReportSilence(m.now, client.session.index, message.ReportSilence.TransportID)
+	case message.Quality != nil:
+		m.recordQualityReport(client.session, message.Quality)
 	case message.Resync != nil:
 		client.sentVersion = 0
 		client.send(m.broadcast.addRosterUpdate(client, &signaling.ServerMessage{}))

@@ -22,6 +22,9 @@ func (m *Meeting) applyAssignment(assignment *clusterpb.Assignment) {
 		m.stop()
 		return
 	}
+	if m.media != nil {
+		m.recordForwarderChanges(assignment)
+	}
 	m.setAssignment(assignment)
 	if m.media != nil {
 		m.announceAssignment()

@@ -17,6 +17,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarding"
+	"github.com/galewood-learning/galemeet/internal/quality"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
 )
@@ -173,6 +174,7 @@ func (m *Meeting) restoreState(state roster.State) {
 	if len(members) > 0 {
 		// The previous owner may have committed a moderation that no forwarder has confirmed.
 		m.beginEnforcement(true)
+		m.recordQualityEvent(quality.KindTakeover, m.services.GatewayName, 0)
 	}
 	m.restoreTimeouts()
 	m.applySchedule()

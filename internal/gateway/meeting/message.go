@@ -74,7 +74,7 @@ func countTrue(conditions ...bool) int {
 
 func (m *Message) validate() error {
 	requestCount := countTrue(m.Join != nil, m.Leave != nil, m.Change != nil, m.Moderate != nil, m.Chat != nil, m.Offer != nil)
-	notificationCount := countTrue(m.Subscribe != nil, m.Resync != nil, m.CloseTransport != nil, m.ReportSilence != nil)
+	notificationCount := countTrue(m.Subscribe != nil, m.Resync != nil, m.CloseTransport != nil, m.ReportSilence != nil, m.Quality != nil)
 	switch {
 	case requestCount+notificationCount > 1:
 		return errors.New("message has several kinds; expected one")
@@ -88,6 +88,8 @@ func (m *Message) validate() error {
 		return m.parseOffer(m.Offer)
 	case m.Subscribe != nil:
 		return validateSubscribe(m.Subscribe)
+	case m.Quality != nil && len(m.Quality.Periods) > signaling.MaxQualityPeriodCount:
+		return fmt.Errorf("quality has %d periods; the limit is %d", len(m.Quality.Periods), signaling.MaxQualityPeriodCount)
 	case m.Moderate != nil:
 		return ValidateModeration(m.Moderate)
 	case m.Chat != nil && (strings.TrimSpace(m.Chat.Text) == "" || len(m.Chat.Text) > signaling.MaxChatBytes):

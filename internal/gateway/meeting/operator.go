@@ -126,11 +126,7 @@ func (m *Meeting) describeParticipant(participantID string) *ParticipantDescript
 	if client := m.sessions.findClient(participant.Index); client != nil {
 		description.Gateway = client.source.GatewayName
 	}
-	for _, assigned := range m.assignment.Forwarders {
-		if assigned.Node.Incarnation == downlink.Forwarder {
-			description.Forwarder = assigned.Node.Name
-		}
-	}
+	description.Forwarder = findAssignedForwarder(m.assignment, downlink.Forwarder).GetNode().GetName()
 	if downlink.Requested != nil {
 		for _, tile := range downlink.Requested.Tiles {
 			description.Tiles = append(description.Tiles, m.describeTile(tile, downlink.Status))

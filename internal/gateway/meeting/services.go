@@ -11,6 +11,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
 	"github.com/galewood-learning/galemeet/internal/panics"
+	"github.com/galewood-learning/galemeet/internal/quality"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/store/commitqueue"
 	"github.com/galewood-learning/galemeet/internal/system"
@@ -41,6 +42,8 @@ type Services struct {
 	CheckRevocation func(*auth.Claims) *signaling.Error
 	// IsZoneCutOff, unless nil, is membership.Membership.IsZoneCutOff.
 	IsZoneCutOff func() bool
+	// Quality, unless nil, takes the sessions' quality reports and server changes.
+	Quality *quality.Recorder
 }
 
 // RosterStore is implemented by rosterstore.Store.

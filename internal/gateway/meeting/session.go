@@ -2,6 +2,7 @@ package meeting
 
 import (
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarding"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
@@ -23,6 +24,8 @@ type session struct {
 	isCounted bool
 	// client is nil while the session has no connection.
 	client *Client
+	// qualityKey is nil until the session has a quality summary.
+	qualityKey *eventdb.QualityKey
 }
 
 type sessionTable struct {
@@ -111,6 +114,9 @@ func (m *Meeting) unbindClient(s *session) {
 	client := s.client
 	if client == nil {
 		return
+	}
+	if s.qualityKey != nil {
+		m.services.Quality.RecordDisconnection(*s.qualityKey)
 	}
 	s.client, client.session, client.isJoined, client.offer = nil, nil, false, nil
 	if !client.isClosed {

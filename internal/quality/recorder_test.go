@@ -1,0 +1,141 @@
+package quality
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/database"
+	"github.com/galewood-learning/galemeet/internal/database/databasetest"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+)
+
+var startTime = time.Date(2030, 9, 2, 8, 0, 0, 0, time.UTC)
+
+func newReport(reported metrics) *signaling.QualityReport {
+	return &signaling.QualityReport{Periods: []signaling.QualityPeriod{{AgeMs: reported.DurationMs, QualityMetrics: reported}}}
+}
+
+func TestArbitraryReportsGiveBoundedSummary(t *testing.T) {
+	random, summary, unixMs := rand.New(rand.NewPCG(1, 2)), Summary{}, startTime.UnixMilli()
+	for range 20_000 {
+		var period Period
+		for _, metric := range period.listStoredMetrics() {
+			*metric = random.Uint32() >> random.IntN(33)
+		}
+		unixMs += random.Int64N(5000) - 500
+		summary.addReport(unixMs, fmt.Sprint("f", random.IntN(3)), &signaling.QualityReport{
+			Periods: []signaling.QualityPeriod{{AgeMs: random.Uint32() >> random.IntN(33), QualityMetrics: period.QualityMetrics}},
+		})
+	}
+	require.Len(t, summary.Periods, maxPeriodCount)
+	endMs := startTime.UnixMilli() - maxPeriodAgeMs
+	for _, period := range summary.Periods {
+		require.GreaterOrEqual(t, period.StartUnixMs, endMs)
+		require.LessOrEqual(t, period.FreezeMs, period.DurationMs)
+		for _, metric := range listMeanMetrics(&period.QualityMetrics) {
+			require.LessOrEqual(t, *metric.value, metric.maxValue)
+		}
+		endMs = period.getInterval().endMs
+	}
+	require.LessOrEqual(t, endMs, unixMs+maxSkewMs)
+	encoded := encodeSummary(&summary, startTime.UnixMilli())
+	require.Less(t, len(encoded), 4096)
+	decoded, err := decodeSummary(encoded, startTime.UnixMilli())
+	require.NoError(t, err)
+	require.Equal(t, summary, decoded)
+}
+
+func TestRecorderLimitsWritesAndFreesIdleSessions(t *testing.T) {
+	for lossPermille, expectedWriteCount := range map[uint32]int{0: 4, 100: 14} {
+		var written []eventdb.QualityRow
+		recorder := NewRecorder(func(_ context.Context, rows []eventdb.QualityRow) error {
+			written = append(written, rows...)
+			return nil
+		})
+		for elapsed := flushInterval; elapsed < time.Hour; elapsed += flushInterval {
+			if elapsed%signaling.ImpairedQualityReportInterval == 0 && elapsed <= 45*time.Minute {
+				recorder.RecordReport(startTime.Add(elapsed), eventdb.QualityKey{}, "f1", newReport(metrics{DurationMs: 20_000, DownlinkLossPermille: lossPermille}))
+			}
+			require.NoError(t, recorder.flushEntries(t.Context(), startTime.Add(elapsed)))
+		}
+		require.Len(t, written, expectedWriteCount)
+		require.Empty(t, recorder.entries)
+		last := written[len(written)-1]
+		summary, err := decodeSummary(last.SummaryJSON, last.CreatedUnixMs)
+		require.NoError(t, err)
+		require.Equal(t, []Period{{startTime.UnixMilli(), metrics{DurationMs: 45 * 60_000, DownlinkLossPermille: lossPermille}, "f1"}}, summary.Periods)
+	}
+}
+
+func TestRecorderRetriesFailedWriteUntilSummaryExpires(t *testing.T) {
+	errDown := errors.New("the database is down")
+	recorder := NewRecorder(func(context.Context, []eventdb.QualityRow) error { return errDown })
+	for range 2 * maxEventCount {
+		recorder.RecordEvent(startTime, eventdb.QualityKey{}, KindFailover, "f1")
+	}
+	require.Len(t, recorder.entries[eventdb.QualityKey{}].summary.Events, maxEventCount)
+	for _, elapsed := range []time.Duration{0, idleTimeout, 2 * idleTimeout} {
+		require.ErrorIs(t, recorder.flushEntries(t.Context(), startTime.Add(elapsed)), errDown)
+	}
+	require.Empty(t, recorder.entries)
+}
+
+// recordLesson records 45 minutes. Each layer changes about 5 times, and a fifth of the sessions are impaired for a tenth of the time.
+func recordLesson(recorder *Recorder, random *rand.Rand, key eventdb.QualityKey) {
+	height, isImpaired := uint32(720), random.IntN(5) == 0
+	for elapsed := 20 * time.Second; elapsed <= 45*time.Minute; elapsed += 20 * time.Second {
+		if random.IntN(27) == 0 {
+			height = 1080 - height
+		}
+		reported := metrics{DurationMs: 20_000, RoundTripMs: 20 + random.Uint32N(60), WatchedIndex: 1, ReceivedHeight: height, SentHeight: 180, DownlinkLossPermille: random.Uint32N(5)}
+		if isImpaired && random.IntN(10) == 0 {
+			reported.DownlinkLossPermille, reported.FreezeMs, reported.FreezeCount = 30+random.Uint32N(100), random.Uint32N(3000), 2
+		}
+		recorder.RecordReport(startTime.Add(elapsed), key, "north-forwarder-12", newReport(reported))
+	}
+}
+
+// BenchmarkSummaries measures the size of 100,000 generated summaries in PostgreSQL, their write, and a lesson's report.
+//
+//	go test ./internal/quality -run '^$' -bench Summaries -benchtime 20x
+func BenchmarkSummaries(b *testing.B) {
+	const sessionCount = 100_000
+	for _, classSize := range []int{25, signaling.MaxMeetingSize} {
+		b.Run(fmt.Sprint(classSize), func(b *testing.B) {
+			opened := databasetest.Open(b, databasetest.StartPostgreSQL(b).GetCluster())
+			tables, random := eventdb.New(opened), rand.New(rand.NewPCG(1, 2))
+			recorder := NewRecorder(tables.WriteQuality)
+			var key eventdb.QualityKey
+			var sessions [][]any
+			for index := range sessionCount {
+				key = eventdb.QualityKey{MeetingID: fmt.Sprint("north.math-", index/classSize), LessonID: int64(index/classSize + 1), MemberIndex: uint32(index%classSize + 1), ParticipantID: fmt.Sprint("student-", index)}
+				sessions = append(sessions, []any{key.LessonID, int64(0), int64(0), "", key.MeetingID, key.ParticipantID, "A Student", "student"})
+				recordLesson(recorder, random, key)
+			}
+			require.NoError(b, opened.RunTransaction(b.Context(), func(transaction *database.Transaction) error {
+				return transaction.InsertRows(b.Context(), "open_sessions", "lesson_id, joined_ms, roster_version, outbox_id, meeting_id, participant_id, name, role", sessions)
+			}))
+			writeTime := time.Now()
+			require.NoError(b, recorder.flushEntries(b.Context(), startTime.Add(45*time.Minute)))
+			writeDuration := time.Since(writeTime)
+			for b.Loop() {
+				rows, err := tables.ListQuality(b.Context(), &eventdb.Lesson{LessonPosition: eventdb.LessonPosition{MeetingID: key.MeetingID, LessonID: key.LessonID}}, sessionCount)
+				require.NoError(b, err)
+				report, err := BuildReport(rows, "")
+				require.NoError(b, err)
+				require.Equal(b, classSize, report.SessionCount)
+			}
+			tableBytes, err := database.QueryValue[float64](b.Context(), opened, "SELECT pg_total_relation_size('quality_summaries')")
+			require.NoError(b, err)
+			b.ReportMetric(tableBytes/sessionCount, "B/session")
+			b.ReportMetric(sessionCount/writeDuration.Seconds(), "writes/s")
+		})
+	}
+}
