@@ -52,6 +52,13 @@ func TestArbitraryReportsGiveBoundedSummary(t *testing.T) {
 	require.Equal(t, summary, decoded)
 }
 
+func TestPeriodBeforeFailoverNamesFailedForwarder(t *testing.T) {
+	summary := Summary{Events: []Event{{15_000, KindFailover, "f1"}}}
+	summary.addReport(20_000, "f2", newReport(metrics{DurationMs: 20_000}))
+	summary.addReport(40_000, "f2", newReport(metrics{DurationMs: 20_000}))
+	require.Equal(t, []Period{{0, metrics{DurationMs: 20_000}, "f1"}, {20_000, metrics{DurationMs: 20_000}, "f2"}}, summary.Periods)
+}
+
 func TestRecorderLimitsWritesAndFreesIdleSessions(t *testing.T) {
 	for lossPermille, expectedWriteCount := range map[uint32]int{0: 4, 100: 14} {
 		var written []eventdb.QualityRow

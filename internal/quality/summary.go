@@ -23,7 +23,7 @@ const (
 type Period struct {
 	StartUnixMs int64 `json:"start_unix_ms"`
 	signaling.QualityMetrics
-	// Forwarder served the session when the period was reported.
+	// Forwarder served the session at the period's start.
 	Forwarder string `json:"forwarder,omitempty"`
 }
 
@@ -75,6 +75,9 @@ func (s *Summary) addReport(unixMs int64, forwarder string, report *signaling.Qu
 			continue
 		}
 		period := Period{startMs, reported.QualityMetrics, forwarder}
+		if index := slices.IndexFunc(s.Events, func(event Event) bool { return event.Kind != KindTakeover && event.UnixMs > startMs }); index >= 0 {
+			period.Forwarder = s.Events[index].Server
+		}
 		period.DurationMs = uint32(endMs - startMs)
 		period.FreezeMs = min(period.FreezeMs, period.DurationMs)
 		period.FreezeCount = min(period.FreezeCount, period.FreezeMs)

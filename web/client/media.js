@@ -348,6 +348,7 @@ export class MediaConnection {
       statistics,
       timeMs: performance.now(),
       isCPULimited: this.cpuMonitor.level > 0,
+      isUnresponsive: this.#pathMonitor.isUnresponsive(),
       hasTiles: this.tiles.length > 0,
       cameraTrackID: this.#localTracks.get('camera')?.id,
       cameraIndexes: new Map(cameras.map(([sourceID, track]) => [track.id, getMemberIndex(sourceID)])),

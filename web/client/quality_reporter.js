@@ -2,14 +2,14 @@
 
 /** @import { LinkSample } from './quality.js' */
 
-import { MIN_PACKET_COUNT } from './quality.js';
+import { createGrowthGetter, MIN_PACKET_COUNT } from './quality.js';
 
 const SAMPLE_MS = 5000;
 const REPORT_INTERVAL_MS = 120_000;
 const IMPAIRED_REPORT_INTERVAL_MS = 20_000;
 const MAX_PERIOD_COUNT = 32;
 /** A longer time without a poll is a sleep or an outage, about which nothing is known. */
-const MAX_POLL_GAP_MS = 30_000;
+const MAX_POLL_GAP_MS = 5000;
 /** Two polls without a frame. The browser's own freezeCount also counts a slot's change of source, and a static screen. */
 const MIN_FREEZE_MS = 400;
 /** A sample that reaches one of these is reported early and unmerged. They are below the limits of the server's diagnosis. */
@@ -25,6 +25,7 @@ const IMPAIRED_METRICS = {
  * @property {LinkSample} uplink
  * @property {LinkSample} downlink
  * @property {boolean} isCPULimited
+ * @property {boolean} isUnresponsive Nothing arrives from the forwarder.
  * @property {boolean} hasTiles
  * @property {string} [cameraTrackID] That of the published camera.
  * @property {Map<string, number>} cameraIndexes The member index of each displayed camera, by track ID.
@@ -110,6 +111,8 @@ export class QualityReporter {
   #hasReported = false;
   /** @type {Map<string, {frameCount: number, frameTimeMs: number}>} The last progress of each camera, by member index and track ID. */
   #cameras = new Map();
+  /** @type {Map<string, any>} */
+  #previousVideoEntries = new Map();
   #sendReport;
 
   /** @param {(report: {periods: object[]}) => boolean} sendReport Returns false while no gateway takes it. */
@@ -133,10 +136,7 @@ export class QualityReporter {
     if (poll.isCPULimited) sample.cpuLimitMs += elapsedMs;
     const roundTripSeconds = poll.statistics.find((entry) => entry.nominated && entry.currentRoundTripTime)?.currentRoundTripTime ?? 0;
     sample.roundTripSum += elapsedMs * (poll.uplink.roundTripMs || 1000 * roundTripSeconds);
-    // Without video, the downlink's gaps include the losses of the speakers' uplinks.
-    for (const direction of /** @type {const} */ (['uplink', 'downlink']).filter((name) => name === 'uplink' || poll.hasTiles)) {
-      sample.addLinkTotals(direction, { ...poll[direction], deficitMs: elapsedMs * Math.max(1 - poll[direction].rateShare, 0) });
-    }
+    this.#observeLinks(sample, poll, elapsedMs);
     this.#observeCameras(sample, poll, elapsedMs);
     if (sample.durationMs < SAMPLE_MS) return;
     this.#finishSample();
@@ -158,6 +158,25 @@ export class QualityReporter {
   #finishSample() {
     if (this.#sample && !this.#unsentPeriods.at(-1)?.mergePeriod(this.#sample)) this.#unsentPeriods = [...this.#unsentPeriods, this.#sample].slice(-MAX_PERIOD_COUNT);
     this.#sample = null;
+  }
+
+  /**
+   * @param {PeriodTotals} sample
+   * @param {QualityPoll} poll
+   * @param {number} elapsedMs
+   */
+  #observeLinks(sample, { statistics, uplink, downlink, isUnresponsive, hasTiles, cameraTrackID }, elapsedMs) {
+    const getDeficitMs = (/** @type {LinkSample} */ link) => elapsedMs * Math.max(1 - link.rateShare, 0);
+    sample.addLinkTotals('uplink', { ...uplink, deficitMs: isUnresponsive && cameraTrackID ? elapsedMs : getDeficitMs(uplink) });
+    const videoEntries = statistics.filter((entry) => entry.type === 'inbound-rtp' && entry.kind === 'video');
+    const getGrowth = createGrowthGetter(this.#previousVideoEntries);
+    this.#previousVideoEntries = new Map(videoEntries.map((entry) => [entry.id, entry]));
+    // Without video, the downlink's gaps include the losses of the speakers' uplinks.
+    if (!hasTiles) return;
+    // The proactive copies that a lossy link gets would halve its share of lost packets.
+    const repeatedCount = videoEntries.reduce((sum, entry) => sum + getGrowth(entry, 'retransmittedPacketsReceived'), 0);
+    const packetCount = Math.max(downlink.packetCount - repeatedCount, 0) + downlink.lostCount;
+    sample.addLinkTotals('downlink', { packetCount, lostCount: downlink.lostCount, deficitMs: isUnresponsive ? elapsedMs : getDeficitMs(downlink) });
   }
 
   /**

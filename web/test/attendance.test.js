@@ -24,7 +24,6 @@ test("a teacher downloads the lesson's attendance during it and after its end", 
     const lines = readFileSync(path, 'utf8').trim().split('\r\n');
     rmSync(path);
     await checkAccessibility(teacher);
-    if (process.env.QDEBUG) await teacher.screenshot({ path: `/tmp/qshots/${selector.slice(1)}.png` });
     return lines.slice(1).map((line) => line.split(',')).map((cells) => [cells[1], cells[6]]);
   };
 

@@ -51,9 +51,9 @@ func (m *Meeting) recordQualityEvent(kind quality.Kind, server string, incarnati
 func (m *Meeting) recordForwarderChanges(next *clusterpb.Assignment) {
 	for _, current := range m.assignment.Forwarders {
 		successor := findAssignedForwarder(next, current.Node.Incarnation)
-		if successor == nil || successor.Abandoned {
+		if successor == nil && !current.Leaving || successor.GetAbandoned() && !current.Abandoned {
 			m.recordQualityEvent(quality.KindFailover, current.Node.Name, current.Node.Incarnation)
-		} else if successor.Leaving && !current.Leaving {
+		} else if successor.GetLeaving() && !current.Leaving {
 			m.recordQualityEvent(quality.KindMove, current.Node.Name, current.Node.Incarnation)
 		}
 	}
