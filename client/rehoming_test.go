@@ -129,6 +129,7 @@ func TestSendOnlyKeepalivesWhileIdle(t *testing.T) {
 	forwarder.checkCount = 0
 	h.advanceTime(10 * keepaliveInterval)
 	require.Equal(t, 10, forwarder.checkCount)
+	require.NotNil(t, h.takeMessage().Quality)
 	require.Empty(t, h.messages)
 	h.engine.HandleAddressChange(h.now)
 	require.Equal(t, 11, forwarder.checkCount)

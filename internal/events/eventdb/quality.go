@@ -28,7 +28,8 @@ type QualityRow struct {
 // WriteQuality inserts or replaces rows. It omits those whose participant has no session in the lesson, which has then expired or been erased.
 func (t *Tables) WriteQuality(ctx context.Context, rows []QualityRow) error {
 	const columnNames = "lesson_id, member_index, created_ms, meeting_id, participant_id, summary_json"
-	const isSameParticipant = "(participant_id, meeting_id, lesson_id) = (input.participant_id, input.meeting_id, input.lesson_id)"
+	// The concatenation excludes the primary key, whose use would read all sessions of an assembly for each row.
+	const isSameParticipant = "(participant_id, meeting_id || '', lesson_id) = (input.participant_id, input.meeting_id, input.lesson_id)"
 	values := make([][]any, len(rows))
 	for index, row := range rows {
 		values[index] = []any{row.LessonID, int64(row.MemberIndex), row.CreatedUnixMs, row.MeetingID, row.ParticipantID, row.SummaryJSON}

@@ -87,5 +87,4 @@ test("the dashboard names the cause of a past lesson's impairment", async (conte
     assert.equal(await findCauses(dashboard, 'killed', 2), `Forwarder forwarder-${FORWARDER_ADDRESSES.indexOf(address) + 1} failed.`);
     assert.ok(await dashboard.evaluate(() => document.documentElement.scrollWidth <= innerWidth), 'the page scrolls horizontally');
   });
-  if (process.env.QDEBUG) for (const m of ['clean', 'throttled', 'lossy', 'killed']) console.log(site.runCommand('quality', m, '--json'), site.runCommand('quality', m));
 });
