@@ -4,6 +4,8 @@
 
 On loopback, a third of a forwarder's CPU time is softirq work for its receivers: segmenting each message (14%), queueing the datagrams, and freeing them after they are read (6%). A network card charges none of that, so changes were judged partly by a cost that no operator has.
 
+Commit 9528287 added the path, and is its baseline. [school-hour-bottlenecks.md](school-hour-bottlenecks.md) has its runs.
+
 ## Design
 
 | Question | Choice | Rejected |

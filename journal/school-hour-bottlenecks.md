@@ -1,0 +1,135 @@
+# What limits the school hour
+
+## Problem
+
+The school hour has stayed at about 500 smooth viewers per server core since the first version, and it refuses joins while a fifth of the forwarders' CPU time is idle. The targets are 750 on loopback and 1,200 on [veth](veth-path.md), against [rooflines](school-hour-roofline.md) of 1,450 and 2,660.
+
+Unless stated, figures are from real processes on otherwise idle 32-vCPU AMD EPYC VMs without AVX-512, one run each. The builds had one temporary log line per load report, with the budget's state. The same work costs up to 10% more on one such VM than on another, which is two steps of these tables.
+
+## Baselines
+
+**The loopback baseline is 1bae2d4, and the veth baseline is 9528287.** Every run is valid and has no safety violation.
+
+| Path | Seed | Passes: scale (smooth viewers per core) | Fails: scale (refused) |
+|---|---|---|---|
+| Loopback | 381001 | | 4.7 (4.6%) |
+| Loopback | 381002 | **4.2 (488)** | 4.4 (0.04%) |
+| Loopback | 381003 | | 4.4 (1.9%); 4.2 (1.6%, while the host withheld 140 vCPU-seconds) |
+| veth | 381002 | | 5.2 (0.19%), 5.5 (0.11%) |
+| veth | 381003 | | 5.5 (0.22%), 6.3 (3.2%) |
+
+The two paths fail for different reasons.
+
+- **On loopback, most refusals follow the kill.** The survivors refuse a few joins, their classes split, and the cost factor rises by 5 to 10%, which lowers every limit. It stays there after the restart.
+- **On veth, the leader refuses new meetings between 10 and 20 s**, and no forwarder refuses anybody up to scale 5.8. The forwarders then run at 61 to 67%. The likely cause is that a forwarder starts with a cost factor of at least 1, where 0.75 is right, and learns nothing below 25% load. The forwarders' own limits bind between scale 5.8 and 6.3, at about 700 per core.
+
+## The harness
+
+| Load | Harness cores in use | Generator delay p99 |
+|---|---|---|
+| Loopback, scale 7, 10 forwarders, 7,100 viewers | 10.4 of 20 | 2.6 ms |
+| veth, scale 8.2, 10 forwarders, 8,400 viewers | 13.5 of 20 | 2.6 ms |
+| veth, scale 10.5, 10 forwarders, 11,000 viewers | 16.5 of 20 | 26 ms: invalid. The host withheld 238 vCPU-seconds |
+| veth, scale 11, 13 forwarders, 11,300 viewers | 16.8 of 17 | 121 ms: invalid |
+
+The additional forwarders stand in for faster ones, and take cores from the scenario's 23. The harness suffices for 1.5 times either baseline. For 1,200 per core on veth, which is scale 10.3, it needs about 70% of its 23 cores; **no valid run shows that this works.** Its profile is flat, except for `sendmmsg` at 21%.
+
+## The unused fifth
+
+Scale 4.7 on loopback, seed 381001, where admission is full. Means per forwarder:
+
+| | Before the kill | 6 to 14 s after it |
+|---|---|---|
+| Viewers | 689 | 800 |
+| CPU in use | 0.80 | 0.90 |
+| Cost factor | 1.14 | 1.18 |
+| Full cost reserved, delivered and permitted, in reference cores | 0.547, 0.518, 0.566 | 0.641, 0.585, 0.637 |
+| Base cost reserved and permitted | 0.407, 0.410 | 0.478, 0.450 |
+
+| Part of the 0.20 idle cores | Cores | Does promise 4 need it? |
+|---|---|---|
+| The killed forwarder's viewers | 0.10 | Only their base layers |
+| Reservations that are not delivered after the kill: tiles that show nothing | 0.023 | Yes, as base cost |
+| The same: layers that a link cannot carry, and joined audio frames | 0.044 | No |
+| Slack that remains after the kill | 0.03 | Partly |
+| Imbalance | Under 0.01 when full | |
+
+A run passes only without any refusal, so the passing load is lower still: at scale 4.2 the forwarders use 0.70, with 70 to 93% of their limits reserved. That distance is the imbalance and the rise of the cost factor. Relays are the obvious suspect for the rise, but within one run the forwarders with the most relayed bytes did not have the highest factors. It was not explained.
+
+**The base limit binds together with the full limit**, because the school's base cost is 74% of its full cost, and joins may fill only 0.9 × 0.85 × 0.765 of the capacity with it. Raising either alone gains nothing.
+
+| Experiment | Result |
+|---|---|
+| All CPU limits and the reported capacity times 1.25 | Scale 5.2, seed 381002, **passes with 607 per core**, where 4.4 failed on the same VM. Forwarders at 0.81 and, after the kill, 0.90 with shedding 15% of the time. Fault freeze p99 725 against 703 ms, first frame 1,451 against 1,417 ms, enhancement ratio 0.971 against 0.979 |
+| Only running meetings get more: 92% of the CPU as full cost, and `failover_reserve` of the base limit unless their cameras are off | No gain: 3.4% refused against 3.7% at scale 4.8, seed 880203. The load then exceeds the reported capacity, so the leader's join level falls to zero after the kill |
+
+The first row is a ceiling, not a design. It was not run under overload, and `cpu-budget.md` shows that `camera-surge.yaml` freezes with such a base limit. But that run's base cost was only 61% of the capacity before the kill and 71% after it, against limits of 58.5% and 76.5%. A surge needs slack in proportion to the cameras that are off, which is a small part of a school's base cost and most of a gallery's.
+
+## The forwarder's profile
+
+One forwarder with 400 to 450 viewers of the school's classes and tutoring, on a shared 32-vCPU AMD EPYC VM with AVX-512, in percent of its samples. The loopback run had the first four switches of the next table on half of the time, and the veth run no `UDP_GRO`.
+
+| Part | Loopback | veth |
+|---|---|---|
+| `sendmmsg` | 46, of which 29 in softirqs | 32 |
+| Of that, clearing new pages (`init_on_alloc`) | 4 | 4 |
+| `recvmmsg` | 7 | 10 |
+| Handling the input, with its prefetching | 13 | 17 |
+| Copying and encrypting | 9 | 10 |
+| Cursors, allocation, planning and scheduling | 20 | 24 |
+
+No line of ours has more than 1%, except the prefetch instruction with 3%.
+
+Temporary switches were drawn at random every 250 ms in all seven forwarders, at scale 4.2 on loopback without the kill. A regression on the differences of neighbouring intervals gives each one's effect, ±0.4%:
+
+| Switch | CPU | Messages per viewer and second | Cost |
+|---|---|---|---|
+| Periodic service for all meetings, against none | **-7.8%** | -9.9 | About 10 ms of median delay |
+| Any padding that saves a message | **-7.4%** | -19.0 | 17% more egress |
+| Polling every 4 instead of 1 ms | -1.2% | -1.3 | 1.5 ms of delay |
+| A period of 80 instead of 60 ms, with 5 joined audio frames | -0.4% | -0.6 | |
+| Prefetching audio histories and the publisher's feedback state | -0.2% | | |
+| No allocation after each feedback on wide links | +1.3% | +3.2 | The allocation's own timer adds services |
+| Batches of 16 instead of 96 KB | +3.1% | | |
+
+So a message costs 4.2 µs on loopback. I had expected most from the polling, because the budget attributes 0.2 cores to it; that constant is really the worse batching and colder caches of a lighter load. **The tenth of the viewers without spare capacity cause 25 to 30% of the messages**, about 150 per second each, because they get no padding.
+
+Starting the periodic service at 50 to 65% utilization, instead of 72 to 85%, passed scale 4.4 on seed 381003, with a cost factor of 0.97 against 1.08 on another VM, and a median delay of 71 against 63 ms. It was not kept yet: it lacks alternating runs and the overload scenarios, and it spends a saving that now arrives only with a failure.
+
+## The control plane
+
+4,039 members in `first_frame` mode join 3 zones in 10 s, on 2 control cores, at 1bae2d4. Cores in use:
+
+| | Gateways | Global controllers and store | Zone controllers | Sum |
+|---|---|---|---|---|
+| No member | 0.07 | 0.24 | 0.14 | 0.45 |
+| 400 joins per second | 1.17 | 0.53 | 0.15 | 1.85 |
+| All idle | 0.36 | 0.27 | 0.18 | 0.81 |
+
+That is 0.45 cores fixed, 90 µs per idle member and second, and 3.0 ms per join beyond those two. On the shared VM, Go's scheduler and monitor thread took 35% of the samples without members, 36% with idle ones and 25% during joins: fifteen processes wake on tickers of 10 to 50 ms. Idle members add TLS writes (12%). At 80 joins per second, TLS handshakes took 6%, the store's log and apply 6%, parsing joins 3% and growing stacks 3%.
+
+The school hour peaks at 55 joins per second and unit of scale. **Two cores therefore saturate at about scale 7.** At 8.2, 150 joins were refused at first and the first frame took 3.4 s at p99, with forwarders at half of their limits. At 10.5, 20% were refused. The first frame is at 1.3 to 1.5 s already at the baseline, against a bound of 1.5.
+
+## The fault freeze
+
+Scale 4.8 with seed 880203 on one VM confirms the regression: 604 ms at p99 on 476af7e, and 1,153 ms on 1bae2d4. The medians were 526 and 649 ms, and p90 591 and 688 ms. It depends on the seed more than on the load: 381003 had 0.93 to 1.12 s in five runs on both paths, and 381001 and 381002 had 0.64 to 0.78 s in every valid run.
+
+The tail is one more keyframe interval. In one run, 56 viewers of one lecture had it. The one examined, on fiber, resumed on the base layer with the publisher's first keyframe, at 609 ms. It stopped two pictures after the second keyframe, at 1,109 ms, and resumed on the base layer with the third. One lecture exceeds 1% of the faulted viewers, so it decides the p99.
+
+**The commit was not found.** The first suspects are those that changed what a late loop does after a large keyframe: af8b991, 7345cc7 and 8f8d3e8. The simulator does not reproduce it (540 and 514 ms on the same seed), so a bisection needs real processes.
+
+## Candidates, by gain
+
+| # | Change | Gain in viewers per core | Basis |
+|---|---|---|---|
+| 1 | Budget: a surge slack in proportion to idle reservations, full cost at the layers that links carry, shedding during an outage, and the same capacity for the leader | Up to 24% on loopback | Measured ceiling |
+| 2 | A right cost factor before the storm | 20 to 25% on veth, none on loopback | From the first refusals to the forwarders' limits |
+| 3 | Control plane: fewer wake-ups, cheaper joins | None now; needed beyond scale 7, and a factor of 1.5 for 1,200 per core | Measured costs |
+| 4 | One message per service, by cutting frames again for each service, also on narrow links | 10 to 12%: 54 to about 25 messages | 4.2 µs per message |
+| 5 | Denser state and one plan for viewers with the same tiles | 11% on loopback and 14% on veth, if it halves that part | Profile; prefetching more gained nothing |
+| 6 | Periodic service from half utilization | 4 to 8% | Measured |
+| 7 | Feedback on request, 8 instead of 16 per second | 4 to 5% | Profile; it delays downshifts |
+| 8 | `init_on_alloc=0`, an operator's choice | 4% | Profile |
+| 9 | Polling every 4 ms | 1% | Measured |
+
+On loopback, 1, 4, 5 and 7 together give about 1.6 times the baseline, and none can be left out. 6 overlaps with 1, because a full loop is periodic already. On veth, all of them give about 1,150.
