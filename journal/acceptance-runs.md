@@ -331,3 +331,34 @@ Real processes at 7f21010, on a VM whose host withheld up to a quarter of the CP
 | `assembly` | 27010971 | Invalid, with 8 violations of check 9 |
 | `school-hour` 3.6, 443 vCPU-seconds withheld | 27010967 | Fails: 17% refused, 37 violations of check 9 |
 | `school-hour` 3.6, 890 vCPU-seconds withheld | 27010974 | Fails: 11% refused, 30% smooth, one late downshift |
+
+## The school hour on 476af7e and ebfca36
+
+`galemeet bench scenarios/school-hour.yaml --scale X --seed N`, with full media, 7 forwarder cores, 2 control cores and one forwarder killed, on an otherwise idle VM without AVX-512. The target is 650 smooth viewers per server core in a passing run.
+
+Scale 4.8 with seed 27010950, three alternating runs each. ebfca36 has the stricter checks 8 and 9.
+
+| Code | vCPU-seconds that the host withheld | Smooth viewers per server core | Refused | Safety violations | Fault freeze p99 | Result |
+|---|---|---|---|---|---|---|
+| ebfca36 | 1 | **558** | 0 | 0 | 1.02 s | Passes |
+| ebfca36 | 3, 90 | 528, 504 | 8.2%, 12.6% | 0, 0 | 0.98, 0.83 s | Fail on the refusals and on slow joins |
+| Second version | 1, 30, 382 | 542, 532, 525 | 5.4%, 7.7%, 8.9% | 0, 0, 5 | 0.84, 0.63, 0.88 s | Fail on the refusals, on slow joins and on one late downshift each |
+
+The other scales and seeds were measured on the second version (476af7e):
+
+| Scale | Seed | Smooth viewers per server core | Refused | Safety violations | Fault freeze p99 | Result |
+|---|---|---|---|---|---|---|
+| 3.6 | 9031, 9041 | 437, 435 | 0 | 0, 0 | 1.07, 0.87 s | Pass, while the host withheld 8 and 3% of the CPU time |
+| 3.6, with 12 to about 20% withheld | 9051, 9021 | 423, 392 | 0.1%, 0.7% | 0, 0 | 0.95, 0.73 s | Fail on the refusals, and the second also on lost layers |
+| 4.8 | 602 | **531** | 0 | 0 | 0.63 s | Passes |
+| 4.8 | 9201, 9202, 9203 | 562, 570, 549 | 5.1%, 1.4%, 1.2% | 0, 0, 0 | 1.09, 0.86, 1.07 s | Fail on the refusals |
+| 5 | 7015 | 558 | 0.17% | 0 | 0.67 s | Fails on the refusals |
+| 5.3 | 7004 | 578 | 7.4% | 0 | 0.58 s | Overloaded; 1 late downshift |
+| 6.5 | 7012, 7014 | 605, 658 | 24%, 16% | 0, 0 | 0.70, 0.67 s | Overloaded; 2 late downshifts each |
+| 6.5 | 7003 | 595 | 25% | 1 | 0.72 s | Overloaded; one freeze of 200 ms, 4 late downshifts |
+| 9 | 7011, 7013 | 590, 605 | 45%, 44% | 0, 0 | 0.90, 0.70 s | Overloaded; 5 and 3 late downshifts |
+| 9, while the host withheld 0.8 vCPUs | 7005 | 524 | 50% | 0 | 0.73 s | Overloaded; 6 late downshifts |
+
+Seeds 602 and 7005 had failed on an earlier version. The largest scale that passes on any seed lies between 3.6 and 4.8, and has not been searched.
+
+The first version, run alternately on seeds 9201 to 9203 with its more lenient benchmark, refused nobody and passed twice, with 553 to 576 smooth viewers per core and a fault freeze of 1.13 to 1.27 s. Its forwarders used 5.05 to 5.77 cores, against 5.27 to 5.67 now. The refusals are the price of the [admission budget](../docs/media.md#admission).

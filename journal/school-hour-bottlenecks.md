@@ -20,7 +20,7 @@ Unless stated, figures are from real processes on otherwise idle 32-vCPU AMD EPY
 
 The two paths fail for different reasons.
 
-- **On loopback, most refusals follow the kill.** The survivors refuse a few joins, their classes split, and the cost factor rises by 5 to 10%, which lowers every limit. It stays there after the restart.
+- **On loopback, most refusals follow the kill.** The survivors refuse a few joins, their classes split, and the cost factor rises by 4 to 10%, which lowers every limit. It stays there after the restart.
 - **On veth, the leader refuses new meetings between 10 and 20 s**, and no forwarder refuses anybody up to scale 5.8. The forwarders then run at 61 to 67%. The likely cause is that a forwarder starts with a cost factor of at least 1, where 0.75 is right, and learns nothing below 25% load. The forwarders' own limits bind between scale 5.8 and 6.3, at about 700 per core.
 
 ## The harness
@@ -32,7 +32,7 @@ The two paths fail for different reasons.
 | veth, scale 10.5, 10 forwarders, 11,000 viewers | 16.5 of 20 | 26 ms: invalid. The host withheld 238 vCPU-seconds |
 | veth, scale 11, 13 forwarders, 11,300 viewers | 16.8 of 17 | 121 ms: invalid |
 
-The additional forwarders stand in for faster ones, and take cores from the scenario's 23. The harness suffices for 1.5 times either baseline. For 1,200 per core on veth, which is scale 10.3, it needs about 70% of its 23 cores; **no valid run shows that this works.** Its profile is flat, except for `sendmmsg` at 21%.
+The additional forwarders stand in for faster ones, and take cores from the scenario's 23. The two middle rows had raised CPU limits. The harness suffices for 1.5 times either baseline. For 1,200 per core on veth, which is scale 10.3, it needs about 70% of its 23 cores; **no valid run shows that this works.** Its profile is flat, except for `sendmmsg` at 21%.
 
 ## The unused fifth
 
@@ -92,7 +92,7 @@ Temporary switches were drawn at random every 250 ms in all seven forwarders, at
 | No allocation after each feedback on wide links | +1.3% | +3.2 | The allocation's own timer adds services |
 | Batches of 16 instead of 96 KB | +3.1% | | |
 
-So a message costs 4.2 µs on loopback. I had expected most from the polling, because the budget attributes 0.2 cores to it; that constant is really the worse batching and colder caches of a lighter load. **The tenth of the viewers without spare capacity cause 25 to 30% of the messages**, about 150 per second each, because they get no padding.
+So a message costs 4.2 µs on loopback. I had expected most from the polling, because the budget attributes 0.2 cores to it; that constant is probably the worse batching and colder caches of a lighter load. **The tenth of the viewers without spare capacity cause 25 to 30% of the messages**, about 150 per second each, because they get no padding.
 
 Starting the periodic service at 50 to 65% utilization, instead of 72 to 85%, passed scale 4.4 on seed 381003, with a cost factor of 0.97 against 1.08 on another VM, and a median delay of 71 against 63 ms. It was not kept yet: it lacks alternating runs and the overload scenarios, and it spends a saving that now arrives only with a failure.
 
@@ -108,7 +108,7 @@ Starting the periodic service at 50 to 65% utilization, instead of 72 to 85%, pa
 
 That is 0.45 cores fixed, 90 µs per idle member and second, and 3.0 ms per join beyond those two. On the shared VM, Go's scheduler and monitor thread took 35% of the samples without members, 36% with idle ones and 25% during joins: fifteen processes wake on tickers of 10 to 50 ms. Idle members add TLS writes (12%). At 80 joins per second, TLS handshakes took 6%, the store's log and apply 6%, parsing joins 3% and growing stacks 3%.
 
-The school hour peaks at 55 joins per second and unit of scale. **Two cores therefore saturate at about scale 7.** At 8.2, 150 joins were refused at first and the first frame took 3.4 s at p99, with forwarders at half of their limits. At 10.5, 20% were refused. The first frame is at 1.3 to 1.5 s already at the baseline, against a bound of 1.5.
+The school hour peaks at 51 joins per second and unit of scale. **Two cores therefore saturate at about scale 7.** At 8.2, 150 joins were refused at first and the first frame took 3.4 s at p99, with forwarders at 66% utilization. At 10.5, 20% were refused. The first frame is at 1.3 to 1.5 s already at the baseline, against a bound of 1.5.
 
 ## The fault freeze
 
@@ -132,4 +132,4 @@ The tail is one more keyframe interval. In one run, 56 viewers of one lecture ha
 | 8 | `init_on_alloc=0`, an operator's choice | 4% | Profile |
 | 9 | Polling every 4 ms | 1% | Measured |
 
-On loopback, 1, 4, 5 and 7 together give about 1.6 times the baseline, and none can be left out. 6 overlaps with 1, because a full loop is periodic already. On veth, all of them give about 1,150.
+On loopback, 1, 4, 5 and 7 together give about 1.6 times the baseline, and 1.5 needs each of the first three. 6 overlaps with 1, because a full loop is periodic already. On veth, all of them give about 1,150.
