@@ -222,7 +222,8 @@ export class Transport {
     const sender = /** @type {RTCRtpSender} */ (this.#senders.get(kind));
     const update = sender.replaceTrack(track).then(async () => {
       if (kind === 'camera') await this.#camera.updateEncoding();
-      if (kind === 'screen' && track) await updateScreenFrameRate(sender, track);
+      // It fails if the connection closes or a later track overtakes it.
+      if (kind === 'screen' && track) await updateScreenFrameRate(sender, track).catch(() => {});
     });
     await Promise.race([update, this.#closure]);
   }
