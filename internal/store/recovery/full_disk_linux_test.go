@@ -74,31 +74,73 @@ func (s *testStore) mountSmallDisks() {
 	}
 }
 
+func (s *testStore) fillSmallDisks() {
+	for _, member := range s.listMembers() {
+		s.waitForReserve(member)
+	}
+	for _, member := range s.listMembers() {
+		require.ErrorIs(s.t, os.WriteFile(filepath.Join(s.getDirectory(member), "other-data"), make([]byte, 416<<20), fileMode), unix.ENOSPC)
+	}
+}
+
+func writeLargeValue(ctx context.Context, etcd *clientv3.Client) error {
+	_, err := etcd.Put(ctx, fmt.Sprint("large/", time.Now().UnixNano()), strings.Repeat("x", 1<<20))
+	return err
+}
+
+// requireRecoveryOnReserves restarts each member once, when it has exited, and expects a working store with all keys.
+// It cannot wait for all exits first: after two, the third member has no quorum, and so no write that could fail.
+func (s *testStore) requireRecoveryOnReserves() {
+	exitedMembers := make(chan int, len(s.processes))
+	for member, process := range s.processes {
+		go func() {
+			if process != nil {
+				_, _ = process.Process.Wait() // A member never exits with status 0.
+			}
+			exitedMembers <- member
+		}()
+	}
+	for restartCount := 0; restartCount < len(s.processes); {
+		select {
+		case member := <-exitedMembers:
+			s.startMembers(startWithRecovery, member)
+			restartCount++
+		case <-time.After(retryInterval):
+			require.NoError(s.t, s.ctx.Err(), "%d members have exited", restartCount)
+			_ = s.client.Attempt(s.ctx, writeLargeValue) // It fails when it reaches the full disks.
+		}
+	}
+	require.NoError(s.t, s.client.Retry(s.ctx, writeLargeValue))
+	s.writeKeys(20)
+	s.requireKeysOn(s.listMembers()...)
+	s.waitForCheckpoint()
+}
+
 func TestMembersRestartWhileAllDisksStayFull(t *testing.T) {
 	if os.Getenv(smallDiskVariable) == "" {
 		rerunInMountNamespace(t)
 		return
 	}
-	// A checkpoint's writes could end two members first, and the third would then never write again.
-	s := startTestStore(t, 3, (*testStore).mountSmallDisks, (*testStore).disableCheckpoints)
-	for _, member := range s.listMembers() {
+	s := startTestStore(t, 3, (*testStore).mountSmallDisks)
+	s.fillSmallDisks()
+	s.requireRecoveryOnReserves()
+}
+
+func TestMembersRestartWhileLastMemberRunsOnFullDisk(t *testing.T) {
+	if os.Getenv(smallDiskVariable) == "" {
+		rerunInMountNamespace(t)
+		return
+	}
+	s := startTestStore(t, 3, (*testStore).mountSmallDisks)
+	leader, followers := s.findLeader()
+	for _, member := range followers {
 		s.waitForReserve(member)
-		require.ErrorIs(t, os.WriteFile(filepath.Join(s.getDirectory(member), "other-data"), make([]byte, 416<<20), fileMode), unix.ENOSPC)
 	}
-	writeLargeValue := func(ctx context.Context, etcd *clientv3.Client) error {
-		_, err := etcd.Put(ctx, fmt.Sprint("large/", time.Now().UnixNano()), strings.Repeat("x", 1<<20))
-		return err
-	}
-	for s.client.Attempt(s.ctx, writeLargeValue) == nil {
-	}
-	for _, process := range s.processes {
-		require.Error(t, process.Wait(), "etcd ends the process")
-	}
-	s.checkpointInterval = testCheckpointInterval
-	s.startMembers(startWithRecovery, s.listMembers()...)
-	require.NoError(t, s.client.Retry(s.ctx, writeLargeValue))
-	s.writeKeys(20)
-	s.requireKeysOn(s.listMembers()...)
+	s.killMembers(followers...)
+	// The uncommitted entry gives the leader the highest log, so the others must copy it.
+	require.Error(t, s.memberClients[leader].Attempt(s.ctx, writeLargeValue))
+	s.fillSmallDisks()
+	s.requireRecoveryOnReserves()
 }
 
 func TestReserveYieldsToIncomingSnapshot(t *testing.T) {
