@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,9 +10,11 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -41,6 +44,8 @@ type releaseState struct {
 	Events     map[string]events.Event
 	// ChatText is empty if the release stores no chat.
 	ChatText string
+	// StoresWaits is true if the release stores who waits in a lobby.
+	StoresWaits bool
 }
 
 // releaseCluster has a webhook whose receiver records the events in refused and fails, until isReceiverUp.
@@ -129,7 +134,7 @@ func (c *releaseCluster) requireState(t *testing.T, expected releaseState) {
 	c.issueMeetingsToken(t)
 	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.Len(t, c.receiver.copyEvents(), schoolDayEventCount) }, stepTimeout, pollInterval)
 	actual := c.readState(t)
-	actual.Events, actual.ChatText = c.receiver.copyEvents(), expected.ChatText
+	actual.Events, actual.ChatText, actual.StoresWaits = c.receiver.copyEvents(), expected.ChatText, expected.StoresWaits
 	// A release shrinks a refused batch, so the receiver has seen only a part of the backlog.
 	maps.DeleteFunc(actual.Events, func(id string, _ events.Event) bool { _, isExpected := expected.Events[id]; return !isExpected })
 	require.Equal(t, expected, actual)
@@ -149,6 +154,68 @@ func (c *releaseCluster) requireState(t *testing.T, expected releaseState) {
 			chatText = chat.Text
 		}
 	}
+
+	joinResult := c.enterLobby(ctx, t, "waiting")
+	c.runCommand(t, "meeting", "moderate", "math", "admit_all")
+	require.NoError(t, <-joinResult)
+	if expected.StoresWaits {
+		// Only its stored wait makes admit_all apply to this student.
+		require.NoError(t, <-c.startJoin(ctx, t, "disconnected"))
+	}
+	c.requireEditableSchedules(t)
+}
+
+// startJoin returns the result of a student's join of the meeting math.
+func (c *releaseCluster) startJoin(ctx context.Context, t *testing.T, participantID string) <-chan error {
+	settings, joinResult := c.newClientConfig(t, `{"meeting_id":"math","participant_id":"`+participantID+`"}`), make(chan error, 1)
+	go func() {
+		member, err := client.Join(ctx, settings, c.httpClient)
+		if err == nil {
+			member.Close()
+		}
+		joinResult <- err
+	}()
+	return joinResult
+}
+
+// enterLobby is startJoin that returns once the lobby lists the student.
+func (c *releaseCluster) enterLobby(ctx context.Context, t *testing.T, participantID string) <-chan error {
+	joinResult := c.startJoin(ctx, t, participantID)
+	require.Eventually(t, func() bool {
+		lobby := c.describeMeeting(t, "math").Lobby
+		return lobby != nil && slices.ContainsFunc(lobby.Participants, func(waiting signaling.LobbyParticipant) bool { return waiting.ID == participantID })
+	}, stepTimeout, pollInterval)
+	return joinResult
+}
+
+// requireEditableSchedules restarts the store, so that the list shows whether the edits have reached the migrated keys.
+func (c *releaseCluster) requireEditableSchedules(t *testing.T) {
+	expected := slices.DeleteFunc(c.readState(t).Schedules, func(schedule admin.Schedule) bool { return schedule.MeetingID == "play" })
+	edited := &expected[slices.IndexFunc(expected, func(schedule admin.Schedule) bool { return schedule.MeetingID == "assembly" })]
+	edited.DeclaredSize = 91
+	c.runCommand(t, "meeting", "unschedule", "play")
+	c.runCommand(t, "meeting", "schedule", "assembly", "--start", edited.StartTime.Format(time.RFC3339), "--size", "91")
+	localcluster.KillAll(c.SelectRole(pki.RoleGlobalController))
+	c.startAll(t)
+	require.Equal(t, expected, c.readState(t).Schedules)
+}
+
+// requireFailover kills the forwarder and then the gateway of the meeting tutoring.
+func (c *releaseCluster) requireFailover(t *testing.T) {
+	getForwarderName := func() string {
+		if assignment := c.describeMeeting(t, "tutoring").Assignment; assignment != nil && len(assignment.Forwarders) > 0 {
+			return assignment.Forwarders[0].Name
+		}
+		return ""
+	}
+	c.addMember(t, 0, `{"meeting_id":"tutoring","participant_id":"before-failover"}`)
+	require.Eventually(t, func() bool { return getForwarderName() != "" }, stepTimeout, pollInterval)
+	killedName := getForwarderName()
+	localcluster.KillAll(c.Select(func(process *localcluster.Process) bool { return process.Name == killedName }))
+	require.Eventually(t, func() bool { return cmp.Or(getForwarderName(), killedName) != killedName }, stepTimeout, pollInterval)
+	localcluster.KillAll(c.SelectRole(pki.RoleGateway))
+	c.startAll(t)
+	c.addMember(t, 0, `{"meeting_id":"tutoring","participant_id":"after-failover"}`)
 }
 
 func (c *releaseCluster) newClientConfig(t *testing.T, tokenRequest string) client.Config {

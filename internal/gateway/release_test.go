@@ -18,6 +18,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
 	"github.com/galewood-learning/galemeet/internal/localcluster/clustertest"
 	"github.com/galewood-learning/galemeet/internal/pki"
@@ -117,16 +118,27 @@ func TestUpgradeFromRelease(t *testing.T) {
 				c.issueMeetingsToken(t)
 			}
 			expected := c.runSchoolDay(t, isFirstRelease)
+			lobbyContext, cancelJoins := context.WithCancel(t.Context())
+			defer cancelJoins()
+			c.enterLobby(lobbyContext, t, "waiting")
+			c.enterLobby(lobbyContext, t, "disconnected")
+			expected.StoresWaits = index >= 2
 			if *updatesFixtures {
 				c.writeFixture(t, release, expected)
 			}
 
 			localcluster.KillAll(c.Processes)
+			cancelJoins()
 			releaseSecrets := t.TempDir()
 			require.NoError(t, os.CopyFS(releaseSecrets, os.DirFS(c.SecretsDirectory)))
 			c.binary = clustertest.BuildBinary(t)
 			c.requireState(t, expected)
-			if c.apiToken = revokedToken; !isFirstRelease {
+			c.requireFailover(t)
+			if c.apiToken = revokedToken; isFirstRelease {
+				// That release has neither revocations nor scopes, and its tokens only read.
+				c.callAPI(t, http.StatusOK, http.MethodGet, "/v1/schedules", "")
+				c.callAPI(t, http.StatusForbidden, http.MethodPost, "/v1/tokens", bannedStudent)
+			} else {
 				c.callAPI(t, http.StatusUnauthorized, http.MethodGet, "/v1/schedules", "")
 			}
 
@@ -149,9 +161,9 @@ func (c *releaseCluster) hashStoreFiles(t *testing.T) map[string][sha256.Size]by
 	return hashes
 }
 
-// requireRefusal expects that releaseBinary neither starts on the stopped, migrated store nor changes it, and restores no new backup.
-func (c *releaseCluster) requireRefusal(t *testing.T, releaseBinary string) {
-	expected, controllers := c.hashStoreFiles(t), c.SelectRole(pki.RoleGlobalController)
+// startRefusingControllers returns the global controllers once each has refused its store with releaseBinary.
+func (c *releaseCluster) startRefusingControllers(t *testing.T, releaseBinary string) []*localcluster.Process {
+	controllers := c.SelectRole(pki.RoleGlobalController)
 	for _, controller := range controllers {
 		controller.SetBinary(releaseBinary)
 		require.NoError(t, errors.Join(os.Truncate(controller.LogPath, 0), controller.Start()))
@@ -161,6 +173,12 @@ func (c *releaseCluster) requireRefusal(t *testing.T, releaseBinary string) {
 		require.Eventually(t, func() bool { return refusal.MatchString(controller.ReadLogTail()) }, stepTimeout, pollInterval)
 		require.False(t, controller.GetStatus().Ready)
 	}
+	return controllers
+}
+
+// requireRefusal expects that releaseBinary neither starts on the stopped, migrated store nor changes it, and restores no new backup.
+func (c *releaseCluster) requireRefusal(t *testing.T, releaseBinary string) {
+	expected, controllers := c.hashStoreFiles(t), c.startRefusingControllers(t, releaseBinary)
 	localcluster.KillAll(controllers)
 	backupPath := filepath.Join(t.TempDir(), "backup")
 	c.runCommand(t, "backup", backupPath, "--data-directory", controllers[0].DataDirectory)
@@ -182,15 +200,30 @@ func (c *releaseCluster) requireRollback(t *testing.T, releaseBinary string, isF
 	require.Len(t, backupPaths, 1)
 	c.binary = releaseBinary
 	c.restoreBackup(t, backupPaths[0])
+	c.receiver.mutex.Lock()
+	clear(c.receiver.events)
+	c.receiver.mutex.Unlock()
 	c.startAll(t)
 	if c.apiToken = strings.TrimSpace(c.runCommand(t, "token", "--api", "portal")); !isFirstRelease {
 		c.issueMeetingsToken(t)
 	}
-	expected.Events, expected.ChatText = nil, ""
+	expected.Events, expected.ChatText, expected.StoresWaits = nil, "", false
 	actual := c.readState(t)
 	if versions := regexp.MustCompile(`\d{13}`); isFirstRelease {
 		// That release derives an event's ID from the current generation, which a restore raises.
 		expected.Audit, actual.Audit = versions.ReplaceAllString(expected.Audit, ""), versions.ReplaceAllString(actual.Audit, "")
 	}
 	require.Equal(t, expected, actual)
+	require.Eventually(t, func() bool { return len(c.receiver.copyEvents()) == schoolDayEventCount }, stepTimeout, pollInterval)
+	c.requireFailover(t)
+}
+
+func TestReleaseExitsOnCurrentStoreFormat(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "earlier-controller-keeps-running", "the release keeps running", func(t *testing.T) {
+		c := startReleaseCluster(t, clustertest.BuildBinary(t), false)
+		localcluster.KillAll(c.Processes)
+		controllers := c.startRefusingControllers(t, clustertest.BuildRelease(t, clustertest.Releases[2]))
+		require.Zero(t, controllers[0].GetPID(), "the release keeps running")
+	})
 }
