@@ -3,6 +3,7 @@ package database
 import (
 	"cmp"
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,12 +33,50 @@ func (t *Transaction) ExecuteForRows(ctx context.Context, columnNames string, ro
 	if len(rows) == 0 {
 		return nil
 	}
+	inputClause, argumentLists := t.bindRows(columnNames, rows)
+	if t.isEmbedded {
+		return t.repeatStatement(ctx, inputClause+statement, argumentLists)
+	}
+	_, err := t.ExecContext(ctx, inputClause+statement, argumentLists[0]...)
+	return err
+}
+
+// QueryForRows is QueryRows with the table "input" of ExecuteForRows.
+func QueryForRows[Row any](ctx context.Context, transaction *Transaction, columnNames string, rows [][]any, listFields func(*Row) []any, query string) (result []Row, _ error) {
+	if len(rows) == 0 {
+		return nil, nil
+	}
+	inputClause, argumentLists := transaction.bindRows(columnNames, rows)
+	prepared, err := transaction.PrepareContext(ctx, inputClause+query)
+	if err != nil {
+		return nil, err
+	}
+	defer prepared.Close()
+	for _, arguments := range argumentLists {
+		found, err := QueryRows(ctx, preparedQuerier{prepared}, listFields, "", arguments...)
+		if err != nil {
+			return nil, err
+		}
+		result = append(result, found...)
+	}
+	return result, nil
+}
+
+// preparedQuerier runs its statement in place of any query.
+type preparedQuerier struct{ statement *sql.Stmt }
+
+func (p preparedQuerier) QueryContext(ctx context.Context, _ string, arguments ...any) (*sql.Rows, error) {
+	return p.statement.QueryContext(ctx, arguments...)
+}
+
+// bindRows returns the clause that defines the table "input", and the arguments of each execution: one per row in SQLite, and otherwise one.
+func (t *Transaction) bindRows(columnNames string, rows [][]any) (inputClause string, argumentLists [][]any) {
 	placeholders := make([]string, len(rows[0]))
 	for index := range placeholders {
 		placeholders[index] = fmt.Sprintf("$%d", index+1)
 	}
 	if t.isEmbedded {
-		return t.repeatStatement(ctx, fmt.Sprintf("WITH input (%s) AS (VALUES (%s)) %s", columnNames, strings.Join(placeholders, ", "), statement), rows)
+		return fmt.Sprintf("WITH input (%s) AS (VALUES (%s)) ", columnNames, strings.Join(placeholders, ", ")), rows
 	}
 	columns := make([]any, len(placeholders))
 	for index, value := range rows[0] {
@@ -47,8 +86,7 @@ func (t *Transaction) ExecuteForRows(ctx context.Context, columnNames string, ro
 			columns[index], placeholders[index] = collectColumn[int64](rows, index), placeholders[index]+"::bigint[]"
 		}
 	}
-	_, err := t.ExecContext(ctx, fmt.Sprintf("WITH input (%s) AS (SELECT * FROM unnest(%s)) %s", columnNames, strings.Join(placeholders, ", "), statement), columns...)
-	return err
+	return fmt.Sprintf("WITH input (%s) AS (SELECT * FROM unnest(%s)) ", columnNames, strings.Join(placeholders, ", ")), [][]any{columns}
 }
 
 func collectColumn[Value any](rows [][]any, columnIndex int) []Value {

@@ -67,13 +67,15 @@ func newInsertion(cursor *Cursor) *insertion {
 // InsertEvents commits batch and cursor together, with cursor.Inserted.UnixMs as the time from which the retention counts.
 // The events of one roster must be in commit order. Inserting events again, up to the newest, changes nothing.
 func (t *Tables) InsertEvents(ctx context.Context, cursor *Cursor, batch []events.StoredEvent) error {
-	changes := newInsertion(cursor)
-	for index := range batch {
-		if err := changes.addEvent(&batch[index]); err != nil {
+	return t.commitWithCursor(ctx, cursor, func(transaction *database.Transaction) error {
+		batch, err := omitRepeatedLeaves(ctx, transaction, batch)
+		changes := newInsertion(cursor)
+		for index := range batch {
+			err = cmp.Or(err, changes.addEvent(&batch[index]))
+		}
+		if err != nil {
 			return err
 		}
-	}
-	return t.commitWithCursor(ctx, cursor, func(transaction *database.Transaction) error {
 		// Ended sessions cost the most. They may be committed first, because ListSessions prefers them to open ones.
 		return t.database.InsertBeside(ctx, transaction, "ended_sessions", sessionKeyColumns+", discriminator, name, role, left_ms, end_reason",
 			slices.Collect(maps.Values(changes.endedRows)), func() error { return changes.writeRows(ctx, transaction) })

@@ -2,6 +2,8 @@ package eventdb
 
 import (
 	"context"
+	"hash/crc32"
+	"slices"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/database"
@@ -12,14 +14,22 @@ import (
 // EndReasonUnknown ends a session whose own end is lost. Its time is that of the lesson's last known join or leave.
 const EndReasonUnknown = "unknown"
 
+// maxQueriedSessionCount bounds a transaction, which holds the write lock in SQLite.
+const maxQueriedSessionCount = 5000
+
+type openSession struct {
+	events.StoredEvent
+	outboxID string
+}
+
 // ListCorrections returns the events that make the open sessions agree with members, the joins of all who
 // were present at version. The database must have the outbox's records up to version.
 //
 // The two differ after a migration, after a restore of the store and after a gap.
-func (t *Tables) ListCorrections(ctx context.Context, outboxID string, members []events.StoredEvent, version uint64) ([]events.StoredEvent, error) {
-	openSessions, err := database.QueryRows(ctx, t.database, func(event *events.StoredEvent) []any {
-		return []any{&event.RosterKey, &event.JoinUnixMs, &event.ParticipantID, &event.LessonID, &event.Name, &event.Role, &event.RosterVersion, &event.UnixMs}
-	}, "SELECT "+sessionKeyColumns+", name, role, roster_version, last_ms FROM open_sessions JOIN lessons USING (meeting_id, lesson_id) WHERE outbox_id = $1", outboxID)
+func (t *Tables) ListCorrections(ctx context.Context, cursor *Cursor, members []events.StoredEvent, version uint64) ([]events.StoredEvent, error) {
+	openSessions, err := database.QueryRows(ctx, t.database, func(event *openSession) []any {
+		return []any{&event.RosterKey, &event.JoinUnixMs, &event.ParticipantID, &event.LessonID, &event.Name, &event.Role, &event.RosterVersion, &event.UnixMs, &event.outboxID}
+	}, "SELECT "+sessionKeyColumns+", name, role, roster_version, last_ms, outbox_id FROM open_sessions JOIN lessons USING (meeting_id, lesson_id)")
 	if err != nil {
 		return nil, err
 	}
@@ -29,40 +39,50 @@ func (t *Tables) ListCorrections(ctx context.Context, outboxID string, members [
 	}
 	var corrections []events.StoredEvent
 	for _, session := range openSessions {
-		key := getSessionKey(&session)
-		if _, isMember := missingMembers[key]; !isMember && session.RosterVersion <= version {
-			session.Kind, session.Detail = roster.EventLeft, EndReasonUnknown
-			corrections = append(corrections, session)
+		key, isOfReplacedStore := getSessionKey(&session.StoredEvent), session.outboxID != cursor.OutboxID
+		if _, isMember := missingMembers[key]; !isMember && (isOfReplacedStore || session.RosterVersion <= version) {
+			// ReconciledGeneration is 0 after a gap or a migration, before which the webhook may have got the real leave.
+			corrections = append(corrections, buildUnknownEnd(session.StoredEvent, isOfReplacedStore || cursor.ReconciledGeneration != 0))
 		}
 		delete(missingMembers, key)
 	}
-	if err := t.omitEndedSessions(ctx, missingMembers); err != nil {
+	if err := t.omitFinishedSessions(ctx, missingMembers); err != nil {
 		return nil, err
 	}
 	for _, member := range missingMembers {
+		member.Origin = clusterpb.EventOrigin_EVENT_ORIGIN_LOG_IMPORT
 		corrections = append(corrections, member)
-	}
-	for index := range corrections {
-		corrections[index].Origin = clusterpb.EventOrigin_EVENT_ORIGIN_LOG_IMPORT
 	}
 	return corrections, nil
 }
 
-func (t *Tables) omitEndedSessions(ctx context.Context, members map[sessionKey]events.StoredEvent) error {
-	lessons := map[lessonKey]bool{}
-	for key := range members {
-		lessons[key.lessonKey] = true
+// buildUnknownEnd returns the leave for the join of an open session.
+func buildUnknownEnd(join events.StoredEvent, isForWebhook bool) events.StoredEvent {
+	// The leave has the version of its join. Its index is reproducible, and above those of any commit.
+	const minIndex = 1 << 30
+	leave := join
+	leave.Kind, leave.Detail, leave.Index = roster.EventLeft, EndReasonUnknown, minIndex+int(crc32.ChecksumIEEE([]byte(join.ParticipantID))%minIndex)
+	if !isForWebhook {
+		leave.Origin = clusterpb.EventOrigin_EVENT_ORIGIN_LOG_IMPORT
 	}
-	for lesson := range lessons {
-		endedKeys, err := database.QueryRows(ctx, t.database, func(key *sessionKey) []any {
-			return []any{&key.meetingID, &key.joinedMs, &key.participantID, &key.lessonID}
-		},
-			"SELECT "+sessionKeyColumns+" FROM ended_sessions WHERE meeting_id = $1 AND lesson_id = $2 AND discriminator = 0", lesson.meetingID, lesson.lessonID)
+	return leave
+}
+
+func (t *Tables) omitFinishedSessions(ctx context.Context, members map[sessionKey]events.StoredEvent) error {
+	var keys [][]any
+	for key := range members {
+		keys = append(keys, key.listValues())
+	}
+	for chunk := range slices.Chunk(keys, maxQueriedSessionCount) {
+		err := t.database.RunTransaction(ctx, func(transaction *database.Transaction) error {
+			isFinished, err := findFinishedSessions(ctx, transaction, chunk)
+			for key := range isFinished {
+				delete(members, key)
+			}
+			return err
+		})
 		if err != nil {
 			return err
-		}
-		for _, key := range endedKeys {
-			delete(members, key)
 		}
 	}
 	return nil

@@ -80,7 +80,7 @@ func (c *copier) reconcileSessions(ctx context.Context) error {
 	}
 	listContext, cancel := context.WithTimeout(ctx, reconciliationTimeout)
 	defer cancel()
-	corrections, err := c.tables.ListCorrections(listContext, c.cursor.OutboxID, members, version)
+	corrections, err := c.tables.ListCorrections(listContext, &c.cursor, members, version)
 	if err != nil {
 		return err
 	}

@@ -173,11 +173,59 @@ func TestRestoreOfStoreDoublesNoEventAndCorrectsOpenSessions(t *testing.T) {
 		// The backup has "returning" as a member, and lacks "late".
 		eventstest.ApplyOperations(t, f.client, clientv3.OpPut(store.GenerationKey, store.FormatGeneration(2)),
 			clientv3.OpDelete(store.GetRosterPrefix("late"), clientv3.WithPrefix()), clientv3.OpDelete("h/late/", clientv3.WithPrefix()))
-		f.requireHistory(3, "migrated ", "returning left", "late unknown")
+		f.requireHistory(4, "migrated ", "returning left", "late unknown")
 		leave.UnixMs, leave.Detail = leave.UnixMs+60_000, "expired"
 		eventstest.CommitEvents(t, f.client, "returning", leave)
 		f.requireHistory(4, "migrated ", "returning left", "late unknown")
 		require.Zero(t, testutil.ToFloat64(f.gapCount))
+		backlog, err := f.tables.ListBacklog(t.Context(), 0, 4)
+		require.NoError(t, err)
+		require.Regexp(t, `"kind":"left".*"participant_id":"late".*"end_reason":"unknown"`, backlog[3].JSON)
+	})
+}
+
+func TestErasedSessionReturnsNeitherAtRestoreNorAtItsEnd(t *testing.T) {
+	t.Parallel()
+	databasetest.RunWithEachEngine(t, func(t *testing.T, cluster *config.Cluster) {
+		f := newFixture(t, cluster)
+		eventstest.StartWorker(t, f.Run)
+		leave := f.commitMember("ada")
+		leave.Kind, leave.UnixMs, leave.Detail = roster.EventLeft, leave.UnixMs+1, "expired"
+		erasure := roster.Event{Kind: events.KindChanged, Detail: eventdb.ActionErase, ParticipantID: "ada"}
+		require.NoError(t, f.outbox.AddChanges(t.Context(), []events.StoredEvent{{RosterKey: events.FleetID, Event: erasure}}))
+		f.requireHistory(1, "ada ")
+		_, err := f.tables.EraseParticipant(t.Context(), "ada")
+		require.NoError(t, err)
+		eventstest.ApplyOperations(t, f.client, clientv3.OpPut(store.GenerationKey, store.FormatGeneration(2)))
+		f.requireHistory(0)
+		eventstest.CommitEvents(t, f.client, "ada", leave)
+		f.requireHistory(0)
+
+		laterSession := eventstest.NewSession(1, "ada", time.Now(), time.Hour)
+		eventstest.CommitEvents(t, f.client, "art", laterSession[0])
+		f.requireHistory(1, "ada ")
+		eventstest.CommitEvents(t, f.client, "art", laterSession[1])
+		f.commitSession("ada")
+		f.requireHistory(4, "ada left", "ada left")
+	})
+}
+
+// An upgrade that follows a rollback starts a new outbox.
+func TestNewOutboxEndsOpenSessionsOfPreviousOne(t *testing.T) {
+	t.Parallel()
+	databasetest.RunWithEachEngine(t, func(t *testing.T, cluster *config.Cluster) {
+		previous := newFixture(t, cluster)
+		stopWorker := eventstest.StartWorker(t, previous.Run)
+		// The join gets a higher revision than any of the next store.
+		for range 20 {
+			previous.waitUntilCurrent()
+		}
+		previous.commitMember("ada")
+		previous.requireHistory(1, "ada ")
+		stopWorker()
+		next := newFixture(t, cluster)
+		eventstest.StartWorker(t, next.Run)
+		next.requireHistory(2, "ada unknown")
 	})
 }
 
