@@ -22,7 +22,7 @@
 |---|---|
 | Revoke all earlier meeting tokens, as for API tokens | Written first. Every restore would end all running classes and all links that were sent ahead |
 | Running gateways write their copies back | It revives tokens if all gateways have restarted |
-| Read the audit log | It expires, and an embedded database is restored with the store |
+| Gateways write back the revocations of the audit logs | Rejected first, on the wrong guess that a restore replaces an embedded database. Added after a token without `iat` was valid again once all gateways had restarted. Joins do not wait for it |
 | The cutoff applies until a gateway has written its copy back | Chosen |
 
-**Limits.** A token without `iat` cannot be compared with the cutoff, and refusing it would stop its portal for ever. It is valid again if all gateways have restarted. So is a token whose revocation no surviving gateway had received.
+**Limits.** A token without `iat` cannot be compared with the cutoff, and refusing it would stop its portal for ever. It is valid again while neither a gateway nor the history database has its revocation. So is any token if a surviving gateway had missed that revocation too.

@@ -65,7 +65,7 @@ func newRestoreCommand() *cobra.Command {
 	flags.StringVar(&options.DataDirectory, "data-directory", "", "data directory of that global controller")
 	flags.Uint64Var(&options.MinGeneration, "min-generation", 0,
 		"lowest generation to use; needed only if an earlier restore is recorded neither on this disk nor by a running zone controller")
-	flags.BoolVar(&options.KeepsAPITokens, "keep-api-tokens", false, "keep all tokens valid, including those that were revoked after the backup")
+	flags.BoolVar(&options.KeepsAPITokens, "keep-api-tokens", false, "keep earlier tokens valid; only the history database and running gateways know the revocations after the backup")
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	cobra.CheckErr(command.MarkFlagRequired("data-directory"))
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -83,7 +83,7 @@ func newRestoreCommand() *cobra.Command {
 		tokenStep := "all earlier API tokens are revoked; give the portal and the dashboards new ones from galemeet token --api\n" +
 			"leave one gateway running, or all earlier meeting tokens are revoked too"
 		if options.KeepsAPITokens {
-			tokenStep = "tokens that were revoked after the backup are valid again unless a gateway kept running; repeat galemeet token revoke for each"
+			tokenStep = "tokens that were revoked after the backup are valid again unless the history database or a running gateway has their revocations; repeat galemeet token revoke for each"
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "restored as generation %d; start all global controllers, this one first\n%s\n", generation, tokenStep)
 		return err

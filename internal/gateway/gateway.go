@@ -209,6 +209,7 @@ func (g *gateway) serve(ctx context.Context, clientListener, controlListener net
 	g.workers.Go(func() { stopWork(controlServer.Serve(controlListener)) })
 	g.workers.Go(func() { stopWork(publicServer.Serve(clientListener)) })
 	g.workers.Go(func() { stopWork(g.revocations.Follow(workContext, g.store)) })
+	g.workers.Go(func() { g.revocations.RepairFromAudit(workContext, g.admin) })
 	g.workers.Go(func() { g.endpoint.hub.Run(workContext) })
 	g.workers.Go(func() { g.probeStore(workContext) })
 	g.workers.Go(func() { g.reportStoreIsolation(workContext) })

@@ -110,7 +110,6 @@ func TestRestoreRevokesAPITokensUnlessToldToKeepThem(t *testing.T) {
 	c, backupPath := startReleaseCluster(t, clustertest.BuildBinary(t), false), filepath.Join(t.TempDir(), "backup")
 	c.issueMeetingsToken(t)
 	c.runCommand(t, "backup", backupPath)
-	c.runCommand(t, "token", "revoke", c.apiToken)
 	// A token names the second of its issue.
 	time.Sleep(time.Second)
 	require.Contains(t, c.restoreBackup(t, backupPath), "all earlier API tokens are revoked")

@@ -13,7 +13,9 @@ import (
 
 	"github.com/galewood-learning/galemeet/client"
 	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
+	"github.com/galewood-learning/galemeet/internal/localcluster/clustertest"
 	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
@@ -29,21 +31,22 @@ func (c *testCluster) signAsPortal(t *testing.T, participantID string) string {
 	return signed
 }
 
+func (c *testCluster) joinWithToken(t *testing.T, gatewayIndex int, token string) error {
+	member, err := client.Join(t.Context(), client.Config{GatewayURLs: c.GetGatewayURLs("")[gatewayIndex:], Token: token, DisableMedia: true, JoinTimeout: stepTimeout}, c.httpClient)
+	if err == nil {
+		t.Cleanup(member.Close)
+	}
+	return err
+}
+
 func TestRevokeMeetingTokensOnRealCluster(t *testing.T) {
 	c := startCluster(t, localcluster.Options{Zones: []localcluster.Zone{{Name: "north", ForwarderCount: 1, GatewayCount: 2}}})
-	joinMeeting := func(gatewayIndex int, token string) error {
-		member, err := client.Join(t.Context(), client.Config{GatewayURLs: c.GetGatewayURLs("")[gatewayIndex:], Token: token, DisableMedia: true, JoinTimeout: stepTimeout}, c.httpClient)
-		if err == nil {
-			t.Cleanup(member.Close)
-		}
-		return err
-	}
 	issueTeacherToken := func() string {
 		return strings.TrimSpace(c.runCommand(t, "token", "--meeting", "art", "--participant", "teacher", "--role", "teacher"))
 	}
 	teacherToken, portalToken, otherToken := issueTeacherToken(), c.signAsPortal(t, "student"), c.signAsPortal(t, "other")
 	for index, token := range []string{teacherToken, portalToken, otherToken} {
-		require.NoError(t, joinMeeting(index%2, token))
+		require.NoError(t, c.joinWithToken(t, index%2, token))
 	}
 
 	c.callAPI(t, http.StatusBadRequest, http.MethodPut, "/v1/meetings/math/revocations/"+otherToken, "")
@@ -53,10 +56,42 @@ func TestRevokeMeetingTokensOnRealCluster(t *testing.T) {
 	c.runCommand(t, "token", "revoke", teacherToken)
 	require.Eventually(t, func() bool { return len(c.describeMeeting(t, "art").Roster.Members) == 1 }, stepTimeout, pollInterval)
 	for gatewayIndex, token := range []string{teacherToken, portalToken} {
-		require.ErrorContains(t, joinMeeting(gatewayIndex, token), "the token was revoked")
+		require.ErrorContains(t, c.joinWithToken(t, gatewayIndex, token), "the token was revoked")
 	}
-	require.NoError(t, joinMeeting(0, issueTeacherToken()))
+	require.NoError(t, c.joinWithToken(t, 0, issueTeacherToken()))
 	require.Len(t, c.describeMeeting(t, "art").Roster.Members, 2)
 	require.Regexp(t, `(?s)api/operator +issue_teacher_token +teacher.*api/portal +revoke_token:`+auth.GetTokenID(portalToken)+
 		`.*api/operator +revoke_token:`+auth.GetTokenID(teacherToken), c.runCommand(t, "meeting", "audit", "art"))
+}
+
+// restoreBeforeRevocation revokes a token without an iat claim after a backup, kills every node and restores that backup.
+func restoreBeforeRevocation(t *testing.T) (c *releaseCluster, revokedToken string) {
+	c, backupPath := startReleaseCluster(t, clustertest.BuildBinary(t), false), filepath.Join(t.TempDir(), "backup")
+	revokedToken = c.signAsPortal(t, "student")
+	c.runCommand(t, "backup", backupPath)
+	c.runCommand(t, "token", "revoke", revokedToken)
+	require.Contains(t, c.runCommand(t, "meeting", "audit", "art"), "revoke_token")
+	c.restoreBackup(t, backupPath)
+	return c, revokedToken
+}
+
+func (c *releaseCluster) requireRevokedAfterStart(t *testing.T, revokedToken string) {
+	c.startAll(t)
+	require.NoError(t, c.joinWithToken(t, 0, c.signAsPortal(t, "other")))
+	require.ErrorContains(t, c.joinWithToken(t, 0, revokedToken), "the token was revoked", "the restore has revived the token")
+}
+
+func TestRestoreKeepsRevocationThatNoGatewayHas(t *testing.T) {
+	t.Parallel()
+	c, revokedToken := restoreBeforeRevocation(t)
+	c.requireRevokedAfterStart(t, revokedToken)
+}
+
+func TestRestoreKeepsRevocationThatNeitherGatewayNorDatabaseHas(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "restore-without-history-revives-token", "the restore has revived the token", func(t *testing.T) {
+		c, revokedToken := restoreBeforeRevocation(t)
+		require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(c.ConfigPath), "history")))
+		c.requireRevokedAfterStart(t, revokedToken)
+	})
 }

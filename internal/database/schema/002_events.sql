@@ -78,6 +78,7 @@ CREATE TABLE audit_events (
 CREATE INDEX audit_events_by_expiry ON audit_events (recorded_ms);
 CREATE INDEX audit_events_by_participant ON audit_events (participant_id);
 CREATE INDEX audit_events_by_actor ON audit_events (actor_id);
+CREATE INDEX audit_events_of_revocations ON audit_events (meeting_id) WHERE action LIKE 'revoke_token:%';
 
 CREATE TABLE webhook_events (
     sequence_number bigint PRIMARY KEY,

@@ -12,6 +12,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -23,7 +24,7 @@ var (
 
 // RevokeToken makes every gateway refuse token, and end its session. With token.MeetingID, only a token of that meeting is affected.
 func (c *Client) RevokeToken(ctx context.Context, caller *auth.Caller, token auth.TokenReference) error {
-	change := newFleetChange("revoke_token", token.ID)
+	change := newFleetChange(eventdb.ActionRevoke, token.ID)
 	if token.MeetingID != "" {
 		if err := auth.ValidateID("meeting ID", token.MeetingID); err != nil {
 			return RejectInput(err)
@@ -67,6 +68,8 @@ func parseRevocationKey(key string) revocation {
 type Revocations struct {
 	// current is nil until the store has been read.
 	current atomic.Pointer[revocationSet]
+	// needsRepair is set by each snapshot, which may be that of a restored store.
+	needsRepair atomic.Bool
 }
 
 type revocationSet struct {
@@ -114,6 +117,9 @@ func (r *Revocations) Follow(ctx context.Context, client *store.Client) error {
 			writes = next.mergePrevious(known)
 		}
 		r.current.Store(&next)
+		if update.IsSnapshot {
+			r.needsRepair.Store(true)
+		}
 		return writeInOrder(ctx, client, writes...)
 	})
 }
