@@ -1,0 +1,27 @@
+package ingest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/roster"
+)
+
+func TestCountEventsThatExpireUndelivered(t *testing.T) {
+	t.Parallel()
+	f, recordedTime := newFixture(t, &config.Cluster{Directory: t.TempDir()}), time.Now().AddDate(-2, 0, 0)
+	batch := make([]events.StoredEvent, 700)
+	for index := range batch {
+		batch[index] = events.StoredEvent{RosterKey: "math", Index: index, Event: roster.Event{Kind: roster.EventModerated}}
+	}
+	require.NoError(t, f.tables.RecordSender(t.Context(), recordedTime))
+	require.NoError(t, f.tables.InsertEvents(t.Context(), &eventdb.Cursor{Inserted: events.Watermark{UnixMs: recordedTime.UnixMilli()}}, batch))
+	require.NoError(t, f.deleteExpiredRows(t.Context()))
+	require.EqualValues(t, len(batch), testutil.ToFloat64(f.droppedCount))
+}
