@@ -24,7 +24,8 @@ A write needs the participant's attendance row, so a summary in a gateway's memo
 
 - NACKs over received packets gave 6% on a link that lost 10%, because a lossy link also gets proactive copies. Without the repeated packets it gives 9 to 11%.
 - Periods first got the forwarder at the time of their report, so the freeze of a failover was listed under the successor. They now take it from the next event.
-- PostgreSQL checked the attendance row through the primary key, which starts with the meeting. Classes of 25 were written at 19,900 rows/s, and assemblies of 5,000 at 2,600. The statement now excludes that index.
+- PostgreSQL checked the attendance row through the primary key, which starts with the meeting. Classes of 25 were written at 19,900 rows/s, and assemblies of 5,000 at 2,600. The statement now excludes that index, and both sizes give 4,900 to 26,700.
+- The server's JIT compiler was suspected for the low end. `jit=off` gave 8,000 to 26,700 rows/s, and `ANALYZE` 25,000, but a read's time varied threefold with the same runs on the busy VM. The cause is not established, and the setting is unchanged.
 
 ## The teacher's download
 
