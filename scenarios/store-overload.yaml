@@ -25,7 +25,7 @@ churn:
   surge_s: [17, 32]
   surge_factor: 12
 faults:
-- {at_s: 17, type: cpu_throttle, target: global_controller_leader, fraction_of_recent_usage: 0.8, duration_s: 15}
+- {at_s: 17, type: cpu_throttle, target: global_controller_leader, fraction_of_recent_usage: 0.4, duration_s: 15}
 pass_criteria:
   max_safety_violation_count: 0
   max_refused_session_share: 0

@@ -1,0 +1,41 @@
+# The store's backlog stays in the gateways
+
+## Problem
+
+Each attempt had a timeout of 1 s. etcd still applied an abandoned group, its slot went to the next group, and each of its meetings retried with guards and a write of the barrier. Nothing bounded etcd's queue, so once that exceeded 1 s, no answer arrived in time. With `fsync` at 500 ms, the same timeout admitted 0 to 5% of the sessions.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| A longer timeout | Slows each failover of the store. 96 gateways could also have 10 s of work in flight, and etcd's own timeout is 6 s (calculated) |
+| Wait while the applied index advances | etcd's status request waits for the database's commit, by its source, so a slow disk looks like a dead member |
+| **Wait while the member leads in the same term and answers from memory** | Built. It may withhold its status for 2 s. A dead, paused or deposed member is still abandoned after 1 s |
+| A fixed share of operations in flight per gateway | Not built: it depends on the store's speed and on even load |
+| **A window per gateway that follows the latency** | Built, with a target of 300 ms. In a model at three times the capacity, the store's longest queue is 0.2, 0.8 and 0.8 s with 2, 20 and 100 gateways |
+
+The queue sends the leader's writes and roster loads first, outside the window, then moderation, then joins, leaves and teachers' changes. A meeting has one commit at a time, so a waiting request raises the priority of the commit before it. Students' changes are refused at once behind two windows of backlog.
+
+## Measurements
+
+`store-overload.yaml` on real processes, on an idle 32-vCPU AMD EPYC VM: 12 gateways, and 12,000 changes per second for 15 s while the store's leader is throttled. The builds alternate, with one run per row.
+
+| Leader's CPU, as a share of its earlier use | Build | Commits per second in the surge, lowest 5 s (share of the peak) | Unknown outcomes | Moderation p99 | p99 from 5 s after the surge | Violations |
+|---|---|---|---|---|---|---|
+| 0.8 | 1806749 | 9,130 (92%) | 0 | 874 ms | 22 ms | 0 |
+| | 5d81c28 | 10,000 (94%) | 0 | 572 ms | 24 ms | 0 |
+| 0.5 | 1806749 | 2,830 (38%) | 76,975 | 14.7 s | 18.2 s | 2,844 |
+| | 5d81c28 | 5,420 (75%) | 0 | 1.0 s | 22 ms | 0 |
+| 0.3 | 1806749 | 0 | 91,509 | 14.8 s | 19.5 s | 0 |
+| | 5d81c28 | 0 | 0 | 15.0 s | 22 ms | 0 |
+
+The collapse is real, and recovery is fixed. **The target of 90% of the peak rate is missed** at twice the capacity (0.5) and beyond. The scenario now has 0.4, which interpolates to three times the capacity, and has not run.
+
+At 0.3, the new build acknowledged 61,000 changes and the old one 98,000. The old one lost its leader's term there and at 0.5, which may have moved the work to an unthrottled member. The rate counts commits when the bench's watch sees them, and that watch uses the throttled member. No attempt timed out, so the 0 may be a late watch. The next step is to count by acknowledgements, and to let a slow leader resign.
+
+With `fsync` at 400 to 600 ms on all members and 50 joins per second, 1,000 of 1,000 sessions were admitted (one run, shared cores). 36 of them waited over 5 s for an answer. By reading, a first join can spend 2.5 s on its route and 2.5 s on its commit, and the client reconnects after 4 s.
+
+## Wrong guesses
+
+- The first scenario tried to saturate an unthrottled store with 60,000 members on 24 gateways. Admissions stopped at 37,200 in both builds, presumably at the forwarders' capacity. The machine was then saturated, the generator was seconds late, and commits stopped in both. The old build had 497,239 unknown outcomes and the new one 7,547. Whether 23,000 retrying joiners can stop a cluster that has enough CPU is not known.
+- One run on four starved cores, with the generator 17 s late, had 90 stored changes that check 1 could not explain. Its history was not kept, so the cause is unknown.
