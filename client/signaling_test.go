@@ -122,6 +122,21 @@ func TestRenewSessionIDOnlyIfJoinOutcomeStaysUnknown(t *testing.T) {
 	}
 }
 
+func TestRenewalWaitsForAnswerToJoinInFlight(t *testing.T) {
+	h := startEngine(t, Config{DisableMedia: true})
+	join := h.takeMessage()
+	for range 9 {
+		h.receive(&signaling.ServerMessage{RequestID: join.RequestID, Error: &signaling.Error{Code: signaling.CodeOutcomeUnknown, RetryAfterMs: 1000}})
+		h.advanceTime(time.Second + time.Millisecond)
+	}
+	for range 3 {
+		h.advanceTime(600 * time.Millisecond)
+		h.receive(&signaling.ServerMessage{})
+	}
+	h.receive(buildJoined(join))
+	require.Len(t, filterEvents[JoinedEvent](h.events), 1)
+}
+
 func TestWaitInLobbyBeyondJoinTimeout(t *testing.T) {
 	h := startEngine(t, Config{DisableMedia: true, JoinTimeout: time.Second})
 	join := h.takeMessage()
