@@ -7,7 +7,9 @@
 | Simulation | Violations | Downshifts |
 |---|---|---|
 | `home-population.yaml`, 16 seeds from 8810001 | 6 | 527 |
+| The same, 100 seeds, for each of two [rejected changes](population-benchmark.md) | 58 and 59 | About 3,270 |
 | `smoke.yaml` (24 seeds), `link-steps.yaml` (2), `provider-collapse.yaml` and `provider-ramp.yaml` (1 each, scaled down) | 0 | 2,647 |
+| `random-links-kills.yaml`, 12 seeds from 105 | 25 | 5,594 |
 | 30 ms of jitter, and a link up to 2% below the layers, 8 seeds | 59 | At most 240 |
 | A token bucket up to 24% below the layers, 8 seeds | 27 | At most 144 |
 
