@@ -58,10 +58,11 @@ test('audio survives 10% loss', { concurrency: true }, async (context) => {
       const getGrowth = await startCounting(listener, 'listener', 'inbound-rtp', 'audio');
       const [stalledSampleCount] = await Promise.all([hasControl ? countStalledSamples(listener) : 0, sleep(MEASUREMENT_MS)]);
       const growth = await getGrowth();
-      // Only one slot plays, at 48 kHz.
-      const concealedShare = (growth.concealedSamples - stalledSampleCount) / (48 * MEASUREMENT_MS);
+      // Only one slot plays, at 48 kHz. Chromium plays nothing during a stall.
+      const playedSampleCount = Math.min(growth.totalSamplesReceived - stalledSampleCount, 48 * MEASUREMENT_MS);
+      const concealedShare = (growth.concealedSamples - stalledSampleCount) / playedSampleCount;
       context.diagnostic(`${(100 * concealedShare).toFixed(1)}% concealed, ${Math.round(stalledSampleCount / 48)} ms in stalls, jitter buffer ${Math.round((1000 * growth.jitterBufferDelay) / growth.jitterBufferEmittedCount)} ms`);
-      assert.ok(growth.totalAudioEnergy > 0 && growth.jitterBufferEmittedCount > 0.8 * 48 * MEASUREMENT_MS);
+      assert.ok(growth.totalAudioEnergy > 0 && growth.jitterBufferEmittedCount > 0.8 * playedSampleCount, `${growth.jitterBufferEmittedCount} of ${playedSampleCount} samples came from packets`);
       assert.ok(concealedShare < maxConcealedShare, `concealedShare is ${concealedShare}`);
     }),
   ));

@@ -19,7 +19,8 @@ async function installFixture() {
   const { addTransceiver } = RTCPeerConnection.prototype;
   RTCPeerConnection.prototype.addTransceiver = function (...parameters) {
     const transceiver = addTransceiver.apply(this, parameters);
-    receivers.push(transceiver.receiver);
+    // The transceiver that detects scalabilityMode has no direction.
+    if (parameters[1]?.direction) receivers.push(transceiver.receiver);
     return transceiver;
   };
   let audioContext;
