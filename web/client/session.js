@@ -143,6 +143,11 @@ export class MeetingSession extends EventTarget {
     return this.#lessonID;
   }
 
+  /** The known gateways, starting with the one that answered last. */
+  get gatewayURLs() {
+    return this.#connection.listGatewayURLs();
+  }
+
   /** The meeting's settings, which teachers control. */
   get settings() {
     return this.#roster.settings;

@@ -59,7 +59,8 @@ function showEnd(reason, rejoinLabel) {
  * @param {ActionTracker} actions
  */
 async function runMeeting(token, devices, picker, saved, { meeting: meetingID, role }, actions) {
-  const session = new MeetingSession({ gatewayURLs: [location.origin], token, ...getSlotOptions(getScreenLimits()), suspended: saved?.meeting?.session, lessonID: saved?.meeting?.lessonID });
+  const gatewayURLs = saved?.gatewayURLs ?? [location.origin];
+  const session = new MeetingSession({ gatewayURLs, token, ...getSlotOptions(getScreenLimits()), suspended: saved?.meeting?.session, lessonID: saved?.meeting?.lessonID });
   // The browser's console and the tests read the session's statistics.
   Object.assign(globalThis, { session });
   let isWaiting = false;
@@ -102,10 +103,10 @@ async function runMeeting(token, devices, picker, saved, { meeting: meetingID, r
       for (const view of views) view.render();
     });
   };
-  const describeViews = () => ({ chat: chatPanel.getSavedChat(), view: stage.view, panelName: panels.openName });
+  const getRetainedState = () => ({ chat: chatPanel.getSavedChat(), view: stage.view, panelName: panels.openName, gatewayURLs: session.gatewayURLs });
   const endMeeting = () => {
     const preferences = devices.getPreferences();
-    suspendPage = () => ({ devices: preferences, ...describeViews(), meeting: selectedLessonID ? { session: null, lessonID: selectedLessonID } : undefined });
+    suspendPage = () => ({ devices: preferences, ...getRetainedState(), meeting: selectedLessonID ? { session: null, lessonID: selectedLessonID } : undefined });
     if (selectedLessonID) return location.reload();
     for (const kind of SOURCE_KINDS) devices.stop(kind);
     for (const dialog of document.querySelectorAll('dialog')) dialog.close();
@@ -114,7 +115,7 @@ async function runMeeting(token, devices, picker, saved, { meeting: meetingID, r
   };
   suspendPage = () => ({
     devices: devices.getPreferences(),
-    ...describeViews(),
+    ...getRetainedState(),
     meeting: session.isLeaving || session.state === 'ended' ? undefined : { session: session.suspend() },
   });
   for (const model of [session, devices, actions]) model.addEventListener('change', requestRender);

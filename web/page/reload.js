@@ -15,6 +15,7 @@ import { readItem, writeItem } from './storage.js';
  * @property {SavedChat} [chat]
  * @property {View} [view]
  * @property {string} [panelName]
+ * @property {string[]} [gatewayURLs] Those of the last session, because the link's gateway may be down.
  * @property {{session: SuspendedSession | null, lessonID?: number}} [meeting] Absent unless the participant was past the device check.
  */
 

@@ -130,4 +130,12 @@ test('the meeting page shows the true state', async (context) => {
     await student.waitForFunction(() => globalThis.session?.state === 'joined');
     assert.equal(await student.evaluate(() => session.self.index), expectedIndex);
   });
+
+  await context.test("a member who has left joins again while the link's gateway is down", async () => {
+    for (const selector of ['#leave', '#rejoin']) await student.locator(selector).click();
+    await student.waitForSelector('#join', { visible: true });
+    await student.reload();
+    await student.locator('#join').click();
+    await student.waitForFunction(() => globalThis.session?.state === 'joined');
+  });
 });
