@@ -18,7 +18,7 @@ Only the chosen options were built. The numbers of the others are calculated.
 | Diagnosis | Stored | A better rule would not apply to the past |
 | | At each read | Chosen |
 
-A write needs the participant's attendance row, so a summary in a gateway's memory cannot return after an erasure or an expiry. A write that overlaps the erasure can still leave a row. Reads hide it, and it expires with the lesson.
+A write needs the participant's attendance row, so a summary in a gateway's memory cannot return after an erasure or an expiry. An erasure deletes the sessions, waits for the writes in progress, and then deletes the summaries.
 
 ## Wrong guesses
 

@@ -208,3 +208,14 @@ func QueryValue[Value any](ctx context.Context, querier Querier, query string, a
 	}
 	return value, err
 }
+
+// WaitForWriters returns once every transaction that was writing to table has ended. In SQLite, each write waits for that.
+func (d *Database) WaitForWriters(ctx context.Context, table string) error {
+	if d.isEmbedded {
+		return nil
+	}
+	return d.RunTransaction(ctx, func(transaction *Transaction) error {
+		_, err := transaction.ExecContext(ctx, "LOCK TABLE "+table+" IN SHARE MODE")
+		return err
+	})
+}

@@ -59,6 +59,6 @@ func (t *Tables) ListQuality(ctx context.Context, lesson *Lesson, limit int) ([]
 	for index, row := range rows {
 		rows[index].Name, rows[index].Role = attendeesByID[row.ParticipantID].Name, attendeesByID[row.ParticipantID].Role
 	}
-	// A write that overlapped an erasure may have left a row.
+	// An erasure in progress has deleted the sessions first.
 	return slices.DeleteFunc(rows, func(row QualityRow) bool { return attendeesByID[row.ParticipantID].ParticipantID == "" }), cmp.Or(err, attendeeErr)
 }

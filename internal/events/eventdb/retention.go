@@ -3,6 +3,7 @@ package eventdb
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/database"
@@ -19,7 +20,7 @@ const (
 	maxDeletedEventCount  = 5000
 )
 
-// lessonTables have the columns meeting_id, lesson_id and participant_id. Their rows expire with the lesson, and are erased with the participant.
+// lessonTables have the columns meeting_id and lesson_id. Their rows expire with the lesson.
 var lessonTables = []string{"open_sessions", "ended_sessions", "quality_summaries"}
 
 // ReadRetention returns how long the cluster keeps a lesson after its last join or leave, and an audit event.
@@ -61,22 +62,31 @@ func (t *Tables) DeleteBefore(ctx context.Context, horizon time.Time) (deletedCo
 // EraseParticipant deletes a participant's sessions and webhook events, and removes the ID and name from the audit logs.
 // It returns the number of changed rows. After an error, a repetition completes it.
 func (t *Tables) EraseParticipant(ctx context.Context, participantID string) (rowCount int64, _ error) {
-	statements := []string{
-		"UPDATE audit_events SET participant_id = '" + ErasedID + "', name = '' WHERE participant_id = $1 AND action <> '" + ActionErase + "'",
-		"UPDATE audit_events SET actor_id = '" + ErasedID + "' WHERE actor_id = $1",
-		// Rows move from webhook_events to rejected_events, and from open_sessions to ended_sessions, so each source comes first.
-		"DELETE FROM webhook_events WHERE participant_id = $1 OR actor_id = $1",
-		"DELETE FROM rejected_events WHERE participant_id = $1 OR actor_id = $1",
-	}
-	for _, table := range lessonTables {
-		statements = append(statements, "DELETE FROM "+table+" WHERE participant_id = $1")
-	}
-	for _, statement := range statements {
-		count, err := t.database.ExecuteStatement(ctx, statement, participantID)
-		if err != nil {
-			return rowCount, err
+	const deleteEvents, deleteRows = "DELETE FROM %s WHERE participant_id = $1 OR actor_id = $1", "DELETE FROM %s WHERE participant_id = $1"
+	// An insertion that has found an open session must commit first. Later ones omit that session's leave.
+	err := t.runExclusively(ctx, func(transaction *database.Transaction) (err error) {
+		rowCount, err = transaction.ExecuteStatement(ctx, fmt.Sprintf(deleteRows, "open_sessions"), participantID)
+		return err
+	})
+	executeStatement := func(statement string) {
+		if err == nil {
+			var changedCount int64
+			changedCount, err = t.database.ExecuteStatement(ctx, statement, participantID)
+			rowCount += changedCount
 		}
-		rowCount += count
 	}
-	return rowCount, nil
+	executeStatement("UPDATE audit_events SET participant_id = '" + ErasedID + "', name = '' WHERE participant_id = $1 AND action <> '" + ActionErase + "'")
+	executeStatement("UPDATE audit_events SET actor_id = '" + ErasedID + "' WHERE actor_id = $1")
+	// A write to derivedTable needs a row in sourceTable, and may have read that row before its deletion.
+	for _, deletion := range []struct{ template, sourceTable, derivedTable string }{
+		{deleteEvents, "webhook_events", "rejected_events"},
+		{deleteRows, "ended_sessions", "quality_summaries"},
+	} {
+		executeStatement(fmt.Sprintf(deletion.template, deletion.sourceTable))
+		if err == nil {
+			err = t.database.WaitForWriters(ctx, deletion.derivedTable)
+		}
+		executeStatement(fmt.Sprintf(deletion.template, deletion.derivedTable))
+	}
+	return rowCount, err
 }
