@@ -1,3 +1,5 @@
+//go:build !race
+
 package simulator_test
 
 import (
