@@ -15,13 +15,14 @@ Unless stated, figures are from real processes on otherwise idle 32-vCPU AMD EPY
 | Loopback | 381001 | | 4.7 (4.6%) |
 | Loopback | 381002 | **4.2 (488)** | 4.4 (0.04%) |
 | Loopback | 381003 | | 4.4 (1.9%); 4.2 (1.6%, while the host withheld 140 vCPU-seconds) |
-| veth | 381002 | | 5.2 (0.19%), 5.5 (0.11%) |
-| veth | 381003 | | 5.5 (0.22%), 6.3 (3.2%) |
+| Loopback | 381004 | **4.4 (485)** | No larger scale was run |
+| veth | 381002 | **4.8 (573)** | 5.2 (0.19%), 5.5 (0.11%) |
+| veth | 381003 | | 5.0 (one session), 5.5 (0.22%), 6.3 (3.2%) |
 
-The two paths fail for different reasons.
+Only seed 381002 has both a passing and a failing scale. The two paths fail for different reasons.
 
 - **On loopback, most refusals follow the kill.** The survivors refuse a few joins, their classes split, and the cost factor rises by 4 to 10%, which lowers every limit. It stays there after the restart.
-- **On veth, the leader refuses new meetings between 10 and 20 s**, and no forwarder refuses anybody up to scale 5.8. The forwarders then run at 61 to 67%. The likely cause is that a forwarder starts with a cost factor of at least 1, where 0.75 is right, and learns nothing below 25% load. The forwarders' own limits bind between scale 5.8 and 6.3, at about 700 per core.
+- **On veth, the leader refuses new meetings between 10 and 20 s**, and no forwarder refuses anybody up to scale 5.8. The forwarders then run at 57 to 67%. The likely cause is that a forwarder starts with a cost factor of at least 1, where 0.67 to 0.75 is right, and learns nothing below 25% load. The forwarders' own limits bind between scale 5.8 and 6.3, at about 700 per core.
 
 ## The harness
 
@@ -61,9 +62,10 @@ A run passes only without any refusal, so the passing load is lower still: at sc
 | Experiment | Result |
 |---|---|
 | All CPU limits and the reported capacity times 1.25 | Scale 5.2, seed 381002, **passes with 607 per core**, where 4.4 failed on the same VM. Forwarders at 0.81 and, after the kill, 0.90 with shedding 15% of the time. Fault freeze p99 725 against 703 ms, first frame 1,451 against 1,417 ms, enhancement ratio 0.971 against 0.979 |
+| The same with periodic service from half utilization | Scale 5.4, seed 381004: 610 per core, no refusal and no violation, but it **fails** on the first frame, 1,527 ms. Fault freeze p99 872 against 738 ms |
 | Only running meetings get more: 92% of the CPU as full cost, and `failover_reserve` of the base limit unless their cameras are off | No gain: 3.4% refused against 3.7% at scale 4.8, seed 880203. The load then exceeds the reported capacity, so the leader's join level falls to zero after the kill |
 
-The first row is a ceiling, not a design. It was not run under overload, and `cpu-budget.md` shows that `camera-surge.yaml` freezes with such a base limit. But that run's base cost was only 61% of the capacity before the kill and 71% after it, against limits of 58.5% and 76.5%. A surge needs slack in proportion to the cameras that are off, which is a small part of a school's base cost and most of a gallery's.
+The factor of 1.25 gives a ceiling, not a design. It was not run under overload, and `cpu-budget.md` shows that `camera-surge.yaml` freezes with such a base limit. But the first run's base cost was only 61% of the capacity before the kill and 71% after it, against limits of 58.5% and 76.5%. A surge needs slack in proportion to the cameras that are off, which is a small part of a school's base cost and most of a gallery's.
 
 ## The forwarder's profile
 
@@ -84,7 +86,7 @@ Temporary switches were drawn at random every 250 ms in all seven forwarders, at
 
 | Switch | CPU | Messages per viewer and second | Cost |
 |---|---|---|---|
-| Periodic service for all meetings, against none | **-7.8%** | -9.9 | About 10 ms of median delay |
+| Periodic service for all meetings, against none | **-7.8%** | -9.9 | 7 to 12 ms of median delay |
 | Any padding that saves a message | **-7.4%** | -19.0 | 17% more egress |
 | Polling every 4 instead of 1 ms | -1.2% | -1.3 | 1.5 ms of delay |
 | A period of 80 instead of 60 ms, with 5 joined audio frames | -0.4% | -0.6 | |
@@ -94,7 +96,7 @@ Temporary switches were drawn at random every 250 ms in all seven forwarders, at
 
 So a message costs 4.2 µs on loopback. I had expected most from the polling, because the budget attributes 0.2 cores to it; that constant is probably the worse batching and colder caches of a lighter load. **The tenth of the viewers without spare capacity cause 25 to 30% of the messages**, about 150 per second each, because they get no padding.
 
-Starting the periodic service at 50 to 65% utilization, instead of 72 to 85%, passed scale 4.4 on seed 381003, with a cost factor of 0.97 against 1.08 on another VM, and a median delay of 71 against 63 ms. It was not kept yet: it lacks alternating runs and the overload scenarios, and it spends a saving that now arrives only with a failure.
+Starting the periodic service at 50 to 65% utilization, instead of 72 to 85%, passed scale 4.4 on seed 381003, with a cost factor of 0.97 against 1.08 on another VM, and a median delay of 71 against 63 ms. On seed 381004 it passed scale 4.7 with 540 per core, using 0.67 cores for 688 viewers, where 1bae2d4 on the same VM used 0.68 for 617. The change is `lowPeriodicUtilization, highPeriodicUtilization = 0.5, 0.65`. It was not kept yet: it lacks alternating runs and the overload scenarios, and it spends a saving that now arrives only with a failure.
 
 ## The control plane
 
@@ -108,11 +110,11 @@ Starting the periodic service at 50 to 65% utilization, instead of 72 to 85%, pa
 
 That is 0.45 cores fixed, 90 µs per idle member and second, and 3.0 ms per join beyond those two. On the shared VM, Go's scheduler and monitor thread took 35% of the samples without members, 36% with idle ones and 25% during joins: fifteen processes wake on tickers of 10 to 50 ms. Idle members add TLS writes (12%). At 80 joins per second, TLS handshakes took 6%, the store's log and apply 6%, parsing joins 3% and growing stacks 3%.
 
-The school hour peaks at 51 joins per second and unit of scale. **Two cores therefore saturate at about scale 7.** At 8.2, 150 joins were refused at first and the first frame took 3.4 s at p99, with forwarders at 66% utilization. At 10.5, 20% were refused. The first frame is at 1.3 to 1.5 s already at the baseline, against a bound of 1.5.
+The school hour peaks at 51 joins per second and unit of scale. **Two cores therefore saturate at about scale 7.** At 8.2, 150 joins were refused at first and the first frame took 3.4 s at p99, with forwarders at 66% utilization. At 10.5, 20% were refused. The first frame is at 1.2 to 1.5 s already at the baseline, against a bound of 1.5.
 
 ## The fault freeze
 
-Scale 4.8 with seed 880203 on one VM confirms the regression: 604 ms at p99 on 476af7e, and 1,153 ms on 1bae2d4. The medians were 526 and 649 ms, and p90 591 and 688 ms. It depends on the seed more than on the load: 381003 had 0.93 to 1.12 s in five runs on both paths, and 381001 and 381002 had 0.64 to 0.78 s in every valid run.
+Scale 4.8 with seed 880203 on one VM confirms the regression: 604 ms at p99 on 476af7e, and 1,153 ms on 1bae2d4. The medians were 526 and 649 ms, and p90 591 and 688 ms. It depends on the seed more than on the load: 381003 had 0.93 to 1.12 s in five of six runs on both paths, and 381001 and 381002 had 0.64 to 0.78 s in every valid run.
 
 The tail is one more keyframe interval. In one run, 56 viewers of one lecture had it. The one examined, on fiber, resumed on the base layer with the publisher's first keyframe, at 609 ms. It stopped two pictures after the second keyframe, at 1,109 ms, and resumed on the base layer with the third. One lecture exceeds 1% of the faulted viewers, so it decides the p99.
 
