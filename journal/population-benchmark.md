@@ -15,7 +15,11 @@ All figures are simulations. Errors are standard errors over seeds.
 
 The first version kept the whole backlog when a `queue_ms` queue shrank. A queue of 50 ms then held about 3 s, and `TestSlowDownshiftsBesideDownloadAreRare` counted 107 slow downshifts, of 74 allowed. That contradicts the key's definition, so the queue now drops the excess. The test passes unchanged.
 
-TCP flows still ignore random loss, which keeps deep queues fuller than real flows would on a lossy link. Flow queueing is missing, because a packet's departure would depend on later arrivals. The frequency of uploads, the aggregation delays and the share of CoDel are assumptions.
+Linux keeps the backlog, so that is the easier case, and the 107 are a real result of the controller.
+
+**The baseline overstates downloads and uploads.** TCP flows still ignore random loss. In a later comparison at 8 Mbps with a queue of 600 ms, the emulated delay was 400 to 540 ms at any loss. With Linux's CUBIC it was about 500 ms without loss, 67 to 217 ms at 0.05%, and 22 ms at 0.5%. Most deep links of the population have such loss. Let the flows react to it and repeat the baseline before tuning a rule for downloads.
+
+Flow queueing is missing, because a packet's departure would depend on later arrivals. The frequency of uploads, the aggregation delays and the share of CoDel are assumptions.
 
 ## The baseline
 
