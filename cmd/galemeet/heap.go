@@ -9,6 +9,8 @@ const (
 	gatewayHeapBytes          = 32 << 20
 	// storeHugePageBytes covers the store's key index, whose lookups miss the TLB.
 	storeHugePageBytes = 4 << 30
+	// simulatorHugePageBytes covers a million members, whose events miss the TLB (journal/simulator-speed.md).
+	simulatorHugePageBytes = 16 << 30
 )
 
 func prepareGlobalControllerHeap() {
@@ -17,3 +19,5 @@ func prepareGlobalControllerHeap() {
 }
 
 func prepareGatewayHeap() { go hugepages.ReserveHeap(gatewayHeapBytes) }
+
+func prepareSimulatorHeap() { hugepages.AdviseHeap(simulatorHugePageBytes) }

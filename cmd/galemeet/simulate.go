@@ -76,6 +76,7 @@ func newSimulateCommand() *cobra.Command {
 		if options.hasPackets || options.Scenario == nil {
 			return options.simulatePackets(command.Context(), command.OutOrStdout())
 		}
+		prepareSimulatorHeap()
 		result, err := simulator.RunFlows(command.Context(), options.Options)
 		if err != nil {
 			return err

@@ -145,7 +145,11 @@ func (c *connection) attach(owned *ownedMeeting, claims auth.Claims, join *meeti
 	}
 	owned.process.NoteInput()
 	source := meeting.Source{GatewayName: c.entry.name, OpenTime: owned.process.ReadClock() - (c.GetTime() - c.openTime)}
-	if c.upstream = owned.Attach(c, source, claims, join); c.upstream == nil {
+	var downstream meeting.Connection = c
+	if !c.hasMedia {
+		downstream = flowConnection{c}
+	}
+	if c.upstream = owned.Attach(downstream, source, claims, join); c.upstream == nil {
 		return false
 	}
 	c.owner, c.latency = owned, c.getLatency(c.entry.zone, owned.gateway.zone)
@@ -162,7 +166,7 @@ func (c *connection) refuseJoin(join *meeting.Message, refusal *signaling.Error)
 }
 
 func (c *connection) Send(payload []byte) {
-	if c.isClosed || !c.hasMedia && isBroadcast(payload) {
+	if c.isClosed {
 		return
 	}
 	if table := &c.connections; len(c.outbox) == 0 {

@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"bytes"
 	"math"
 	"slices"
 	"strconv"
@@ -45,9 +44,21 @@ type memberConnection struct {
 	sequence uint32
 }
 
+// flowConnection discards broadcasts without dereferencing connection, which would be a cache miss per receiver.
+type flowConnection struct{ *connection }
+
+func (c flowConnection) Send(payload []byte) {
+	if !isBroadcast(payload) {
+		c.connection.Send(payload)
+	}
+}
+
 // isBroadcast recognizes the roster updates, chat and assignments, which are most of a gateway's messages and of no use to a member.
 func isBroadcast(payload []byte) bool {
-	return slices.ContainsFunc([]string{`{"delta"`, `{"assignment"`, `{"roster"`, `{"chat"`}, func(prefix string) bool { return bytes.HasPrefix(payload, []byte(prefix)) })
+	hasPrefix := func(prefix string) bool {
+		return len(payload) >= len(prefix) && string(payload[:len(prefix)]) == prefix
+	}
+	return hasPrefix(`{"delta"`) || hasPrefix(`{"assignment"`) || hasPrefix(`{"roster"`) || hasPrefix(`{"chat"`)
 }
 
 func (r *flowRun) startSession(s *session) {

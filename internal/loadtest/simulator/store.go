@@ -131,13 +131,21 @@ func (s *store) commitRoster(meetingID string, ownerEpoch uint64, commit *roster
 	stored.SetVersion(s.advanceVersion())
 	status, version := stored.Apply(ownerEpoch, commit)
 	if version == s.version {
-		s.recordRoster(meetingID, history.StoredRoster{Version: version}, commit.Participants)
-		if commit.Chat != nil {
-			s.writeRecord(meetingID, history.NewStoredChat(s.cluster.GetTime(), version, commit.Chat.Messages))
-		}
+		s.recordCommit(meetingID, commit)
 		s.storeMemberCount(meetingID, commit.MemberCount)
 	}
 	return status, version
+}
+
+// recordCommit records commit, which has the current version.
+func (s *store) recordCommit(meetingID string, commit *roster.Commit) {
+	if s.recordedMeetings[meetingID] == nil {
+		return
+	}
+	s.recordRoster(meetingID, history.StoredRoster{Version: s.version}, commit.Participants)
+	if commit.Chat != nil {
+		s.writeRecord(meetingID, history.NewStoredChat(s.cluster.GetTime(), s.version, commit.Chat.Messages))
+	}
 }
 
 // hasRequest reports whether the store has applied request, the latest of its kind from participantID, by version.

@@ -25,7 +25,7 @@ type Process struct {
 	parent             *Process
 	isKilled, isPaused bool
 	// held has the events that fell due while the process was paused or idle.
-	held []func()
+	held []event
 
 	// idleTime is when the process stops for lack of input. skippedTime is the total of such stops.
 	idleTimeout, idleTime, skippedTime time.Duration
@@ -50,19 +50,22 @@ func (p *Process) NewChild() *Process {
 
 // Post is Schedule for an event of this process. It is dropped after a kill, and waits during a pause.
 func (p *Process) Post(delay time.Duration, run func()) {
-	p.Schedule(delay, func() { p.runEvent(run) })
+	p.events.pushEvent(p.now, delay, event{run: run, process: p})
 }
 
-func (p *Process) runEvent(run func()) {
-	switch {
-	case p.isKilled:
-	case p.isPaused || p.now > p.idleTime:
-		p.held = append(p.held, run)
-	case p.parent != nil:
-		p.parent.runEvent(run)
-	default:
-		run()
+// interceptEvent reports whether p or an ancestor has dropped or held due. p may be nil.
+func (p *Process) interceptEvent(due event) bool {
+	for ; p != nil; p = p.parent {
+		if p.isKilled {
+			return true
+		}
+		if p.isPaused || p.now > p.idleTime {
+			due.process = p
+			p.held = append(p.held, due)
+			return true
+		}
 	}
+	return false
 }
 
 // Repeat posts run after every interval.
@@ -89,8 +92,8 @@ func (p *Process) SetPaused(isPaused bool) {
 }
 
 func (p *Process) releaseEvents() {
-	for _, run := range p.held {
-		p.Post(0, run)
+	for _, released := range p.held {
+		p.events.pushEvent(p.now, 0, released)
 	}
 	p.held = nil
 }
@@ -137,7 +140,7 @@ func (p *Process) StartTask(task func()) { p.ScheduleTask(0, task) }
 
 // ScheduleTask implements system.System.
 func (p *Process) ScheduleTask(delay time.Duration, task func()) {
-	p.Post(delay, func() { p.runTask(task) })
+	p.events.pushEvent(p.now, delay, event{run: task, process: p, isTask: true})
 }
 
 // SetQuota limits all threads together to coreCount cores. Zero removes the limit.

@@ -5,37 +5,35 @@
 package virtual
 
 import (
-	"container/heap"
 	"iter"
 	"time"
 )
 
 // Scheduler runs events in the order of their times, and simultaneous ones in the order of their scheduling.
 type Scheduler struct {
-	now      time.Duration
-	events   eventQueue
-	sequence uint64
+	now    time.Duration
+	events eventQueue
 	// current is nil while an event runs outside a task.
 	current          *Task
 	tasks, idleTasks []*Task
 }
 
 // NewScheduler returns a scheduler whose time starts at startTime.
-func NewScheduler(startTime time.Duration) *Scheduler { return &Scheduler{now: startTime} }
+func NewScheduler(startTime time.Duration) *Scheduler {
+	return &Scheduler{now: startTime, events: eventQueue{listsByDelay: map[time.Duration]*eventList{}}}
+}
 
 // GetTime returns the time of the current event.
 func (s *Scheduler) GetTime() time.Duration { return s.now }
 
 // Schedule calls run after delay. run must not block.
 func (s *Scheduler) Schedule(delay time.Duration, run func()) {
-	s.sequence++
-	s.events = append(s.events, event{s.now + max(delay, 0), s.sequence, run})
-	heap.Fix(&s.events, len(s.events)-1)
+	s.events.pushEvent(s.now, delay, event{run: run})
 }
 
 // RunUntil runs the events up to endTime, and advances the time to it.
 func (s *Scheduler) RunUntil(endTime time.Duration) {
-	for len(s.events) > 0 && s.events[0].time <= endTime {
+	for s.events.hasEventUntil(endTime) {
 		s.RunNextEvent()
 	}
 	s.now = endTime
@@ -43,10 +41,15 @@ func (s *Scheduler) RunUntil(endTime time.Duration) {
 
 // RunNextEvent advances the time to the earliest event, which must exist, and runs it.
 func (s *Scheduler) RunNextEvent() {
-	next := s.events[0]
-	heap.Pop(&s.events)
+	next := s.events.popEvent()
 	s.now = next.time
-	next.run()
+	switch {
+	case next.process.interceptEvent(next):
+	case next.isTask:
+		s.runTask(next.run)
+	default:
+		next.run()
+	}
 }
 
 // Stop makes every task return from its current and all later waits at once. The caller has told them to end.
@@ -98,27 +101,4 @@ func (s *Scheduler) addTask() {
 		s.current = nil
 	}
 	s.tasks, s.idleTasks = append(s.tasks, task), append(s.idleTasks, task)
-}
-
-type event struct {
-	time     time.Duration
-	sequence uint64
-	run      func()
-}
-
-// eventQueue implements heap.Interface. No event passes through Push or Pop, which would allocate.
-type eventQueue []event
-
-func (q eventQueue) Len() int      { return len(q) }
-func (q eventQueue) Swap(a, b int) { q[a], q[b] = q[b], q[a] }
-func (q eventQueue) Push(any)      {}
-
-func (q eventQueue) Less(a, b int) bool {
-	return q[a].time < q[b].time || q[a].time == q[b].time && q[a].sequence < q[b].sequence
-}
-
-func (q *eventQueue) Pop() any {
-	last := len(*q) - 1
-	(*q)[last], *q = event{}, (*q)[:last]
-	return nil
 }
