@@ -36,6 +36,36 @@ type chatLog struct {
 	batches []*ChatBatch
 	// isGapUnwritten makes the next commit write a batch with FollowsGap.
 	isGapUnwritten bool
+	// messageIDs has the ID of each message in batches.
+	messageIDs map[string]bool
+}
+
+func newChatLog(batches []*ChatBatch, isGapUnwritten bool) chatLog {
+	log := chatLog{batches: batches, isGapUnwritten: isGapUnwritten, messageIDs: map[string]bool{}}
+	for _, batch := range batches {
+		log.indexBatch(batch)
+	}
+	return log
+}
+
+func (l *chatLog) indexBatch(batch *ChatBatch) {
+	for index := range batch.Messages {
+		l.messageIDs[batch.Messages[index].ID] = true
+	}
+}
+
+func (l *chatLog) applyCommit(commit *Commit, version uint64) {
+	for _, batch := range l.batches {
+		if batch.ID >= commit.FirstChatID {
+			break
+		}
+		for index := range batch.Messages {
+			delete(l.messageIDs, batch.Messages[index].ID)
+		}
+	}
+	if l.batches = commit.ApplyChat(l.batches, version); commit.Chat != nil {
+		l.indexBatch(commit.Chat)
+	}
 }
 
 // ListChat returns the lesson's batches after afterVersion. hasGap is set if older ones after it were trimmed.
@@ -53,10 +83,8 @@ func formatChatMessageID(memberIndex uint32, requestID uint64) string {
 // hasChatMessage recognizes a retry by its own ID, because a rate-limited message may be retried after a later one.
 func (d *draft) hasChatMessage(sender *Participant, requestID uint64) bool {
 	messageID := formatChatMessageID(sender.Index, requestID)
-	hasMessage := func(batch *ChatBatch) bool {
-		return slices.ContainsFunc(batch.Messages, func(message signaling.ChatMessage) bool { return message.ID == messageID })
-	}
-	return requestID == sender.Session.DeletedChatRequestID || hasMessage(&d.chat) || slices.ContainsFunc(d.roster.chat.batches, hasMessage)
+	return requestID == sender.Session.DeletedChatRequestID || d.roster.chat.messageIDs[messageID] ||
+		slices.ContainsFunc(d.chat.Messages, func(message signaling.ChatMessage) bool { return message.ID == messageID })
 }
 
 func (d *draft) applyChat(sender *Participant, request *Request) *signaling.Error {

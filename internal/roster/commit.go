@@ -207,7 +207,7 @@ func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version 
 			update.HasLobbyChange = r.indexWait(now, participantID)
 		}
 	}
-	r.chat.batches = commit.ApplyChat(r.chat.batches, version)
+	r.chat.applyCommit(commit, version)
 	for _, participantID := range commit.DeletedIDs {
 		r.deleteRecord(participantID)
 	}

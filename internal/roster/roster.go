@@ -78,7 +78,7 @@ func New(state State, options Options, now time.Duration) *Roster {
 		presence:  newPresence(),
 		lobby:     lobbyIndex{waitingIDs: map[string]uint64{}, disconnectTimes: map[string]time.Duration{}},
 	}
-	r.chat = chatLog{batches: state.Chat, isGapUnwritten: state.MayLackChat && r.head.Lesson.ID != 0}
+	r.chat = newChatLog(state.Chat, state.MayLackChat && r.head.Lesson.ID != 0)
 	byVersion := slices.SortedStableFunc(slices.Values(state.Participants), func(a, b *Participant) int { return cmp.Compare(a.Version, b.Version) })
 	for _, participant := range byVersion {
 		r.putRecord(now, participant)

@@ -220,7 +220,7 @@ func (c *Coordinator) finishRecovery(now time.Duration) {
 		return
 	}
 	c.recoveryDeadline = 0
-	c.publishers.isStale, c.publishers.isUnsent = true, true
+	c.publishers.isUnsent = true
 	for _, index := range slices.Sorted(maps.Keys(c.members)) {
 		c.queueMove(c.members[index])
 	}

@@ -1,7 +1,7 @@
 package forwarding
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,10 +16,12 @@ import (
 type publisherState struct {
 	// members has the members with a source that is on.
 	members map[uint32]*member
-	// list is shared with queued commands, so it is replaced and never modified.
+	// list is sorted by member index. It is shared with queued commands, so it is replaced and never modified.
 	list []*clusterpb.Publisher
-	// isStale means that list may differ from members, and isUnsent that some forwarder has another list.
-	isStale, isUnsent bool
+	// staleIndexes has the members whose entries in list may be outdated. It may have duplicates.
+	staleIndexes []uint32
+	// isUnsent means that some forwarder has another list.
+	isUnsent bool
 }
 
 func (m *member) isPublisher() bool { return m.isCommitted && m.Sources != signaling.MemberState{} }
@@ -28,36 +30,55 @@ func (m *member) isPublisher() bool { return m.isCommitted && m.Sources != signa
 func (c *Coordinator) updatePublisher(m *member) {
 	p := &c.publishers
 	if m.isPublisher() {
-		p.members[m.Index], p.isStale = m, true
+		p.members[m.Index], p.staleIndexes = m, append(p.staleIndexes, m.Index)
 	} else if p.members[m.Index] != nil {
 		delete(p.members, m.Index)
-		p.isStale = true
+		p.staleIndexes = append(p.staleIndexes, m.Index)
 	}
 }
 
+// refreshPublishers rebuilds only the entries of staleIndexes, because an assembly may have a thousand unmuted members.
 func (c *Coordinator) refreshPublishers() {
-	p := &c.publishers
-	if !p.isStale {
-		return
+	p, isCopied := &c.publishers, false
+	for _, index := range p.staleIndexes {
+		start, end, entries := p.findListOffset(index), p.findListOffset(index+1), p.buildEntries(index)
+		if slices.EqualFunc(entries, p.list[start:end], func(a, b *clusterpb.Publisher) bool { return proto.Equal(a, b) }) {
+			continue
+		}
+		if !isCopied {
+			p.list, isCopied = slices.Clone(p.list), true
+		}
+		p.list, p.isUnsent = slices.Replace(p.list, start, end, entries...), true
 	}
-	var list []*clusterpb.Publisher
-	for _, index := range slices.Sorted(maps.Keys(p.members)) {
-		m := p.members[index]
-		for _, t := range m.transports {
-			if t.state == stateActive && t.id != 0 {
-				list = append(list, &clusterpb.Publisher{
-					Transport:            t.getKey(),
-					ForwarderIncarnation: t.forwarder.incarnation,
-					Microphone:           m.Sources.Microphone,
-					Camera:               m.Sources.Camera,
-					Screen:               m.Sources.Screen,
-					IsTeacher:            m.IsTeacher,
-				})
-			}
+	p.staleIndexes = p.staleIndexes[:0]
+}
+
+// findListOffset returns the number of entries whose member index is less than memberIndex.
+func (p *publisherState) findListOffset(memberIndex uint32) int {
+	offset, _ := slices.BinarySearchFunc(p.list, memberIndex, func(entry *clusterpb.Publisher, target uint32) int {
+		return cmp.Compare(entry.Transport.MemberIndex, target)
+	})
+	return offset
+}
+
+func (p *publisherState) buildEntries(memberIndex uint32) (entries []*clusterpb.Publisher) {
+	m := p.members[memberIndex]
+	if m == nil {
+		return nil
+	}
+	for _, t := range m.transports {
+		if t.state == stateActive && t.id != 0 {
+			entries = append(entries, &clusterpb.Publisher{
+				Transport:            t.getKey(),
+				ForwarderIncarnation: t.forwarder.incarnation,
+				Microphone:           m.Sources.Microphone,
+				Camera:               m.Sources.Camera,
+				Screen:               m.Sources.Screen,
+				IsTeacher:            m.IsTeacher,
+			})
 		}
 	}
-	p.isUnsent = p.isUnsent || !slices.EqualFunc(list, p.list, func(a, b *clusterpb.Publisher) bool { return proto.Equal(a, b) })
-	p.list, p.isStale = list, false
+	return entries
 }
 
 func (c *Coordinator) syncPublishers(now time.Duration) {
