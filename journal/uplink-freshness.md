@@ -55,3 +55,9 @@ The last rows were wrong guesses. A second negotiation was meant to overlap with
 No run broke a promise. All six missed `max_publisher_keyframes_per_10s`, with 20 for a limit of 12.
 
 The next idea is to keep the payload types in a planned move, and hand the windows over there. That would save about 90 ms per drain, for a second mechanism.
+
+## Independent check
+
+A model that had not written the change wrote `web/test/network/uplink_replay.test.js`. It records the uplinks of Chromium, an imitation of Safari, Firefox and a viewer. After each drain or kill it sends samples to the successor, before and after the live packets. In 23 moves on a busy VM, the 20th with new keys, the successors counted at least as many rejections as replayed datagrams, and at most 5 more. No picture went backwards. Without the check of payload types, or that of RTCP, none of that type was rejected.
+
+An earlier version also replayed the RTCP that had left on the old path after `adopt`, and once in 16 moves counted 242 rejections for 243 datagrams. Such a packet can already name the successor's SSRCs, which makes it the successor's own. That is the probable cause; 14 of those moves had tracing, and none repeated it.

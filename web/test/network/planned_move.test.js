@@ -2,32 +2,11 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { launchChromium, waitUntil } from '../support/browser.js';
 import { callFixture, openClientPage } from '../support/client_page.js';
+import { listClockSteps, recordCaptureTimes } from '../support/rehoming.js';
 import { createHomeNetwork, deploySite } from '../support/site.js';
 
 const ROUND_COUNT = Number(process.env.GALEMEET_TEST_ROUNDS ?? 1);
 const CAMERA_IDS = ['teacher', 'student'];
-
-// Runs in the viewer's page. `captureTimes` has a list for each video slot of each connection, with an entry for every decoded picture.
-function recordCaptureTimes() {
-  globalThis.captureTimes = [];
-  const { addTransceiver } = RTCPeerConnection.prototype;
-  const slotCounts = new Map();
-  const readPictures = async (track, times) => {
-    for await (const frame of new globalThis.MediaStreamTrackProcessor({ track, maxBufferSize: 100 }).readable) {
-      times.push(fixture.readPictureClock(frame));
-      frame.close();
-    }
-  };
-  RTCPeerConnection.prototype.addTransceiver = function (kind, options) {
-    const transceiver = addTransceiver.call(this, kind, options);
-    if (kind === 'video' && options.direction === 'recvonly') {
-      const slot = slotCounts.get(this) ?? 0;
-      slotCounts.set(this, slot + 1);
-      readPictures(transceiver.receiver.track, (globalThis.captureTimes[slot] ??= []));
-    }
-    return transceiver;
-  };
-}
 
 test('a planned move shows no picture twice', async (context) => {
   const homePrefix = await createHomeNetwork(context);
@@ -60,8 +39,7 @@ test('a planned move shows no picture twice', async (context) => {
   }
   await waitForPictures();
   for (const times of await listCaptureTimes()) {
-    // The clock has 16 bits.
-    const steps = times.slice(1).map((time, index) => ((time - times[index]) << 16) >> 16);
+    const steps = listClockSteps(times);
     context.diagnostic(`${times.length} pictures, at most ${8 * Math.max(...steps)} ms apart`);
     assert.deepEqual(steps.filter((step) => step <= 0), []);
   }

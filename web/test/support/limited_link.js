@@ -31,6 +31,8 @@ export class LimitedLink {
   // Paths that open while it is false lose nothing.
   hasLossOnNewPaths = true;
   forwarderAddress = '';
+  // Gets each uplink datagram and its path's function that sends to the forwarder.
+  forwardUplink = (datagram, sendUplink) => sendUplink(datagram);
   #idleTime = 0;
   #sockets = [];
   #paths = [];
@@ -90,10 +92,11 @@ export class LimitedLink {
     };
     await moveTo(this.#address);
     this.#paths.push({ moveTo });
+    const sendUplink = (datagram) => this.#sendDatagram(this.#oneWayMs, forwarderSide, datagram, { port, address });
     pageSide.on('message', (datagram, source) => {
       // The browser tries each of its interfaces. The relay is a path for the first only.
       page ??= source;
-      if (source.port === page.port && !(isLossy && this.uplinkLoss.drawLoss())) this.#sendDatagram(this.#oneWayMs, forwarderSide, datagram, { port, address });
+      if (source.port === page.port && !(isLossy && this.uplinkLoss.drawLoss())) this.forwardUplink(datagram, sendUplink);
     });
     return pageSide.address().port;
   }

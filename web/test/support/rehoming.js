@@ -54,3 +54,30 @@ export async function announceUnreachableSuccessor(page, transportID) {
   const assignment = { epoch: Number.MAX_SAFE_INTEGER, forwarders: [{ incarnation: 1 }] };
   await page.evaluate((data) => globalThis.lastWebSocket.onmessage({ data }), JSON.stringify({ assignment, adopt }));
 }
+
+// Runs in the viewer's page. `captureTimes` has a list for each video slot of each connection, with an entry for every decoded picture.
+export function recordCaptureTimes() {
+  globalThis.captureTimes = [];
+  const { addTransceiver } = RTCPeerConnection.prototype;
+  const slotCounts = new Map();
+  const readPictures = async (track, times) => {
+    for await (const frame of new globalThis.MediaStreamTrackProcessor({ track, maxBufferSize: 100 }).readable) {
+      times.push(fixture.readPictureClock(frame));
+      frame.close();
+    }
+  };
+  RTCPeerConnection.prototype.addTransceiver = function (kind, options) {
+    const transceiver = addTransceiver.call(this, kind, options);
+    if (kind === 'video' && options.direction === 'recvonly') {
+      const slot = slotCounts.get(this) ?? 0;
+      slotCounts.set(this, slot + 1);
+      readPictures(transceiver.receiver.track, (globalThis.captureTimes[slot] ??= []));
+    }
+    return transceiver;
+  };
+}
+
+// Returns the differences of consecutive capture times, which have 16 bits.
+export function listClockSteps(times) {
+  return times.slice(1).map((time, index) => ((time - times[index]) << 16) >> 16);
+}

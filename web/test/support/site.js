@@ -77,9 +77,12 @@ export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSE
   for (const index of [1, 2, 3]) startNode('zone-controller', `main-controller-${index}`);
   execFileSync(BINARY, ['bootstrap', '--config', configPath]);
   startNode('gateway', 'gateway-1', '--zone', 'main', '--address', GATEWAY_ADDRESS, '--listen', `${GATEWAY_ADDRESS}:443`);
+  const forwarderURLs = [];
   const startForwarder = (address, index) => {
     const mediaFlags = ['--media-address', mediaAddresses[index], '--public-address', publicAddresses[index], ...listForwarderFlags(index)];
-    return startNode('forwarder', `forwarder-${index + 1}`, '--zone', 'main', '--address', address, ...mediaFlags);
+    const forwarder = startNode('forwarder', `forwarder-${index + 1}`, '--zone', 'main', '--address', address, ...mediaFlags);
+    forwarderURLs[index] = readinessURLs.at(-1);
+    return forwarder;
   };
   const forwarders = FORWARDER_ADDRESSES.map(startForwarder);
   context.after(() => rmSync(directory, { recursive: true }));
@@ -96,9 +99,10 @@ export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSE
     forwarders[index] = startForwarder(FORWARDER_ADDRESSES[index], index);
     await waitUntil(`the forwarder at ${address} is ready`, () => fetch(readinessURLs.at(-1)).then((response) => response.ok, () => false));
   };
-  // Returns the sum of a metric's samples on all nodes, which must be running.
-  const sumMetric = async (name) => {
-    const pages = await Promise.all(readinessURLs.map(async (url) => (await fetch(new URL('/metrics', url))).text()));
+  // Returns the sum of a metric's samples on the forwarder at address, or else on all nodes, which must be running.
+  const sumMetric = async (name, address) => {
+    const urls = address ? [forwarderURLs[publicAddresses.indexOf(address)]] : readinessURLs;
+    const pages = await Promise.all(urls.map(async (url) => (await fetch(new URL('/metrics', url))).text()));
     return [...pages.join('').matchAll(new RegExp(`^${name}\\b.* (\\S+)$`, 'gm'))].reduce((sum, [, value]) => sum + Number(value), 0);
   };
   const operator = createOperator(configPath, `https://${GATEWAY_ADDRESS}`);
@@ -112,5 +116,5 @@ export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSE
       storeMembers = startStore();
     };
   };
-  return { ...operator, gatewayURL: `https://${GATEWAY_ADDRESS}`, killForwarder, restartForwarder, sumMetric, createBackup };
+  return { ...operator, configPath, gatewayURL: `https://${GATEWAY_ADDRESS}`, killForwarder, restartForwarder, sumMetric, createBackup };
 }
