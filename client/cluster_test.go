@@ -74,6 +74,12 @@ func (c testCluster) testModerateAndChat(t *testing.T) {
 	require.Equal(t, teacher.GetRoster(), student.GetRoster())
 	require.True(t, student.GetRoster().Settings.MuteAll)
 
+	spotlight := signaling.Moderate{Action: signaling.ActionSpotlight, ParticipantID: "student"}
+	requireErrorCode(t, signaling.CodeForbidden, student.Moderate(ctx, spotlight))
+	requireErrorCode(t, signaling.CodeInvalidRequest, teacher.Moderate(ctx, signaling.Moderate{Action: signaling.ActionSpotlight, ParticipantID: "absent"}))
+	require.NoError(t, teacher.Moderate(ctx, spotlight))
+	student.waitUntil(t, "the spotlight arrives", func() bool { return student.GetRoster().Members[1].Spotlighted })
+
 	require.NoError(t, teacher.Moderate(ctx, signaling.Moderate{Action: signaling.ActionRemove, ParticipantID: "student"}))
 	student.waitUntil(t, "the session ends", func() bool { return student.readError != nil })
 	requireErrorCode(t, signaling.CodeRemoved, student.readError)
