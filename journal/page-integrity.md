@@ -29,6 +29,8 @@ With this and the new layout, a roster change with the people panel open costs 1
 
 The indicator read only the downlink estimate. It is now the worst of signaling, uplink and downlink over 4 s. Firefox has no uplink estimate, so loss and round trip count too. On a 200 kbps uplink both browsers show "poor" after 2 to 3 s, and "good" 2 to 7 s after the limit ends. Counting audio loss made a viewer's downlink "poor" for its publisher's loss, because audio slots keep gaps. Audio therefore counts only while no video is requested.
 
+An independent test then lost the whole uplink, and the page said "poor when receiving", or "good" for all of 20 s: a forwarder that gets nothing reports no loss. Sent packets now count as lost after 4 s of video or 8 s of audio without a receiver report or a STUN response (`quality_monitor.test.js`).
+
 ## device-press-ignored, chat-hides-new-messages
 
 A starting device was drawn as off, so a press was ambiguous and was dropped. It is now drawn as on, and a press cancels it. The chat took scroll anchoring after a rotation for the reader's scrolling. It now ignores scrolling that comes with a resize, and counts messages below the view as unread.

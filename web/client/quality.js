@@ -18,6 +18,8 @@ const WINDOW_MS = 4000;
 const MIN_HISTORY_MS = 2000;
 /** Keeps one lost packet of a silent microphone from counting as a high loss. */
 export const MIN_PACKET_COUNT = 50;
+/** After this many polls with sent packets and no reply, the packets count as lost. It is 4 s and 8 s; browsers send a report within 1.5 s and 7.5 s. */
+const MAX_UNANSWERED_POLL_COUNTS = { video: 16, audio: 32 };
 /** The first row with a limit that the link violates gives its quality. The rate shares are about those of the middle and the top layer. */
 const QUALITY_LIMITS = /** @type {const} */ ([
   { quality: 'poor', lossShare: 0.1, roundTripMs: 800, rateShare: 0.4 },
@@ -63,6 +65,7 @@ export class QualityMonitor {
   #downlink = new LinkWindow();
   /** @type {Map<string, any>} */
   #previousEntries = new Map();
+  #unansweredPollCounts = { video: 0, audio: 0 };
 
   /**
    * @param {any[]} statistics The entries of an RTCStatsReport.
@@ -88,8 +91,24 @@ export class QualityMonitor {
         downlink.lostCount += Math.max(getGrowth(entry, 'nackCount'), getGrowth(entry, 'packetsLost'));
       }
     }
+    if (this.#detectUplinkOutage(statistics, getGrowth)) uplink.lostCount = uplink.packetCount;
     this.#previousEntries = entries;
     this.quality = { uplink: this.#uplink.addSample(uplink), downlink: this.#downlink.addSample(downlink) };
     return { uplink, downlink };
+  }
+
+  /**
+   * A forwarder that receives nothing reports no loss. Otherwise it answers each sender report and connectivity check.
+   * @param {any[]} statistics
+   * @param {(entry: any, name: string) => number} getGrowth
+   */
+  #detectUplinkOutage(statistics, getGrowth) {
+    const hasReply = statistics.some((entry) => getGrowth(entry, entry.type === 'remote-inbound-rtp' ? 'roundTripTimeMeasurements' : 'responsesReceived') > 0);
+    const counts = this.#unansweredPollCounts;
+    for (const kind of /** @type {const} */ (['video', 'audio'])) {
+      const hasSent = statistics.some((entry) => entry.type === 'outbound-rtp' && entry.kind === kind && getGrowth(entry, 'packetsSent') > 0);
+      counts[kind] = hasReply ? 0 : counts[kind] + Number(hasSent);
+    }
+    return counts.video > MAX_UNANSWERED_POLL_COUNTS.video || counts.audio > MAX_UNANSWERED_POLL_COUNTS.audio;
   }
 }
