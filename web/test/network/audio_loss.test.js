@@ -14,7 +14,9 @@ const STALL_INTERVAL_MS = 500;
 
 // Without an output device, Firefox plays by a timer, and after a stall of the machine it conceals the missed time at once.
 // Returns the samples that the listener has concealed in the same intervals as the control, a session of its page without loss.
-async function countStalledSamples(page) {
+async function countStalledSamples(speaker, page) {
+  const getReceived = await startCounting(page, 'control', 'inbound-rtp', 'audio');
+  const getSent = await startCounting(speaker, 'speaker', 'outbound-rtp', 'audio');
   const countConcealedSamples = () => page.evaluate(() => Promise.all(['listener', 'control'].map(async (id) =>
     (await fixture.listStatistics(id, 'inbound-rtp', 'audio')).reduce((sum, slot) => sum + (slot.concealedSamples ?? 0), 0))));
   const endTime = performance.now() + MEASUREMENT_MS - STALL_INTERVAL_MS;
@@ -25,6 +27,9 @@ async function countStalledSamples(page) {
     sampleCount += Math.min(...current.map((count, index) => count - previous[index]));
     previous = current;
   }
+  // A gap in what the forwarder sends to both sessions is no stall. It can join frames, so packet counts differ.
+  const [{ bytesSent }, { bytesReceived }] = [await getSent(), await getReceived()];
+  assert.ok(bytesReceived >= 0.95 * bytesSent, `the control has received ${bytesReceived} of ${bytesSent} bytes`);
   return sampleCount;
 }
 
@@ -48,15 +53,15 @@ test('audio survives 10% loss', { concurrency: true }, async (context) => {
       await callFixture(listener, 'listen', 'control', createToken('control'));
       link.hasLossOnNewPaths = true;
     }
-    meetings.push({ link, listener, hasControl });
+    meetings.push({ link, speaker, listener, hasControl });
   }
   await Promise.all(cases.map(([name, direction, burstLength, maxConcealedShare], index) =>
     context.test(`on the ${direction} of ${name}, in bursts of ${burstLength}`, async (context) => {
-      const { link, listener, hasControl } = meetings[index];
+      const { link, speaker, listener, hasControl } = meetings[index];
       Object.assign(link[`${direction}Loss`], { share: 0.1, burstLength });
       await sleep(ADAPTATION_MS);
       const getGrowth = await startCounting(listener, 'listener', 'inbound-rtp', 'audio');
-      const [stalledSampleCount] = await Promise.all([hasControl ? countStalledSamples(listener) : 0, sleep(MEASUREMENT_MS)]);
+      const [stalledSampleCount] = await Promise.all([hasControl ? countStalledSamples(speaker, listener) : 0, sleep(MEASUREMENT_MS)]);
       const growth = await getGrowth();
       // Only one slot plays, at 48 kHz. Chromium plays nothing during a stall.
       const playedSampleCount = Math.min(growth.totalSamplesReceived - stalledSampleCount, 48 * MEASUREMENT_MS);
