@@ -37,4 +37,4 @@ The twentieth's start, 1,250 joins per second for 40 s, is five times as steep a
 | `closure-day-twentieth.yaml --control-factor 20`, which stands for one store | Fails: 38% are not admitted in time, and joins take 50 s at p99 |
 | The same with `--control-factor 5`: a store and a leader that are four times as fast | Fails only on 0.07% late admissions. Joins take 487 ms at p99, and changes 467 ms |
 
-`closure-day.yaml` and `school-day.yaml` have not run at full size with roster churn. The school day gave no result within 10 minutes at `--scale 0.01` on one shared core; without churn, all of it took 21 minutes. The probable cause is that meetings with churn never stop their clocks.
+`closure-day.yaml` and `school-day.yaml` have not run at full size with roster churn. The school day gave no result within 10 minutes at `--scale 0.01` on one shared core; without churn, all of it took 21 minutes. [simulator-speed](simulator-speed.md) has the causes.

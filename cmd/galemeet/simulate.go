@@ -32,7 +32,7 @@ func newSimulateCommand() *cobra.Command {
 		Short: "Run a scenario on the real leader, gateways and forwarders in virtual time",
 		Long: "Run a scenario on the real leader, gateways and forwarders in virtual time. A seed determines the whole run.\n\n" +
 			"SCENARIO is a file, or " + randomOverloadName + " for a fleet, a load and faults that the seed draws, with packets.",
-		Example: "  galemeet simulate scenarios/school-day.yaml --report day.json\n" +
+		Example: "  galemeet simulate scenarios/period-change.yaml --report day.json\n" +
 			"  galemeet simulate scenarios/cpu-overload.yaml --packets --cpu-factor 10 --scale 0.1\n  galemeet simulate " + randomOverloadName + " --seed-count 500",
 		Args: cobra.ExactArgs(1),
 	}
