@@ -31,9 +31,9 @@ const (
 // testGateway is a registered gateway with no clients. It follows its assignments
 // and confirms every planned move at once.
 type testGateway struct {
-	t           *testing.T
-	client      clusterpb.GlobalControllerClient
-	incarnation uint64
+	t      *testing.T
+	client clusterpb.GlobalControllerClient
+	member *membership.Membership
 
 	mutex       sync.Mutex
 	assignments map[string]*clusterpb.Assignment
@@ -58,15 +58,19 @@ func startTestGateway(t *testing.T, cluster *localcluster.Cluster) *testGateway 
 	identity := node.Identity{Role: pki.RoleGateway, Name: "test-gateway", Zone: "north", Address: cluster.SelectZone("north")[0].Address}
 	environment, err := node.NewEnvironment(identity, cluster.Config, nil, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
-	member := membership.New(environment, membership.Options{Registration: &clusterpb.RegisterNodeRequest{
-		Node: &clusterpb.Node{Role: clusterpb.NodeRole_NODE_ROLE_GATEWAY, Name: identity.Name, Zone: identity.Zone},
-	}})
+	member := membership.New(environment, membership.Options{
+		Registration: &clusterpb.RegisterNodeRequest{
+			Node: &clusterpb.Node{Role: clusterpb.NodeRole_NODE_ROLE_GATEWAY, Name: identity.Name, Zone: identity.Zone},
+		},
+		// If the report of the first lease times out, only a load report makes the leader use this gateway.
+		CollectLoad: func() *clusterpb.LoadReport { return &clusterpb.LoadReport{Gateway: &clusterpb.GatewayLoad{}} },
+	})
 	var tasks sync.WaitGroup
 	t.Cleanup(func() { tasks.Wait(); _ = environment.Close() })
 	tasks.Go(func() { _ = member.Run(t.Context()) })
 	require.Eventually(t, member.HoldsLease, testTimeout, pollInterval)
 	gateway := &testGateway{
-		t: t, client: clusterpb.NewGlobalControllerClient(environment.GlobalLeader), incarnation: member.GetIncarnation(),
+		t: t, client: clusterpb.NewGlobalControllerClient(environment.GlobalLeader), member: member,
 		assignments: map[string]*clusterpb.Assignment{},
 	}
 	tasks.Go(func() {
@@ -81,7 +85,7 @@ func startTestGateway(t *testing.T, cluster *localcluster.Cluster) *testGateway 
 func (g *testGateway) followAssignments(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := g.client.WatchAssignments(ctx, &clusterpb.WatchAssignmentsRequest{GatewayIncarnation: g.incarnation})
+	stream, err := g.client.WatchAssignments(ctx, &clusterpb.WatchAssignmentsRequest{GatewayIncarnation: g.member.GetIncarnation()})
 	for err == nil {
 		var update *clusterpb.AssignmentUpdate
 		update, err = stream.Recv()
@@ -101,8 +105,9 @@ func (g *testGateway) followAssignments(ctx context.Context) {
 }
 
 func (g *testGateway) resolveMeeting(request *clusterpb.ResolveMeetingRequest) (assignment *clusterpb.Assignment) {
-	request.GatewayIncarnation, request.SlotLayers = g.incarnation, []uint32{2}
+	request.SlotLayers = []uint32{2}
 	require.Eventually(g.t, func() bool {
+		request.GatewayIncarnation = g.member.GetIncarnation()
 		response, _ := g.client.ResolveMeeting(g.t.Context(), request)
 		assignment = response.GetAssignment()
 		return assignment != nil
