@@ -50,9 +50,7 @@ func Mount(mountDirectory, backingDirectory string) (*Disk, error) {
 		return nil, err
 	}
 	d := &Disk{mountDirectory: mountDirectory, backingDirectory: backingDirectory, undoLogs: map[fs.StableAttr]*undoLog{}}
-	// With passthrough, the kernel would write to the backing files itself.
-	options := &fs.Options{MountOptions: fuse.MountOptions{DirectMount: true, DisabledCapabilities: fuse.CAP_PASSTHROUGH}}
-	if d.server, err = fs.Mount(mountDirectory, &node{root.(*fs.LoopbackNode), d}, options); err != nil {
+	if d.server, err = mountFileSystem(mountDirectory, &node{root.(*fs.LoopbackNode), d}); err != nil {
 		return nil, fmt.Errorf("mount a volatile disk at %s, which needs /dev/fuse, and root or fusermount3: %w", mountDirectory, err)
 	}
 	return d, nil
