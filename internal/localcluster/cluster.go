@@ -51,7 +51,7 @@ type Options struct {
 
 	// Veth, if set, has the network namespace in which the processes run.
 	Veth *networkpath.Veth
-	// VolatileDisks puts the store's data on a file system on which Process.DropUnsyncedWrites works.
+	// VolatileDisks puts the store's data on a file system on which Process.DropUnsyncedWrites and Process.DelaySyncs work.
 	VolatileDisks bool
 
 	InterZoneRTT    time.Duration

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/galewood-learning/galemeet/internal/localcluster/volatiledisk"
 )
@@ -41,6 +42,12 @@ func (c *Cluster) syncWrites(directory string) {
 // It needs Options.VolatileDisks.
 func (p *Process) DropUnsyncedWrites() error {
 	return p.cluster.disk.DropUnsyncedWrites(p.DataDirectory)
+}
+
+// DelaySyncs prolongs each fsync of a global controller by delay, until restore is called.
+// It needs Options.VolatileDisks.
+func (p *Process) DelaySyncs(delay time.Duration) (restore func()) {
+	return p.cluster.disk.DelaySyncs(p.DataDirectory, delay)
 }
 
 func (p *Process) getSavedDiskDirectory() string { return p.DataDirectory + ".saved" }

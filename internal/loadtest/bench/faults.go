@@ -46,7 +46,7 @@ func (r *run) injectFaults(ctx context.Context) {
 			return
 		}
 		var err error
-		if next.targets, err = r.waitForTarget(ctx, next.Target, previous); err != nil {
+		if next.targets, err = r.waitForTarget(ctx, next.Fault, previous); err != nil {
 			next.reportFailure(err)
 			continue
 		}
@@ -80,6 +80,8 @@ func (i *injection) injectFault(ctx context.Context) error {
 		return i.restartProcesses(ctx, i.targets)
 	case scenario.FaultPowerLoss:
 		return i.cutPower(ctx)
+	case scenario.FaultSlowDisk:
+		return i.delayDisks(ctx)
 	case scenario.FaultPause:
 		i.recordFault(i.targets)
 		err := applyToAll(i.targets, (*localcluster.Process).Pause)
@@ -124,6 +126,20 @@ func (i *injection) cutPower(ctx context.Context) error {
 		applyToAll(i.targets, (*localcluster.Process).Start))
 }
 
+// delayDisks prolongs each fsync of the global controllers among the targets, until ctx ends.
+func (i *injection) delayDisks(ctx context.Context) error {
+	controllers := selectRole(i.targets, pki.RoleGlobalController)
+	if len(controllers) == 0 {
+		return fmt.Errorf("target %s has no global controller", i.Target)
+	}
+	i.recordFault(controllers)
+	for _, controller := range controllers {
+		context.AfterFunc(ctx, controller.DelaySyncs(i.Delay))
+	}
+	<-ctx.Done()
+	return nil
+}
+
 // restartProcesses starts stopped processes after the fault's delay, with the fault's disk.
 func (i *injection) restartProcesses(ctx context.Context, processes processList) error {
 	if i.RestartAfter == nil || !clock.Sleep(ctx, *i.RestartAfter) {
@@ -148,8 +164,7 @@ func (i *injection) restartForwarders(ctx context.Context) error {
 		return fmt.Errorf("target %s has %d running forwarders; expected at least %d", i.Target, len(remaining), max(1, count))
 	}
 	for number := 0; number < count && i.sleepUntil(ctx, i.At+time.Duration(number)*i.Interval); number++ {
-		ranked := i.rankProcesses(scenario.Target{Kind: scenario.TargetForwarderWithMostViewers}, remaining)
-		forwarder := append(ranked, remaining...)[0]
+		forwarder := i.selectBusiestForwarders(remaining, 1)[0]
 		remaining = filterProcesses(remaining, func(other *localcluster.Process) bool { return other != forwarder })
 		i.recordFault(processList{forwarder})
 		i.tasks.Go(func() {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/loadtest/checker"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
-	"github.com/galewood-learning/galemeet/internal/localcluster/volatiledisk"
+	"github.com/galewood-learning/galemeet/internal/localcluster/clustertest"
 )
 
 const faultTypesScenario = `
@@ -75,11 +75,7 @@ faults:
 `
 
 func TestAcknowledgedJoinsSurvivePowerLossOfEveryNode(t *testing.T) {
-	disk, err := volatiledisk.Mount(t.TempDir(), t.TempDir())
-	if err != nil {
-		t.Skip(err)
-	}
-	require.NoError(t, disk.Unmount())
+	clustertest.RequireVolatileDisks(t)
 	t.Parallel()
 	result, err := Run(t.Context(), newTestOptions(t, parseScenario(t, powerLossScenario)))
 	require.NoError(t, err)
@@ -88,4 +84,38 @@ func TestAcknowledgedJoinsSurvivePowerLossOfEveryNode(t *testing.T) {
 		require.Positive(t, check.ObservationCount)
 		require.Empty(t, check.Examples)
 	}
+}
+
+const slowDiskAndRackScenario = `
+name: slow-disk-and-rack
+duration_s: 14
+cluster:
+  zones: [{name: north, role: home, forwarder_count: 5, gateway_count: 1, origin_share: 1}]
+meeting_groups:
+- {name: classes, meeting_count: 1, size: [4, 4, 4], publisher_share: 0.5, layout_shares: {phone: 1}, arrival_cdf: [[1, 0], [2, 1]]}
+faults:
+- {at_s: 0, type: slow_disk, target: control_nodes, delay_ms: 200, duration_s: 6}
+- {at_s: 8, type: kill, target: 'forwarder_rack:north', rack_size: 2, restart_after_s: 1}
+`
+
+func TestSlowDisksDelayJoinsAndRackFailsTogether(t *testing.T) {
+	clustertest.RequireVolatileDisks(t)
+	t.Parallel()
+	options := newTestOptions(t, parseScenario(t, slowDiskAndRackScenario))
+	result, err := Run(t.Context(), options)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, result.Metrics["join_acknowledgement_p50_ms"], 200.0)
+
+	records, _ := readHistory(t, options.HistoryDirectory)
+	require.Len(t, records.Faults, 2)
+	require.Equal(t, []string{"global-1", "global-2", "global-3"}, records.Faults[0].Nodes)
+	startCounts := map[string]int{}
+	var restartedNames []string
+	for _, node := range records.Nodes {
+		if startCounts[node.Name]++; startCounts[node.Name] > 1 && node.Role == history.RoleForwarder {
+			restartedNames = append(restartedNames, node.Name)
+		}
+	}
+	require.Len(t, restartedNames, 2)
+	require.ElementsMatch(t, restartedNames, records.Faults[1].Nodes)
 }

@@ -95,8 +95,10 @@ func (r *run) startCluster(ctx context.Context, overflowRequests chan<- overflow
 	options := localcluster.Options{
 		Binary: r.Binary, Directory: r.HistoryDirectory, Veth: r.veth,
 		InterZoneRTT: planned.InterZoneRTT, LoadReportDelay: planned.LoadReportDelay, OverflowStartupDelay: planned.OverflowStartupDelay,
-		VolatileDisks: slices.ContainsFunc(r.plan.Scenario.Faults, func(fault scenario.Fault) bool { return fault.Type == scenario.FaultPowerLoss }),
-		ControlCPUs:   r.cores.control, GetForwarderCPUs: r.cores.getForwarderCPUs,
+		VolatileDisks: slices.ContainsFunc(r.plan.Scenario.Faults, func(fault scenario.Fault) bool {
+			return fault.Type == scenario.FaultPowerLoss || fault.Type == scenario.FaultSlowDisk
+		}),
+		ControlCPUs: r.cores.control, GetForwarderCPUs: r.cores.getForwarderCPUs,
 		Configure: func(cluster *config.Cluster) {
 			cluster.Forwarder.EgressLimitMbps, cluster.Placement.Rebalancing = planned.ForwarderEgressLimitMbps, planned.Rebalancing
 			cluster.Placement.Policy = cmp.Or(r.PlacementPolicy, cluster.Placement.Policy)

@@ -55,20 +55,20 @@ func describeProcesses(processes processList) string {
 	return description
 }
 
-// waitForTarget returns the processes that target denotes now, or as soon as there are any.
-func (r *run) waitForTarget(ctx context.Context, target scenario.Target, previous processList) (processList, error) {
+// waitForTarget returns the processes that fault.Target denotes now, or as soon as there are any.
+func (r *run) waitForTarget(ctx context.Context, fault scenario.Fault, previous processList) (processList, error) {
 	for deadline := time.Now().Add(targetTimeout); ; {
-		if processes := r.resolveTarget(target, previous); len(processes) > 0 {
+		if processes := r.resolveTarget(fault, previous); len(processes) > 0 {
 			return processes, nil
 		}
 		if time.Now().After(deadline) || !clock.Sleep(ctx, targetPollInterval) {
-			return nil, fmt.Errorf("no running process matches the target %s", target)
+			return nil, fmt.Errorf("no running process matches the target %s", fault.Target)
 		}
 	}
 }
 
-func (r *run) resolveTarget(target scenario.Target, previous processList) processList {
-	active := r.cluster.Select(isActive)
+func (r *run) resolveTarget(fault scenario.Fault, previous processList) processList {
+	target, active := fault.Target, r.cluster.Select(isActive)
 	isInZone := func(process *localcluster.Process) bool { return process.Zone == target.Name }
 	switch target.Kind {
 	case scenario.TargetPrevious:
@@ -79,6 +79,8 @@ func (r *run) resolveTarget(target scenario.Target, previous processList) proces
 		return r.cluster.Select(func(process *localcluster.Process) bool { return isControlNode(process) && process.GetPID() != 0 })
 	case scenario.TargetAllNodes:
 		return r.cluster.Select(func(process *localcluster.Process) bool { return process.GetPID() != 0 })
+	case scenario.TargetForwarderRack:
+		return r.selectBusiestForwarders(filterProcesses(selectRole(active, pki.RoleForwarder), isInZone), fault.RackSize)
 	case scenario.TargetZoneController:
 		return selectFirst(filterProcesses(selectRole(active, pki.RoleZoneController), isInZone))
 	case scenario.TargetGlobalControllerLeader, scenario.TargetGlobalControllerFollower:
@@ -88,6 +90,16 @@ func (r *run) resolveTarget(target scenario.Target, previous processList) proces
 		}))
 	}
 	return selectFirst(r.rankProcesses(target, active))
+}
+
+// selectBusiestForwarders returns the count of forwarders that have the most viewers, or nil if there are fewer.
+func (r *run) selectBusiestForwarders(forwarders processList, count int) processList {
+	if len(forwarders) < count {
+		return nil
+	}
+	ranked := r.rankProcesses(scenario.Target{Kind: scenario.TargetForwarderWithMostViewers}, forwarders)
+	idle := filterProcesses(forwarders, func(forwarder *localcluster.Process) bool { return !slices.Contains(ranked, forwarder) })
+	return slices.Concat(ranked, idle)[:count]
 }
 
 // rankProcesses returns those of processes that the clients count for target, the highest count first.

@@ -293,6 +293,7 @@ type Event struct {
 const (
 	FaultKill             = "kill"
 	FaultPowerLoss        = "power_loss"
+	FaultSlowDisk         = "slow_disk"
 	FaultPause            = "pause"
 	FaultPartition        = "partition"
 	FaultRollingRestart   = "rolling_restart"
@@ -328,6 +329,8 @@ type Fault struct {
 	TerminationTimeout    time.Duration `key:"termination_timeout_s"`
 	FractionOfRecentUsage float64       `key:"fraction_of_recent_usage,positive,share"`
 	Delay                 time.Duration `key:"delay_ms"`
+	// RackSize is the number of forwarders of a TargetForwarderRack.
+	RackSize int `key:"rack_size,positive"`
 }
 
 // Target is KIND or KIND:NAME. The zero value selects every participant.
@@ -344,6 +347,7 @@ const (
 const (
 	TargetForwarderWithMostViewers = "forwarder_with_most_viewers"
 	TargetForwarderReceivingHost   = "forwarder_receiving_host"
+	TargetForwarderRack            = "forwarder_rack"
 	TargetGatewayWithMostMeetings  = "gateway_with_most_meetings"
 	TargetGlobalControllerLeader   = "global_controller_leader"
 	TargetGlobalControllerFollower = "global_controller_follower"
@@ -353,6 +357,11 @@ const (
 	TargetAllNodes                 = "all_nodes"
 	TargetPrevious                 = "previous_target"
 )
+
+// HasAllControlNodes reports whether the target includes every controller and gateway.
+func (t Target) HasAllControlNodes() bool {
+	return t.Kind == TargetControlNodes || t.Kind == TargetAllNodes
+}
 
 // String returns the target as a scenario file spells it.
 func (t Target) String() string {

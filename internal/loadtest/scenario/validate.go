@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"maps"
 	"reflect"
 	"regexp"
 	"slices"
@@ -47,13 +48,14 @@ var (
 		EventPromoteViewer:          {"at_s", "group duration_s spread_s"},
 	}
 	faultRules = map[string]keyRule{
-		FaultKill:             {"at_s target", "restart_after_s disk"},
-		FaultPowerLoss:        {"at_s target restart_after_s", ""},
-		FaultPause:            {"at_s target duration_s", ""},
-		FaultPartition:        {"at_s target peer duration_s", "direction"},
-		FaultRollingRestart:   {"at_s target target_count interval_s termination_timeout_s", "restart_after_s"},
-		FaultCPUThrottle:      {"at_s target fraction_of_recent_usage duration_s", ""},
-		FaultDelayLoadReports: {"at_s target delay_ms duration_s", ""},
+		FaultKill:             {"at_s target", "restart_after_s disk rack_size"},
+		FaultPowerLoss:        {"at_s target restart_after_s", "rack_size"},
+		FaultSlowDisk:         {"at_s target delay_ms duration_s", ""},
+		FaultPause:            {"at_s target duration_s", "rack_size"},
+		FaultPartition:        {"at_s target peer duration_s", "direction rack_size"},
+		FaultRollingRestart:   {"at_s target target_count interval_s termination_timeout_s", "restart_after_s rack_size"},
+		FaultCPUThrottle:      {"at_s target fraction_of_recent_usage duration_s", "rack_size"},
+		FaultDelayLoadReports: {"at_s target delay_ms duration_s", "rack_size"},
 	}
 )
 
@@ -324,11 +326,7 @@ func (v *validator) validateFault(path string, index int) {
 	fault := &v.scenario.Faults[index]
 	v.checkKeys(path, fault.Type, faultRules)
 	v.checkStartTime(path+".at_s", fault.At)
-	v.checkTarget(path+".target", fault.Target, map[string][]string{
-		TargetForwarderWithMostViewers: nil, TargetForwarderReceivingHost: v.groupNames, TargetGatewayWithMostMeetings: nil,
-		TargetGlobalControllerLeader: nil, TargetGlobalControllerFollower: nil, TargetZoneController: v.zoneNames,
-		TargetZone: v.zoneNames, TargetControlNodes: nil, TargetAllNodes: nil, TargetPrevious: nil,
-	})
+	v.validateFaultTarget(path, fault)
 	if fault.Target.Kind == TargetPrevious && (index == 0 || v.scenario.Faults[index-1].At > fault.At) {
 		v.fail(path+".target", "previous_target requires a preceding fault with an earlier or equal at_s")
 	}
@@ -340,6 +338,29 @@ func (v *validator) validateFault(path string, index int) {
 		v.checkChoice(path+".disk", fault.Disk, DiskEmpty, DiskStale)
 		if fault.RestartAfter == nil {
 			v.fail(path+".disk", "requires restart_after_s")
+		}
+	}
+}
+
+func (v *validator) validateFaultTarget(path string, fault *Fault) {
+	namesByKind := map[string][]string{
+		TargetGlobalControllerLeader: nil, TargetGlobalControllerFollower: nil,
+		TargetZone: v.zoneNames, TargetControlNodes: nil, TargetAllNodes: nil, TargetPrevious: nil,
+	}
+	// Only global controllers have a disk.
+	if fault.Type != FaultSlowDisk {
+		maps.Copy(namesByKind, map[string][]string{
+			TargetForwarderWithMostViewers: nil, TargetForwarderReceivingHost: v.groupNames, TargetForwarderRack: v.zoneNames,
+			TargetGatewayWithMostMeetings: nil, TargetZoneController: v.zoneNames,
+		})
+	}
+	v.checkTarget(path+".target", fault.Target, namesByKind)
+	if (fault.Target.Kind == TargetForwarderRack) != v.isPresent(path+".rack_size") {
+		v.fail(path, "the target forwarder_rack:ZONE and rack_size require each other")
+	}
+	for _, zone := range v.scenario.Cluster.Zones {
+		if zone.Name == fault.Target.Name && fault.RackSize > zone.ForwarderCount {
+			v.fail(path+".rack_size", "%d exceeds forwarder_count %d of zone %s", fault.RackSize, zone.ForwarderCount, zone.Name)
 		}
 	}
 }

@@ -138,8 +138,7 @@ func (s *Scorer) GetSecondCount() int { return int(math.Ceil(s.Plan.Scenario.Dur
 // getOutageDuration returns how long a fault lasts. Other nodes replace a killed one, unless the
 // fault kills the whole control plane.
 func getOutageDuration(fault scenario.Fault) time.Duration {
-	hasAllControlNodes := fault.Target.Kind == scenario.TargetControlNodes || fault.Target.Kind == scenario.TargetAllNodes
-	if fault.Type != scenario.FaultKill && fault.Type != scenario.FaultPowerLoss || !hasAllControlNodes {
+	if fault.Type != scenario.FaultKill && fault.Type != scenario.FaultPowerLoss || !fault.Target.HasAllControlNodes() {
 		return fault.Duration
 	}
 	if fault.RestartAfter == nil {

@@ -36,7 +36,7 @@ func (s *store) newCommitter(process *virtual.Process, groupInterval, timeout ti
 func (c *committer) submitTransaction(conflictKey string, priority commitqueue.Priority, operationCount int, apply transaction) {
 	switch {
 	case c.store.cluster.hasMedia:
-		c.process.Schedule(commitLatency, func() { apply(true) })
+		c.process.Schedule(c.store.getCommitLatency(), func() { apply(true) })
 	case c.queue.AddEntry(c.process.ReadClock(), commitqueue.Entry[transaction]{Value: apply, ConflictKey: conflictKey, Priority: priority, OperationCount: operationCount}):
 		c.dispatchGroups()
 	default:
@@ -75,7 +75,7 @@ func (c *committer) applyGroup(group *commitqueue.Group[transaction]) {
 // chargeGroup queues a group behind the store's other work, and returns the time until its answer.
 func (s *store) chargeGroup(operationCount int) time.Duration {
 	cost := storeGroupCost + time.Duration(operationCount)*storeOperationCost
-	return commitLatency + s.thread.addWork(s.cluster.GetTime(), time.Duration(float64(cost)*s.cluster.options.ControlFactor))
+	return s.getCommitLatency() + s.thread.addWork(s.cluster.GetTime(), time.Duration(float64(cost)*s.cluster.options.ControlFactor))
 }
 
 // Load implements meeting.RosterStore.

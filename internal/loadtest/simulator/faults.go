@@ -59,6 +59,11 @@ func (i *injection) injectFault() bool {
 		i.control.endTerm(electionDuration)
 		return true
 	}
+	if i.Type == scenario.FaultSlowDisk && i.Target.HasAllControlNodes() {
+		i.recordFault(&node{name: leaderName})
+		i.store.diskFaults = append(i.store.diskFaults, i.Fault)
+		return true
+	}
 	targets, isZone := i.resolveTarget(), i.Target.Kind == scenario.TargetZone
 	i.faults.previousTargets = targets
 	switch {
@@ -69,8 +74,10 @@ func (i *injection) injectFault() bool {
 		i.scheduleRestart(targets[0].zone.kill()...)
 	case i.Type == scenario.FaultKill:
 		i.recordFault(targets...)
-		targets[0].kill()
-		i.scheduleRestart(targets[0])
+		for _, target := range targets {
+			target.kill()
+		}
+		i.scheduleRestart(targets...)
 	case i.Type == scenario.FaultDelayLoadReports:
 		i.recordFault()
 		targets[0].zone.reportDelay = i.Delay
@@ -78,9 +85,15 @@ func (i *injection) injectFault() bool {
 	case i.Type == scenario.FaultRollingRestart:
 		i.restartForwarders(slices.DeleteFunc(targets, func(target *node) bool { return target.forwarder == nil }), i.TargetCount)
 	case i.Type == scenario.FaultPause && !isZone:
-		i.pauseNode(targets[0])
-	case i.Type == scenario.FaultCPUThrottle && !isZone && targets[0].forwarder != nil:
-		i.throttleForwarder(targets[0])
+		i.recordFault(targets...)
+		for _, target := range targets {
+			i.pauseNode(target)
+		}
+	case i.Type == scenario.FaultCPUThrottle && !isZone && !slices.ContainsFunc(targets, func(target *node) bool { return target.forwarder == nil }):
+		i.recordFault(targets...)
+		for _, target := range targets {
+			i.throttleForwarder(target)
+		}
 	default:
 		return false
 	}
@@ -98,18 +111,18 @@ func (c *cluster) listNodes(matches func(*node) bool) (matching []*node) {
 	return matching
 }
 
-// selectBusiest returns the forwarder with the most members or the gateway with the most meetings, if there is a candidate.
-func selectBusiest(candidates []*node) []*node {
+// selectBusiest returns the count forwarders with the most members or gateways with the most meetings, or nil if there are fewer candidates.
+func selectBusiest(count int, candidates []*node) []*node {
 	countLoad := func(n *node) int {
 		if n.forwarder != nil {
 			return countMembers(n.forwarder.load)
 		}
 		return len(n.gateway.meetings)
 	}
-	if len(candidates) == 0 {
+	if len(candidates) < count {
 		return nil
 	}
-	return []*node{slices.MaxFunc(candidates, func(a, b *node) int { return cmp.Compare(countLoad(a), countLoad(b)) })}
+	return slices.SortedStableFunc(slices.Values(candidates), func(a, b *node) int { return cmp.Compare(countLoad(b), countLoad(a)) })[:count]
 }
 
 func (i *injection) resolveTarget() []*node {
@@ -121,9 +134,11 @@ func (i *injection) resolveTarget() []*node {
 	case scenario.TargetZone:
 		return slices.Clone(i.findZone(i.Target.Name).nodes)
 	case scenario.TargetForwarderWithMostViewers:
-		return selectBusiest(i.listNodes(func(n *node) bool { return n.forwarder != nil && !n.isSilent }))
+		return selectBusiest(1, i.listNodes(func(n *node) bool { return n.forwarder != nil && !n.isSilent }))
+	case scenario.TargetForwarderRack:
+		return selectBusiest(i.RackSize, i.listNodes(func(n *node) bool { return n.forwarder != nil && !n.isSilent && n.zone.Name == i.Target.Name }))
 	case scenario.TargetGatewayWithMostMeetings:
-		return selectBusiest(i.listNodes(func(n *node) bool { return n.gateway != nil && !n.isSilent }))
+		return selectBusiest(1, i.listNodes(func(n *node) bool { return n.gateway != nil && !n.isSilent }))
 	case scenario.TargetForwarderReceivingHost:
 		name := i.faults.findHostForwarder(i.Target)
 		return i.listNodes(func(n *node) bool { return n.name == name })
@@ -145,7 +160,6 @@ func (i *injection) scheduleRestart(killed ...*node) {
 }
 
 func (i *injection) pauseNode(target *node) {
-	i.recordFault(target)
 	target.SetPaused(true)
 	target.stopRenewals()
 	i.Schedule(i.Duration, func() {
@@ -156,7 +170,6 @@ func (i *injection) pauseNode(target *node) {
 }
 
 func (i *injection) throttleForwarder(target *node) {
-	i.recordFault(target)
 	target.SetQuota(i.FractionOfRecentUsage * target.forwarder.measureRecentUsage())
 	target.NoteInput()
 	i.Schedule(i.Duration, func() {
@@ -169,7 +182,7 @@ func (i *injection) throttleForwarder(target *node) {
 
 // restartForwarders terminates count of remaining, one per interval and the busiest first.
 func (i *injection) restartForwarders(remaining []*node, count int) {
-	busiest := selectBusiest(remaining)
+	busiest := selectBusiest(1, remaining)
 	if count == 0 || len(busiest) == 0 {
 		return
 	}

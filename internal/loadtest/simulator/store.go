@@ -36,6 +36,8 @@ type store struct {
 	overflow    map[string]provision.State
 	// recordedMeetings has the meetings whose commits go to the history.
 	recordedMeetings map[string]*scenario.Meeting
+	// diskFaults has the slow_disk faults that have begun.
+	diskFaults []scenario.Fault
 }
 
 func newStore(c *cluster) *store {
@@ -43,6 +45,16 @@ func newStore(c *cluster) *store {
 		cluster: c, nodes: map[uint64]*clusterpb.Node{}, assignments: map[string]*clusterpb.Assignment{}, rosters: map[string]*rostertest.Store{},
 		attendance: map[string]placement.Attendance{}, overflow: map[string]provision.State{}, recordedMeetings: map[string]*scenario.Meeting{},
 	}
+}
+
+// getCommitLatency returns commitLatency plus the delay of slow disks, where a write waits for the fsync in progress
+// and then for its own. The delay ends with its fault, so writes keep their order.
+func (s *store) getCommitLatency() time.Duration {
+	var delay time.Duration
+	for _, fault := range s.diskFaults {
+		delay = max(delay, min(2*fault.Delay, fault.At+fault.Duration-s.cluster.GetTime()))
+	}
+	return commitLatency + delay
 }
 
 func (s *store) advanceVersion() uint64 {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/internal/localcluster"
+	"github.com/galewood-learning/galemeet/internal/localcluster/volatiledisk"
 )
 
 const startTimeout = 2 * time.Minute
@@ -33,6 +34,16 @@ func BuildVersion(t testing.TB, version string) string {
 		"github.com/galewood-learning/galemeet/cmd/galemeet").CombinedOutput()
 	require.NoError(t, err, "go build: %s", output)
 	return path
+}
+
+// RequireVolatileDisks skips the test on a machine that cannot mount the file system of localcluster.Options.VolatileDisks.
+func RequireVolatileDisks(t testing.TB) {
+	t.Helper()
+	disk, err := volatiledisk.Mount(t.TempDir(), t.TempDir())
+	if err != nil {
+		t.Skip(err)
+	}
+	require.NoError(t, disk.Unmount())
 }
 
 // Start runs a cluster until the test ends, and fails the test if a node exits by itself.

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -24,7 +25,13 @@ type Disk struct {
 
 	mutex sync.Mutex
 	// undoLogs has an entry for each file with unsynchronized changes.
-	undoLogs map[fs.StableAttr]*undoLog
+	undoLogs   map[fs.StableAttr]*undoLog
+	syncDelays []*syncDelay
+}
+
+type syncDelay struct {
+	directory string
+	duration  time.Duration
 }
 
 type undoLog struct {
@@ -80,6 +87,30 @@ func (d *Disk) DropUnsyncedWrites(directory string) error {
 		errs = append(errs, log.file.Close())
 	}
 	return errors.Join(errs...)
+}
+
+// DelaySyncs prolongs each fsync below directory by duration, until restore is called. Of overlapping delays, the longest applies.
+func (d *Disk) DelaySyncs(directory string, duration time.Duration) (restore func()) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delay := &syncDelay{directory, duration}
+	d.syncDelays = append(d.syncDelays, delay)
+	return func() {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.syncDelays = slices.DeleteFunc(d.syncDelays, func(other *syncDelay) bool { return other == delay })
+	}
+}
+
+func (d *Disk) getSyncDelay(path string) (duration time.Duration) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, delay := range d.syncDelays {
+		if strings.HasPrefix(path, delay.directory+"/") {
+			duration = max(duration, delay.duration)
+		}
+	}
+	return duration
 }
 
 func (d *Disk) takeUndoLogs(directory string) []*undoLog {
@@ -159,8 +190,9 @@ func (n *node) Setattr(ctx context.Context, file fs.FileHandle, in *fuse.SetAttr
 	return n.LoopbackNode.Setattr(ctx, file, in, out)
 }
 
-// Fsync implements fs.NodeFsyncer. It takes as long as on the backing disk.
+// Fsync implements fs.NodeFsyncer. It takes as long as on the backing disk, plus the delay of DelaySyncs.
 func (n *node) Fsync(ctx context.Context, file fs.FileHandle, flags uint32) syscall.Errno {
+	time.Sleep(n.disk.getSyncDelay(filepath.Join(n.disk.mountDirectory, n.Path(nil))))
 	errno := file.(fs.FileFsyncer).Fsync(ctx, flags)
 	n.disk.mutex.Lock()
 	defer n.disk.mutex.Unlock()

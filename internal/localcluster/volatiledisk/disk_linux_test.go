@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -38,4 +39,15 @@ func TestPowerLossKeepsOnlySynchronizedWrites(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, string(content), path)
 	}
+}
+
+func TestLongestSyncDelayAppliesToItsDirectoryUntilRestored(t *testing.T) {
+	var disk Disk
+	restoreLong, restoreShort := disk.DelaySyncs("/node-1", time.Minute), disk.DelaySyncs("/node-1", time.Second)
+	require.Zero(t, disk.getSyncDelay("/node-10/log"))
+	require.Equal(t, time.Minute, disk.getSyncDelay("/node-1/log"))
+	restoreLong()
+	require.Equal(t, time.Second, disk.getSyncDelay("/node-1/log"))
+	restoreShort()
+	require.Zero(t, disk.getSyncDelay("/node-1/log"))
 }

@@ -2,7 +2,10 @@
 
 package volatiledisk
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
 
 // Disk exists only on Linux.
 type Disk struct{}
@@ -14,6 +17,9 @@ func Mount(_, _ string) (*Disk, error) {
 
 // Unmount does nothing.
 func (*Disk) Unmount() error { return nil }
+
+// DelaySyncs does nothing.
+func (*Disk) DelaySyncs(string, time.Duration) (restore func()) { return func() {} }
 
 // SyncWrites does nothing.
 func (*Disk) SyncWrites(string) {}
