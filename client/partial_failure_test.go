@@ -16,6 +16,9 @@ import (
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/client"
@@ -27,19 +30,23 @@ import (
 
 const conditionPollInterval = 50 * time.Millisecond
 
-// startTCPProxy forwards connections to targetAddress until ctx ends, and returns its own address.
-func startTCPProxy(ctx context.Context, t *testing.T, targetAddress string) string {
+// startTCPProxy forwards connections to targetAddress until ctx ends, and then to laterAddress unless that is empty. It returns its own address.
+func startTCPProxy(ctx context.Context, t *testing.T, targetAddress, laterAddress string) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	copyStream := func(destination, source net.Conn) {
-		defer context.AfterFunc(ctx, func() { _ = source.Close() })()
 		_, _ = io.Copy(destination, source)
 		_ = destination.Close()
 	}
 	go func() {
 		for downstream, err := listener.Accept(); err == nil; downstream, err = listener.Accept() {
 			upstream, err := new(net.Dialer).DialContext(ctx, "tcp", targetAddress)
+			if err != nil && laterAddress != "" {
+				upstream, err = net.Dial("tcp", laterAddress)
+			} else {
+				context.AfterFunc(ctx, func() { _ = downstream.Close() })
+			}
 			if err != nil {
 				_ = downstream.Close()
 				continue
@@ -57,8 +64,42 @@ func requireOwnAddresses(t *testing.T) {
 	}
 }
 
+// slowStoreMember answers from memory, but no request that needs a disk.
+type slowStoreMember struct {
+	etcdserverpb.UnimplementedClusterServer
+}
+
+func (*slowStoreMember) MemberList(context.Context, *etcdserverpb.MemberListRequest) (*etcdserverpb.MemberListResponse, error) {
+	return &etcdserverpb.MemberListResponse{}, nil
+}
+
+func startSlowStoreMember(t *testing.T, cluster *config.Cluster) (address string) {
+	secrets, err := pki.Load(cluster.ResolvePath(cluster.SecretsDirectory), pki.RoleGlobalController)
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(secrets.NewTLSConfig())), grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+		<-stream.Context().Done()
+		return stream.Context().Err()
+	}))
+	etcdserverpb.RegisterClusterServer(server, &slowStoreMember{})
+	t.Cleanup(server.Stop)
+	go func() { _ = server.Serve(listener) }()
+	return listener.Addr().String()
+}
+
 func TestGatewayWithoutStoreLosesItsMeetingsAndRefusesAPITokens(t *testing.T) {
 	t.Parallel()
+	testFailedStoreReads(t, false)
+}
+
+func TestGatewayWithSlowStoreKeepsItsMeetingsAndRefusesAPITokens(t *testing.T) {
+	t.Parallel()
+	testFailedStoreReads(t, true)
+}
+
+// testFailedStoreReads makes the reads of one of two gateways fail.
+func testFailedStoreReads(t *testing.T, isStoreReachable bool) {
 	var isolatedName, proxiedConfigPath string
 	cluster := startClusterWithOptions(t, localcluster.Options{
 		Zones:     []localcluster.Zone{{Name: "north", ForwarderCount: 1, GatewayCount: 2}},
@@ -75,8 +116,12 @@ func TestGatewayWithoutStoreLosesItsMeetingsAndRefusesAPITokens(t *testing.T) {
 	defer stopProxies()
 	proxied, isolated := *cluster.Config, cluster.SelectRole(pki.RoleGateway)[0]
 	proxied.GlobalControllers = slices.Clone(proxied.GlobalControllers)
+	var slowMemberAddress string
+	if isStoreReachable {
+		slowMemberAddress = startSlowStoreMember(t, cluster.Config)
+	}
 	for index, controller := range proxied.GlobalControllers {
-		proxied.GlobalControllers[index].StoreClientAddress = startTCPProxy(proxyContext, t, controller.StoreClientAddress)
+		proxied.GlobalControllers[index].StoreClientAddress = startTCPProxy(proxyContext, t, controller.StoreClientAddress, slowMemberAddress)
 	}
 	isolatedName, proxiedConfigPath = isolated.Name, cluster.ConfigPath+".proxied"
 	require.NoError(t, proxied.Write(proxiedConfigPath))
@@ -99,6 +144,17 @@ func TestGatewayWithoutStoreLosesItsMeetingsAndRefusesAPITokens(t *testing.T) {
 	waitForAPIStatus(http.StatusOK)
 
 	stopProxies()
+	if isStoreReachable {
+		waitForAPIStatus(http.StatusServiceUnavailable)
+		// A complaint leads to a demotion after 3 s, or 8 s after the leader's start.
+		require.Never(t, func() bool {
+			return slices.ContainsFunc(cluster.Processes, func(process *localcluster.Process) bool {
+				return strings.Contains(process.ReadLogTail(), "moving their meetings")
+			})
+		}, 8*time.Second, 5*conditionPollInterval)
+		require.NotContains(t, readMonitoring(t, isolated, "/readyz"), "cannot read the store")
+		return
+	}
 	teacher.waitUntil(t, "the other gateway owns the class", func() bool { return teacher.servers.ownerGateway != isolated.Name })
 	cluster.joinMeeting(t, "class", signaling.RoleStudent, client.Config{DisableMedia: true})
 	waitForAPIStatus(http.StatusServiceUnavailable)

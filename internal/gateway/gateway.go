@@ -72,6 +72,7 @@ type gateway struct {
 
 	// storeProbeStartTime is the boot time at which the unanswered read of probeStore began, or zero.
 	storeProbeStartTime atomic.Int64
+	isIsolatedFromStore atomic.Bool
 
 	workers sync.WaitGroup
 	// stopWatch ends the current incarnation's watch. Only membership events use it.

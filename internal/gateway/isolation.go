@@ -40,18 +40,31 @@ func (g *gateway) probeStore(ctx context.Context) {
 	}
 }
 
-// reportStoreIsolation complains for as long as checkStoreIsolation fails, until ctx ends.
+// reportStoreIsolation complains for as long as checkStoreReads fails and most store members do not answer, until
+// ctx ends. A slow store also fails checkStoreReads, on whichever gateways have had an attempt time out.
 func (g *gateway) reportStoreIsolation(ctx context.Context) {
-	for clock.Sleep(ctx, storeProbeInterval) {
-		if g.checkStoreIsolation() != nil {
+	for ctx.Err() == nil {
+		intervalContext, cancel := context.WithTimeout(ctx, storeProbeInterval)
+		isIsolated := g.checkStoreReads() != nil && !g.store.ReachesQuorum(intervalContext)
+		if g.isIsolatedFromStore.Store(isIsolated); isIsolated {
 			g.cluster.ReportSuspicion(lease.StoreSuspect)
 		}
+		<-intervalContext.Done()
+		cancel()
 	}
 }
 
-// checkStoreIsolation returns an error if the gateway cannot read a store that may be serving others. Without a
-// quorum, the store has no leader, which could neither send heartbeats nor fence a gateway that misses them.
+// checkStoreIsolation returns an error while reportStoreIsolation complains.
 func (g *gateway) checkStoreIsolation() error {
+	if g.isIsolatedFromStore.Load() {
+		return errStoreUnreachable
+	}
+	return nil
+}
+
+// checkStoreReads returns an error if the gateway cannot read a store that may be serving others. Without a
+// quorum, the store has no leader, which could neither send heartbeats nor fence a gateway that misses them.
+func (g *gateway) checkStoreReads() error {
 	startTime := time.Duration(g.storeProbeStartTime.Load())
 	if startTime != 0 && clock.ReadBootTime()-startTime > storeSilenceTimeout &&
 		(g.cluster.getLeaderSilence() <= 2*leaderSilenceTimeout || !g.cluster.holdsLease()) {
@@ -65,5 +78,5 @@ func (g *gateway) checkRevocation(caller *auth.Caller) error {
 	if err := g.revocations.CheckToken(caller); err != nil {
 		return err
 	}
-	return g.checkStoreIsolation()
+	return g.checkStoreReads()
 }

@@ -5,7 +5,7 @@ package lease
 const (
 	// LeaderSuspect means that the reporter reaches a global controller, but not the one that leads.
 	LeaderSuspect uint64 = 1 << (63 - iota)
-	// StoreSuspect means that the reporter reaches the global leader, but cannot read the store.
+	// StoreSuspect means that the reporter reaches the global leader, but neither reads the store nor reaches most of its members.
 	StoreSuspect
 	// UnenforcedFlag marks a forwarder that has not confirmed a mute or a removal.
 	UnenforcedFlag

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -67,7 +68,9 @@ func (c *Client) selectLeader(ctx context.Context) bool {
 	defer cancel()
 	known, startTime := c.leader.Load(), time.Now()
 	isKnownLeaderRunning := make(chan bool, 1)
-	c.prober.Go(func() { isKnownLeaderRunning <- known != nil && c.pingMember(ctx, known.index) })
+	c.prober.Go(func() {
+		isKnownLeaderRunning <- known != nil && c.pingMember(clientv3.WithRequireLeader(ctx), known.index)
+	})
 	result := c.probeMembers(ctx)
 	switch currentIndex := c.currentIndex.Load(); {
 	case result.leaderIndex >= 0:
@@ -92,9 +95,25 @@ func (c *Client) recordStall(leader leaderRecord, startTime time.Time) bool {
 	return true
 }
 
-// pingMember reports whether the member with index runs and has a leader. The member answers from memory.
+// ReachesQuorum reports whether most members answer before ctx ends, however slow their disks are. One of
+// them is in every quorum, so a store that then fails this client's requests serves no other client better.
+func (c *Client) ReachesQuorum(ctx context.Context) bool {
+	var answerCount atomic.Int32
+	var pings sync.WaitGroup
+	for index := range c.members {
+		pings.Go(func() {
+			if c.pingMember(ctx, int32(index)) {
+				answerCount.Add(1)
+			}
+		})
+	}
+	pings.Wait()
+	return int(answerCount.Load()) > len(c.members)/2
+}
+
+// pingMember reports whether the member with index runs. The member answers from memory.
 func (c *Client) pingMember(ctx context.Context, index int32) bool {
-	_, err := etcdserverpb.NewClusterClient(c.members[index].ActiveConnection()).MemberList(clientv3.WithRequireLeader(ctx), &etcdserverpb.MemberListRequest{})
+	_, err := etcdserverpb.NewClusterClient(c.members[index].ActiveConnection()).MemberList(ctx, &etcdserverpb.MemberListRequest{})
 	return err == nil
 }
 
