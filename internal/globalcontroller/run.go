@@ -18,6 +18,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/provision"
 	"github.com/galewood-learning/galemeet/internal/store"
+	"github.com/galewood-learning/galemeet/internal/store/diskprobe"
 	"github.com/galewood-learning/galemeet/internal/store/recovery"
 )
 
@@ -97,6 +98,8 @@ func (r *replica) run(ctx context.Context, address string, options Options) erro
 	server := r.environment.Network.NewServer(pki.RoleGlobalController, pki.RoleGateway, pki.RoleForwarder, pki.RoleOperator)
 	clusterpb.RegisterGlobalControllerServer(server, r)
 	clusterpb.RegisterWitnessDirectoryServer(server, witnessDirectory{replica: r})
+	disk := &diskMonitor{environment: r.environment, prober: diskprobe.Prober{Directory: options.DataDirectory}}
+	clusterpb.RegisterStoreDiskServer(server, disk)
 	storeManager.Register(server)
 
 	tasks, ctx := errgroup.WithContext(ctx)
@@ -109,6 +112,7 @@ func (r *replica) run(ctx context.Context, address string, options Options) erro
 			return err
 		}
 		registerStoreMetrics(r.environment.Metrics, member)
+		tasks.Go(func() error { return disk.monitorDisk(ctx, member) })
 		return r.serveWithMember(ctx, member)
 	})
 	return tasks.Wait()

@@ -23,6 +23,13 @@ func (m *Member) TransferLeadership(ctx context.Context) error {
 	return m.transferToSuccessors(ctx, slices.Concat(members[ownIndex+1:], members[:max(ownIndex, 0)]))
 }
 
+// TransferLeadershipTo is TransferLeadership to one of the members in successorNames.
+func (m *Member) TransferLeadershipTo(ctx context.Context, successorNames []string) error {
+	return m.transferToSuccessors(ctx, slices.DeleteFunc(m.etcd.Server.Cluster().Members(), func(member *membership.Member) bool {
+		return !slices.Contains(successorNames, member.Name)
+	}))
+}
+
 // transferBeforeStop is TransferLeadership in the order of the members' connection times. A member that has just connected
 // may not be ready: a transfer drops the proposal that publishes it, which etcd repeats only after its request timeout.
 func (m *Member) transferBeforeStop(ctx context.Context) error {

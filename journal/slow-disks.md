@@ -1,0 +1,37 @@
+# Slow disks
+
+All figures are from real processes on four cores of a 32-vCPU VM whose load average was above 100. A FUSE file system delayed `fsync`.
+
+## A slow leader kept leading
+
+With `fsync` at 300 to 400 ms on the leader alone, its heartbeats still beat the election timeout of 500 ms. Admission took 2 s at p50 and up to 14 s at p99.
+
+Only the last option was built. The others were rejected by reasoning:
+
+| Signal | Objection |
+|---|---|
+| Commit latency | Also high if all disks are slow or the store is overloaded, where each transfer only interrupts the writes |
+| etcd's histogram of `fsync` | Global to the process, and includes the wait for a CPU after the call |
+| The followers' disks, probed after the leader's | On a shared disk, they would be probed just as each stall ends |
+| Simultaneous probes of all disks | Four more synchronized writes per second on the leader |
+
+The leader counts timer ticks during its probe, so a stopped or starved process underestimates its latency. Followers use their clocks, and overestimate. Both errors prevent a transfer. The faster followers must be a quorum, because otherwise each commit still waits for a slow disk.
+
+| Added to `fsync`, without clients | Until another controller leads, in two runs |
+|---|---|
+| 70 ms | 1.4 s, and not within 15 s |
+| 150 ms | 2.0 and 2.3 s |
+| 350 ms | 1.6 and 1.7 s |
+| 450 ms | 2.3 and 2.7 s |
+| 600 ms | 2.5 s, and 0.7 s by an election |
+| 900 ms | 0.7 and 1.1 s, by elections |
+
+The run without a transfer shared its cores with browsers. Probably the followers' probes exceeded a quarter of 70 ms; that was not examined. At 100 joins/s and 300 to 400 ms, admission after the transfer took 45 ms at p50 and 553 ms at p99.
+
+## A slow store got gateways demoted
+
+A gateway complained once a linearizable read had failed for 3 s. With `fsync` at 200 to 300 ms on all members, that happens to some gateways by chance, and the leader took the others for replacements. Longer attempts on a confirmed leader ([overload](store-overload.md)) did not end it: 1 of 3 runs still had two demotions.
+
+A gateway now complains only if most members also fail to answer a request from memory. If most answer, one of them is in every quorum, and no other gateway would be served better. It still refuses API tokens while it cannot read, because it may be missing a revocation.
+
+None of 3 runs then had a demotion. Members were still disconnected: 210 and 595 times for 3,000 sessions, and 32,634 times in a run that took 210 s instead of 80 s at a load average near 200. Tests shared the cores, and the cause was not examined.
