@@ -138,7 +138,7 @@ function getGridLayer(tileCount) {
 
 /** @param {Member} member */
 export function hasTile(member) {
-  return member.role !== 'viewer' || Boolean(member.camera || member.microphone);
+  return member.role !== 'viewer' || Boolean(member.camera || member.microphone || member.spotlighted);
 }
 
 /**

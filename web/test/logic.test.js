@@ -52,6 +52,12 @@ test('pinned and spotlighted members are large, and move beside a screen', () =>
   assert.deepEqual(getLargeKeys(), [['screen member-2'], ['camera member-9', 'camera member-3']]);
 });
 
+test('a spotlighted viewer without a source is large too', () => {
+  const members = createMembers(3);
+  Object.assign(members[2], { role: 'viewer', camera: false, spotlighted: true });
+  assert.deepEqual(listKeys(computeLayout({ members, self: members[0], speaker: {} }, DEFAULT_VIEW, LAPTOP_LIMITS).main), ['camera member-3']);
+});
+
 test('every view shows each source once, fits the slots, and has tiles inside the stage that do not overlap', () => {
   const stages = [[LAPTOP_LIMITS, 1362, 594], [PHONE_LIMITS, 352, 536], [PHONE_LIMITS, 732, 288]];
   for (const [[limits, width, height], mode] of stages.flatMap((stage) => [[stage, 'speaker'], [stage, 'gallery']])) {
