@@ -90,6 +90,8 @@ type Checker struct {
 	// capacityRefusals are the attempts that were refused for capacity.
 	capacityRefusals []capacityRefusal
 	coverage         coverage
+	// unverifiedRequestCount is the number of acknowledgements in gaps of the store's log, which follow a compaction during a late watch.
+	unverifiedRequestCount int
 	// commitCounts has the roster commits, and changeCounts the acknowledged changes, moderations and chat messages.
 	commitCounts, changeCounts countsBySecond
 }
@@ -150,6 +152,7 @@ func (c *Checker) Merge(other *Checker) {
 	}
 	c.capacityRefusals = append(c.capacityRefusals, other.capacityRefusals...)
 	c.coverage.merge(other.coverage)
+	c.unverifiedRequestCount += other.unverifiedRequestCount
 	c.commitCounts.addCounts(other.commitCounts)
 	c.changeCounts.addCounts(other.changeCounts)
 }

@@ -17,6 +17,8 @@ type request struct {
 	mayApply bool
 	// acknowledgement is nil if no attempt was acknowledged.
 	acknowledgement *history.Attempt
+	// appliedVersion is the acknowledgement's version, else that of the one commit that the request explains, else 0.
+	appliedVersion uint64
 }
 
 // participantRequests has the requests that can change one participant's entry, each list in the order of sending.
@@ -71,7 +73,7 @@ func listRequests(session *history.Session) []*request {
 		}
 		r.lastAttempt, r.mayApply = attempt, r.mayApply || score.MayApply(*attempt)
 		if attempt.Outcome == history.OutcomeAcknowledged && r.acknowledgement == nil {
-			r.acknowledgement = attempt
+			r.acknowledgement, r.appliedVersion = attempt, attempt.RosterVersion
 		}
 	}
 	return requests

@@ -24,16 +24,16 @@ func (c *Checker) checkRosters(meeting *history.Meeting, tally *score.Tally) {
 	hasLog := !c.scorer.Manifest.IsExternalCluster
 	grouped := groupRequests(meeting)
 	c.countObservations(CheckAcknowledgement, len(grouped.all))
+	c.checkAcknowledgedOrder(grouped.all, sightings)
 	for _, member := range meeting.Members {
+		if !hasLog {
+			break
+		}
 		id := member.GetIdentity()
 		requests := grouped.byParticipant[id]
-		if !hasLog {
-			c.checkAcknowledgedOrder(requests.own, sightings)
-			continue
-		}
+		c.explainChanges(meeting, requests, log.changes[id], sightings)
 		c.checkAcknowledgedEffects(id, requests, log)
 		c.checkAcknowledgedModerations(id, requests, log)
-		c.explainChanges(meeting, requests, log.changes[id], sightings)
 		delete(log.changes, id)
 	}
 	for id, changes := range log.changes {
@@ -77,6 +77,9 @@ func (c *Checker) findAcknowledgedEntry(id string, r *request, log *rosterLog) (
 	if isKnown = len(log.versions) == 0; !isKnown {
 		_, _, isKnown = log.findDigest(version)
 	}
+	if !isKnown {
+		c.unverifiedRequestCount++
+	}
 	return log.findMember(id, version), isKnown
 }
 
@@ -105,6 +108,8 @@ func (c *Checker) explainChanges(meeting *history.Meeting, requests participantR
 		switch {
 		case own != nil || moderation != nil:
 			remaining = participantRequests{listSuccessors(remaining.own, own), listSuccessors(remaining.moderations, moderation)}
+			own.assignVersion(change.version)
+			moderation.assignVersion(change.version)
 			c.checkRealTimeOrder(own, change.version, sightings)
 			c.checkRealTimeOrder(moderation, change.version, sightings)
 		case operation == history.OperationLeave:
@@ -182,12 +187,15 @@ func (c *Checker) checkExpiry(owner *history.Session, change memberChange) {
 	}
 }
 
-// checkAcknowledgedOrder is the real-time check for a history without the store's log. A join
-// always changes the roster, so its version must exceed every version seen before it was sent.
+// checkAcknowledgedOrder checks that no request is acknowledged at a version below one that was seen before it
+// was sent. A join always changes the roster, so its version must be higher. It does not need the store's log.
 func (c *Checker) checkAcknowledgedOrder(requests []*request, sightings sightingList) {
 	for _, r := range requests {
-		if seen := sightings.findHighestBefore(r.Start - c.tolerance); r.Operation == history.OperationJoin && r.acknowledgement != nil && seen >= r.acknowledgement.RosterVersion {
-			c.reportViolation(CheckAcknowledgement, r.Start, describeSession(r.session.ID), "not linearizable: the join was acknowledged at roster version %d, but version %d was seen before it was sent", r.acknowledgement.RosterVersion, seen)
+		if r.acknowledgement == nil {
+			continue
+		}
+		if seen := sightings.findHighestBefore(r.Start - c.tolerance); seen > r.appliedVersion || seen == r.appliedVersion && r.Operation == history.OperationJoin {
+			c.reportViolation(CheckAcknowledgement, r.Start, describeSession(r.session.ID), "not linearizable: the %s was acknowledged at roster version %d, but version %d was seen before it was sent", r.Operation, r.appliedVersion, seen)
 		}
 	}
 }

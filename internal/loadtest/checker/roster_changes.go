@@ -53,13 +53,21 @@ func applyModeration(action signaling.Action, entry signaling.Member) signaling.
 	return entry
 }
 
-// mayApplyAt reports whether the commit of version can contain the request, judged by its answers.
+// mayApplyAt reports whether the commit of version can contain the request.
 func (r *request) mayApplyAt(version uint64) bool {
-	return r.mayApply && (r.acknowledgement == nil || r.acknowledgement.RosterVersion == version)
+	return r.mayApply && cmp.Or(r.appliedVersion, version) == version
+}
+
+// assignVersion records that the commit of version contains r, which may be nil. No other commit can then contain it.
+func (r *request) assignVersion(version uint64) {
+	if r != nil {
+		r.appliedVersion = cmp.Or(r.appliedVersion, version)
+	}
 }
 
 // hasEffect reports whether entry, which is stored at the version of r's acknowledgement, results from r.
 // A member and the host each have one request in a commit, so one of concurrent may have followed r in it.
+// If only such a successor explains entry, it is assigned to that version.
 func (c *Checker) hasEffect(r *request, entry signaling.Member, concurrent []*request) bool {
 	isResult := func(successor *request) bool {
 		result := successor.applyToEntry(r.applyToEntry(entry, entry.HandOrder), entry.HandOrder)
@@ -67,9 +75,16 @@ func (c *Checker) hasEffect(r *request, entry signaling.Member, concurrent []*re
 		result.AskedToSpeak = entry.AskedToSpeak
 		return result == entry
 	}
-	return isResult(nil) || slices.ContainsFunc(concurrent, func(successor *request) bool {
-		return successor.Start <= r.acknowledgement.End+c.tolerance && successor.mayApplyAt(r.acknowledgement.RosterVersion) && isResult(successor)
-	})
+	if isResult(nil) {
+		return true
+	}
+	for _, successor := range concurrent {
+		if successor.Start <= r.acknowledgement.End+c.tolerance && successor.mayApplyAt(r.appliedVersion) && isResult(successor) {
+			successor.assignVersion(r.appliedVersion)
+			return true
+		}
+	}
+	return false
 }
 
 // checkAcknowledgedModerations checks that the store holds each acknowledged moderation of the participant with id.

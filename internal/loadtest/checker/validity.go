@@ -60,6 +60,9 @@ func (c *Checker) ListInvalidities(summary *score.Summary) []string {
 		causes = append(causes, fmt.Sprintf("%d sessions recorded no %s", count, missing))
 	}
 	slices.Sort(causes)
+	if c.unverifiedRequestCount > 0 {
+		causes = append(causes, fmt.Sprintf("%d requests were acknowledged at roster versions in a gap of the store's log", c.unverifiedRequestCount))
+	}
 	causes = append(causes, ListGeneratorInvalidities(summary)...)
 	for index, fault := range c.scorer.Plan.Scenario.Faults {
 		if !slices.ContainsFunc(c.scorer.Faults, func(injected score.Fault) bool {

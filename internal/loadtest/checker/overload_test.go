@@ -1,0 +1,63 @@
+package checker
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/loadtest/history"
+	"github.com/galewood-learning/galemeet/internal/loadtest/history/historytest"
+)
+
+// addLaterRequest is addRequest for an attempt from 22 s to 23 s, after every member has seen the commits.
+func addLaterRequest(f *fixture, attempt history.Attempt, version uint64) {
+	added := addRequest(f, attempt, version)
+	added.Start, added.End = 22*time.Second, 23*time.Second
+}
+
+func TestLostChangesAreReported(t *testing.T) {
+	runInjections(t, []injection{
+		{name: "unanswered moderation explains one absent hand", edit: func(f *fixture) {
+			addRequest(f, makeModeration(signaling.ActionLowerHand), 0)
+			addRequest(f, handRaise, firstVersion)
+			commitViewer(f, signaling.Member{})
+		}},
+		{name: "unanswered moderation cannot explain two absent hands", check: CheckAcknowledgement, message: "the hand change was acknowledged at roster version 170", edit: func(f *fixture) {
+			addRequest(f, makeModeration(signaling.ActionLowerHand), 0)
+			addRequest(f, handRaise, firstVersion)
+			addRequest(f, handRaise, secondVersion)
+			commitViewer(f, signaling.Member{})
+			commitViewer(f, signaling.Member{})
+		}},
+		{name: "unanswered moderation has already applied", check: CheckAcknowledgement, message: "the hand change was acknowledged at roster version 180", edit: func(f *fixture) {
+			addRequest(f, handRaise, firstVersion)
+			addRequest(f, makeModeration(signaling.ActionLowerHand), 0)
+			addRequest(f, handRaise, 180)
+			commitViewer(f, signaling.Member{HandOrder: 1})
+			commitViewer(f, signaling.Member{})
+			commitViewer(f, signaling.Member{})
+		}},
+		{name: "lost change is acknowledged at the version of an equal earlier one", check: CheckAcknowledgement, message: "version 170 was seen before it was sent", edit: func(f *fixture) {
+			addRequest(f, handRaise, firstVersion)
+			addRequest(f, makeModeration(signaling.ActionLowerHand), secondVersion)
+			commitViewer(f, signaling.Member{HandOrder: 1})
+			commitViewer(f, signaling.Member{})
+			addLaterRequest(f, handRaise, firstVersion)
+		}},
+		{name: "change without effect is acknowledged at the current version", edit: func(f *fixture) {
+			addRequest(f, handRaise, firstVersion)
+			commitViewer(f, signaling.Member{HandOrder: 1})
+			addLaterRequest(f, handRaise, firstVersion)
+		}},
+	})
+}
+
+func TestAcknowledgementInGapOfStoreLogInvalidatesRun(t *testing.T) {
+	f := historytest.Synthesize(t, historytest.Class)
+	addRequest(f, handRaise, firstVersion)
+	appendSnapshot(f, secondVersion, len(f.Meetings[0].Rosters))
+	checks, summary := runChecks(f)
+	require.Equal(t, []string{"1 requests were acknowledged at roster versions in a gap of the store's log"}, checks.ListInvalidities(summary))
+}
