@@ -61,3 +61,30 @@ func TestAcknowledgementInGapOfStoreLogInvalidatesRun(t *testing.T) {
 	checks, summary := runChecks(f)
 	require.Equal(t, []string{"1 requests were acknowledged at roster versions in a gap of the store's log"}, checks.ListInvalidities(summary))
 }
+
+// addRenewedJoin makes the viewer's first join unanswered and its entry expire. A second join is acknowledged
+// with memberIndex at 17 s, but the store's watch reports every commit only at 20 s.
+func addRenewedJoin(f *fixture, memberIndex uint32) {
+	session := f.GetSession(viewer)
+	commitRoster(f, []string{"p5"})
+	commitRoster(f, nil, signaling.Member{ID: "p5", Index: memberIndex})
+	for index := range f.Meetings[0].Rosters {
+		f.Meetings[0].Rosters[index].At = 20 * time.Second
+	}
+	renewed := session.Attempts[0]
+	renewed.RequestID, renewed.MemberIndex, renewed.RosterVersion = 2, memberIndex, secondVersion
+	renewed.Start, renewed.End = 16*time.Second, 17*time.Second
+	session.Attempts[0].Outcome, session.Attempts[0].Code = history.OutcomeRefused, signaling.CodeOutcomeUnknown
+	session.Attempts, session.Connections = append(session.Attempts, renewed), []history.Connection{{At: renewed.End, IsOpen: true}}
+}
+
+func TestLateRecordsAreOrderedByVersion(t *testing.T) {
+	runInjections(t, []injection{
+		{name: "expiry of an unacknowledged entry is recorded after the next admission", edit: func(f *fixture) { addRenewedJoin(f, 77) }},
+		{name: "recreated meeting reuses the member index", edit: func(f *fixture) { addRenewedJoin(f, viewer+1) }},
+		{name: "acknowledged entry is removed too", check: CheckDurability, message: "roster version 180 removes the member", edit: func(f *fixture) {
+			addRenewedJoin(f, 77)
+			commitRoster(f, []string{"p5"})
+		}},
+	})
+}

@@ -146,7 +146,9 @@ func findCause(requests []*request, isCandidate func(*request) bool) int {
 func (r *request) canCause(change memberChange, owner *history.Session) bool {
 	operation := change.getOperation()
 	if operation == history.OperationJoin {
-		return r.Operation == operation && (r.acknowledgement == nil || r.acknowledgement.MemberIndex == change.after.Index)
+		// A meeting that is deleted and created again reuses its member indexes.
+		isSameCommit := r.appliedVersion == change.version || change.followsGap && r.appliedVersion < change.version
+		return r.Operation == operation && (r.acknowledgement == nil || isSameCommit && r.acknowledgement.MemberIndex == change.after.Index)
 	}
 	isInTime := r.acknowledgement == nil || r.acknowledgement.RosterVersion >= change.version || change.followsGap
 	if operation == history.OperationLeave {
@@ -177,11 +179,17 @@ func (c *Checker) checkExpiry(owner *history.Session, change memberChange) {
 			isConnected = connection.IsOpen
 		}
 	}
-	// A later admission of another roster entry says nothing about one whose join had an unknown outcome.
-	isRecentlyAdmitted := slices.ContainsFunc(owner.Attempts, func(attempt history.Attempt) bool {
-		return attempt.Operation == history.OperationJoin && attempt.Outcome == history.OutcomeAcknowledged &&
-			attempt.MemberIndex == change.before.Index && change.at-attempt.End < minDisconnection
-	})
+	isRecentlyAdmitted := false
+	for _, attempt := range owner.Attempts {
+		switch {
+		case attempt.Operation != history.OperationJoin || attempt.Outcome != history.OutcomeAcknowledged:
+		case attempt.RosterVersion > change.version:
+			// The connections belong to a later entry, even if a late watch makes change.at follow them.
+			return
+		case attempt.MemberIndex == change.before.Index && change.at-attempt.End < minDisconnection:
+			isRecentlyAdmitted = true
+		}
+	}
 	if isConnected || isRecentlyAdmitted {
 		c.reportViolation(CheckDurability, change.at, describeSession(owner.ID), "roster version %d removes the member, which was connected and had not left", change.version)
 	}
