@@ -110,7 +110,12 @@ func (q *requestTracker) failAttempt(now time.Duration, r *request, cause error,
 	if refusal, isRefusal := errors.AsType[*signaling.Error](cause); !isRefusal || refusal.Code == signaling.CodeOutcomeUnknown {
 		r.isUncertain = true
 		if r.message.Join != nil && !r.message.Join.Resume {
-			q.renewalTime = min(q.renewalTime, now+uncertainJoinLifetime)
+			// A paused process notices the failure late. A join that waits in the lobby is known to be unapplied until then.
+			uncertainSince := r.startTime
+			if r.deadline == never {
+				uncertainSince = now
+			}
+			q.renewalTime = min(q.renewalTime, uncertainSince+uncertainJoinLifetime)
 		}
 	}
 	r.isInFlight, r.deadline = false, now+delay

@@ -137,6 +137,15 @@ func TestRenewalWaitsForAnswerToJoinInFlight(t *testing.T) {
 	require.Len(t, filterEvents[JoinedEvent](h.events), 1)
 }
 
+func TestRenewSessionIDAfterProcessPauseWithJoinInFlight(t *testing.T) {
+	h := startEngine(t, Config{DisableMedia: true})
+	first := h.takeMessage()
+	h.now, h.isGatewaySilent = h.now+time.Minute, true
+	h.advanceTime(maxReconnectionDelay)
+	require.NotEmpty(t, h.messages)
+	require.True(t, signaling.IsRenewalOf(h.messages[0].Join.SessionID, first.Join.SessionID))
+}
+
 func TestWaitInLobbyBeyondJoinTimeout(t *testing.T) {
 	h := startEngine(t, Config{DisableMedia: true, JoinTimeout: time.Second})
 	join := h.takeMessage()
