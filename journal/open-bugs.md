@@ -4,7 +4,7 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 
 ## Seen, not diagnosed
 
-- On starved cores, check 1 could not explain 90 stored changes, and a saturated machine with 23,000 waiting joiners stopped committing (store-overload.md).
+- A saturated machine with 23,000 waiting joiners stopped committing (store-overload.md).
 - `random-overload` 991199 and 4100642 have freezes. Seeds repeat only on one binary.
 - The kernel's tbf appears to pass a segmented burst whole. At 400 kbps the estimator then takes its own queue for a download's, and its estimate is 5 to 30 times too high (bug-screen-keyframe-loop.md).
 - In the simulator, repeated changes of a route leave an enhancement ratio of 0.91, against 0.95 on 334e8e1.

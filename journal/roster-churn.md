@@ -29,7 +29,7 @@ Real processes on an idle 32-vCPU AMD EPYC VM, one run each, with the [bounded c
 | The same at `--scale 0.5` | Invalid, and fails: the machine is saturated, the generator is up to 6 s late, and 63% are not admitted in time |
 | `closure-day-twentieth.yaml` | Invalid, and fails: the generator is 60 ms late at 6,700 sessions and 5 s at 42,000. 44,430 sessions are admitted, and 3,684 evicted. Forwarders take 10.7 cores and control nodes 8.2 |
 
-The twentieth's start, 1,250 joins per second for 40 s, is five times as steep as the closure day's. The generator did not recover after it either, so idle transports must become cheaper before this scenario says anything about the store. Two members were removed while the late generator still recorded them as connected; that was not examined.
+The twentieth's start, 1,250 joins per second for 40 s, is five times as steep as the closure day's. The generator did not recover after it either, so idle transports must become cheaper before this scenario says anything about the store. Two members were removed while the late generator still recorded them as connected ([causes](overload-violations.md)).
 
 | Simulation, flow mode | Result |
 |---|---|

@@ -38,4 +38,4 @@ With `fsync` at 400 to 600 ms on all members and 50 joins per second, 1,000 of 1
 ## Wrong guesses
 
 - The first scenario tried to saturate an unthrottled store with 60,000 members on 24 gateways. Admissions stopped at 37,200 in both builds, presumably at the forwarders' capacity. The machine was then saturated, the generator was seconds late, and commits stopped in both. The old build had 497,239 unknown outcomes and the new one 7,547. Whether 23,000 retrying joiners can stop a cluster that has enough CPU is not known.
-- One run on four starved cores, with the generator 17 s late, had 90 stored changes that check 1 could not explain. Its history was not kept, so the cause is unknown. A quorum loss of 23 s during 1,000 joins did not reproduce it. It showed 21 and 25 joins without an answer for 5 s, before and after this change: the Go client renewed its session ID, and so its connection, just before the answer. It now waits for the answer, and one more run had none.
+- One run on four starved cores, with the generator 17 s late, had 90 stored changes that check 1 could not explain. Its history was not kept ([probable cause](overload-violations.md)). A quorum loss of 23 s during 1,000 joins did not reproduce it. It showed 21 and 25 joins without an answer for 5 s, before and after this change: the Go client renewed its session ID, and so its connection, just before the answer. It now waits for the answer, and one more run had none.

@@ -19,6 +19,10 @@ import (
 // must detect the silence itself.
 const disconnectedSocketLifetime = time.Minute
 
+// maxJoinSchedulingDelay is the scheduling delay above which a new session's join is discarded, and so recorded as unanswered.
+// An engine runs on scheduled time. It would otherwise repeat a session ID after the deletion of its meeting in real time.
+const maxJoinSchedulingDelay = 5 * time.Second
+
 // gatewayConnection is a signalingConnection or a virtualConnection.
 type gatewayConnection interface {
 	client.HandshakeMonitor
@@ -102,7 +106,9 @@ func (s *session) GetHandshakeProgress() client.HandshakeProgress {
 func (s *session) SendMessage(id client.ConnectionID, message *signaling.ClientMessage) {
 	if s.connection != nil && s.connectionID == id {
 		s.loop.recordDelay(s.now)
-		s.connection.SendMessage(message)
+		if message.Join == nil || message.Join.Resume || s.loop.clockTime-s.now <= maxJoinSchedulingDelay {
+			s.connection.SendMessage(message)
+		}
 	}
 }
 
