@@ -14,6 +14,8 @@ Real processes on four shared AMD EPYC vCPUs, one run each. All are invalid, bec
 | Small classes, generator stopped for 17 s | 17 s | 0 | 0 |
 | The same for 26 s | 25 s | 0 | 48 evictions |
 | `store-overload.yaml`, scale 0.16, generator stopped for 40 s during the joins | 153 s | 349 joins applied twice | 0 |
+| The same, with late joins discarded | 52 s | 0 | 0 |
+| 1,110 members with 35,047 acknowledged changes: two throttles, a pause and a kill of the store's leader, and two pauses and two kills of gateways | 1.3 s | 0 | 0 |
 
 ## Causes
 
