@@ -35,3 +35,15 @@ A gateway complained once a linearizable read had failed for 3 s. With `fsync` a
 A gateway now complains only if most members also fail to answer a request from memory. If most answer, one of them is in every quorum, and no other gateway would be served better. It still refuses API tokens while it cannot read, because it may be missing a revocation.
 
 None of 3 runs then had a demotion. Members were still disconnected: 210 and 595 times for 3,000 sessions, and 32,634 times in a run that took 210 s instead of 80 s at a load average near 200. Tests shared the cores, and the cause was not examined.
+
+## `slow-disks.yaml` does not pass
+
+The leadership moved once in each of three runs of seed 44, with 2,435 sessions:
+
+| Generator's delay at p99 | Counted as refused | Join at p50 | Violations |
+|---|---|---|---|
+| 8.7 ms | 2, admitted after 8.3 s | 244 ms | 0 |
+| 49 ms, invalid | 3, admitted after 8.2 to 8.3 s | 325 ms | 0 |
+| 778 ms, invalid | 400 | 375 ms | 12 joins without an answer in 5 s |
+
+The bound of the median join was first guessed at 300 ms, about what home links take without a fault. It is 600 ms.
