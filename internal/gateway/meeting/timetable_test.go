@@ -97,6 +97,9 @@ func TestLobbyOfDeletedLessonFollowsReplacementOrIsRefused(t *testing.T) {
 			c.advance(cancellationTimeout/2 + time.Second)
 			require.Equal(t, expectedCode, student.findErrorCode())
 			require.Equal(t, signaling.CodeMeetingEnded, named.findErrorCode())
+			if !isReplaced {
+				require.NotNil(t, student.findAnswer().Waiting)
+			}
 		})
 	}
 }

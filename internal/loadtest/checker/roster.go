@@ -179,15 +179,16 @@ func (c *Checker) checkExpiry(owner *history.Session, change memberChange) {
 			isConnected = connection.IsOpen
 		}
 	}
-	isRecentlyAdmitted := false
+	var isAcknowledged, isRecentlyAdmitted bool
 	for _, attempt := range owner.Attempts {
 		switch {
 		case attempt.Operation != history.OperationJoin || attempt.Outcome != history.OutcomeAcknowledged:
-		case attempt.RosterVersion > change.version:
+		case attempt.RosterVersion > change.version && !isAcknowledged:
 			// The connections belong to a later entry, even if a late watch makes change.at follow them.
 			return
-		case attempt.MemberIndex == change.before.Index && change.at-attempt.End < minDisconnection:
-			isRecentlyAdmitted = true
+		case attempt.MemberIndex == change.before.Index:
+			isAcknowledged = true
+			isRecentlyAdmitted = isRecentlyAdmitted || change.at-attempt.End < minDisconnection
 		}
 	}
 	if isConnected || isRecentlyAdmitted {
