@@ -13,6 +13,8 @@
 | 30 ms of jitter, and a link up to 2% below the layers, 8 seeds | 59 | At most 240 |
 | A token bucket up to 24% below the layers, 8 seeds | 27 | At most 144 |
 
+It also fails [two of three runs](school-hour-bottlenecks.md#1b3e0ba-against-1bae2d4) of `school-hour.yaml --scale 4` with real processes. Seed 910901 has 2 violations in 903 downshifts (the first: session 585 at 18.9 s, 1,072 kbps into 1,069), and 910903 has 1 in 871 (session 425 at 77.0 s, 735 kbps into 681). They were not traced.
+
 **Cause.** Three of the population's cases were traced. In two, on aggregating Wi-Fi, the layers had fitted and then rose again; in one of them the reported estimate doubled for 90 ms. In the third, the viewer took 2.9 s to yield to a download. Base layers are also kept up to 106% of an uncertain estimate, by design.
 
 **Fix.** None.

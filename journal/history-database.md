@@ -39,7 +39,21 @@ The target of 25,000 is missed on this machine. Two further runs, with `wal_comp
 | 2 and 3 | | 52 and 31; 47 and 29 |
 | 4 and 5, with the final query | 11 and 11 in the last | 83 and 73; 88 and 82 |
 
-The tail rose with the load while the median stayed, but no run on an idle machine has separated that from the query's change.
+The tail rose with the load while the median stayed. So 284fcb6 ran again on an idle 32-vCPU AMD EPYC VM without AVX-512, whose 128 GiB held the whole database. PostgreSQL 15 had `shared_buffers=8GB` and `max_wal_size=4GB`, and was restarted before each run. The runs used `GOGC=400` and one database (`-history.url-file`), to which each added 1.08 million sessions.
+
+| | Generation, without `fsync` or full-page writes | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| Million sessions afterwards | 51.1 | 52.2 | 53.3 | 54.4 |
+| Events/s while they are committed | 30,706 | 25,957 | 26,285 | 23,644 |
+| Events/s from a full outbox | 31,800 | 26,789 | 24,935 | 23,146 |
+| A lesson, p50 and p99 in ms | 7, 29 | 7, 32 | 9, 39 | 8, 36 |
+| A student | 7, 12 | 8, 12 | 11, 17 | 9, 15 |
+| A student within a school | 23, 37 | 28, 42 | 35, 87 | 28, 85 |
+| A page of a school's day | 18, 27 | 21, 31 | 27, 69 | 23, 68 |
+| A page of a school's lessons | 20, 158 | 21, 178 | 23, 277 | 21, 243 |
+| A page of all schools from a date | 161, 251 | 12, 232 | 15, 261 | 13, 220 |
+
+The attendance target of 50 ms is met. Ingestion does not sustain 25,000: three of the six figures with `fsync` are below it. A whole run averaged under 2 busy cores, and even without `fsync` and full-page writes the rate is only a fifth above that of run 1, which suggests that the serial steps are the limit. The decline from run to run was not investigated.
 
 An outbox of 2.52 million events, over six hours of lessons, made a store file of 631 MB, and all were inserted in 160 s. That run was stopped during the deletion, which five passes with an old position had delayed. They are now skipped.
 

@@ -120,6 +120,23 @@ The tail is one more keyframe interval. In one run, 56 viewers of one lecture ha
 
 **The commit was not found.** The first suspects are those that changed what a late loop does after a large keyframe: af8b991, 7345cc7 and 8f8d3e8. The simulator does not reproduce it (540 and 514 ms on the same seed), so a bisection needs real processes.
 
+## 1b3e0ba against 1bae2d4
+
+`galemeet bench scenarios/school-hour.yaml --scale 4 --seed N`, with default settings on loopback. The versions alternated as real processes on an idle 32-vCPU AMD EPYC VM without AVX-512, each with its own generator and checker. All six runs were valid, met every pass criterion, and had no refusal and no safety violation.
+
+| Seed | Version | Result | Smooth viewers per core | First frame p99, ms | Fault freeze p99, ms | Forwarder cores in use | Control cores in use |
+|---|---|---|---|---|---|---|---|
+| 910901 | 1bae2d4 | Passes | 452 | 1,290 | 789 | 4.85 | 1.23 |
+| | 1b3e0ba | **Fails** check 12 twice | 452 | 1,329 | 776 | 5.16 | 1.27 |
+| 910902 | 1bae2d4 | Passes | 466 | 1,315 | 909 | 4.44 | 1.16 |
+| | 1b3e0ba | Passes | 467 | 1,247 | 600 | 4.43 | 1.14 |
+| 910903 | 1bae2d4 | Passes | 453 | 1,266 | 660 | 4.34 | 1.10 |
+| | 1b3e0ba | **Fails** check 12 once | 453 | 1,270 | 672 | 4.15 | 1.08 |
+
+The scale fixes the viewers per core, so the cores in use are the comparison, and they show no change. In the second row the vCPUs waited 25 s for the host, and under 3 s in the others.
+
+1bae2d4 has no [check 12](bug-sent-layers-exceed-link.md) and does not record its input, so these runs neither show nor exclude a regression there. Running its servers under the new generator would decide that.
+
 ## Candidates, by gain
 
 | # | Change | Gain in viewers per core | Basis |
