@@ -398,8 +398,10 @@ type SyncMeeting struct {
 	Roster *RosterIndexes `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
 	// The sender does not know the publishers yet; the forwarder keeps its list.
 	KeepPublishers bool `protobuf:"varint,4,opt,name=keep_publishers,json=keepPublishers,proto3" json:"keep_publishers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// signaling.Member.Room by member index, without the main room. A viewer gets only the sources of its own room.
+	Rooms         map[uint32]uint32 `protobuf:"bytes,60,rep,name=rooms,proto3" json:"rooms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncMeeting) Reset() {
@@ -458,6 +460,13 @@ func (x *SyncMeeting) GetKeepPublishers() bool {
 		return x.KeepPublishers
 	}
 	return false
+}
+
+func (x *SyncMeeting) GetRooms() map[uint32]uint32 {
+	if x != nil {
+		return x.Rooms
+	}
+	return nil
 }
 
 type RosterIndexes struct {
@@ -2204,7 +2213,7 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x04kindJ\x04\b\x10\x10\x11\"T\n" +
 	"\fTransportKey\x12!\n" +
 	"\fmember_index\x18\x01 \x01(\rR\vmemberIndex\x12!\n" +
-	"\ftransport_id\x18\x02 \x01(\rR\vtransportId\"\xf3\x01\n" +
+	"\ftransport_id\x18\x02 \x01(\rR\vtransportId\"\xf0\x02\n" +
 	"\vSyncMeeting\x12?\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1f.galemeet.cluster.v1.AssignmentR\n" +
@@ -2213,7 +2222,12 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"publishers\x18\x02 \x03(\v2\x1e.galemeet.cluster.v1.PublisherR\n" +
 	"publishers\x12:\n" +
 	"\x06roster\x18\x03 \x01(\v2\".galemeet.cluster.v1.RosterIndexesR\x06roster\x12'\n" +
-	"\x0fkeep_publishers\x18\x04 \x01(\bR\x0ekeepPublishers\"6\n" +
+	"\x0fkeep_publishers\x18\x04 \x01(\bR\x0ekeepPublishers\x12A\n" +
+	"\x05rooms\x18< \x03(\v2+.galemeet.cluster.v1.SyncMeeting.RoomsEntryR\x05rooms\x1a8\n" +
+	"\n" +
+	"RoomsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"6\n" +
 	"\rRosterIndexes\x12%\n" +
 	"\x0emember_indexes\x18\x01 \x03(\rR\rmemberIndexes\"\xf0\x01\n" +
 	"\tPublisher\x12?\n" +
@@ -2372,7 +2386,7 @@ func file_galemeet_cluster_v1_forwarder_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_forwarder_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_forwarder_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_galemeet_cluster_v1_forwarder_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_galemeet_cluster_v1_forwarder_proto_goTypes = []any{
 	(*CommandBatch)(nil),        // 0: galemeet.cluster.v1.CommandBatch
 	(*EventBatch)(nil),          // 1: galemeet.cluster.v1.EventBatch
@@ -2401,10 +2415,11 @@ var file_galemeet_cluster_v1_forwarder_proto_goTypes = []any{
 	(*LayoutState)(nil),         // 24: galemeet.cluster.v1.LayoutState
 	(*LayerDemand)(nil),         // 25: galemeet.cluster.v1.LayerDemand
 	(*Speaker)(nil),             // 26: galemeet.cluster.v1.Speaker
-	nil,                         // 27: galemeet.cluster.v1.Association.UplinkPayloadTypesEntry
-	(*Assignment)(nil),          // 28: galemeet.cluster.v1.Assignment
-	(AdmissionClass)(0),         // 29: galemeet.cluster.v1.AdmissionClass
-	(*Refusal)(nil),             // 30: galemeet.cluster.v1.Refusal
+	nil,                         // 27: galemeet.cluster.v1.SyncMeeting.RoomsEntry
+	nil,                         // 28: galemeet.cluster.v1.Association.UplinkPayloadTypesEntry
+	(*Assignment)(nil),          // 29: galemeet.cluster.v1.Assignment
+	(AdmissionClass)(0),         // 30: galemeet.cluster.v1.AdmissionClass
+	(*Refusal)(nil),             // 31: galemeet.cluster.v1.Refusal
 }
 var file_galemeet_cluster_v1_forwarder_proto_depIdxs = []int32{
 	2,  // 0: galemeet.cluster.v1.CommandBatch.commands:type_name -> galemeet.cluster.v1.Command
@@ -2417,50 +2432,51 @@ var file_galemeet_cluster_v1_forwarder_proto_depIdxs = []int32{
 	17, // 7: galemeet.cluster.v1.Command.close_meeting:type_name -> galemeet.cluster.v1.CloseMeeting
 	13, // 8: galemeet.cluster.v1.Command.hand_over:type_name -> galemeet.cluster.v1.HandOver
 	15, // 9: galemeet.cluster.v1.Command.take_over:type_name -> galemeet.cluster.v1.TakeOver
-	28, // 10: galemeet.cluster.v1.SyncMeeting.assignment:type_name -> galemeet.cluster.v1.Assignment
+	29, // 10: galemeet.cluster.v1.SyncMeeting.assignment:type_name -> galemeet.cluster.v1.Assignment
 	6,  // 11: galemeet.cluster.v1.SyncMeeting.publishers:type_name -> galemeet.cluster.v1.Publisher
 	5,  // 12: galemeet.cluster.v1.SyncMeeting.roster:type_name -> galemeet.cluster.v1.RosterIndexes
-	3,  // 13: galemeet.cluster.v1.Publisher.transport:type_name -> galemeet.cluster.v1.TransportKey
-	3,  // 14: galemeet.cluster.v1.Admit.transport:type_name -> galemeet.cluster.v1.TransportKey
-	29, // 15: galemeet.cluster.v1.Admit.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
-	8,  // 16: galemeet.cluster.v1.Admit.parameters:type_name -> galemeet.cluster.v1.TransportParameters
-	12, // 17: galemeet.cluster.v1.Admit.tiles:type_name -> galemeet.cluster.v1.Tile
-	9,  // 18: galemeet.cluster.v1.Admit.adopted:type_name -> galemeet.cluster.v1.Association
-	10, // 19: galemeet.cluster.v1.TransportParameters.uplink_streams:type_name -> galemeet.cluster.v1.UplinkStream
-	8,  // 20: galemeet.cluster.v1.Association.parameters:type_name -> galemeet.cluster.v1.TransportParameters
-	27, // 21: galemeet.cluster.v1.Association.uplink_payload_types:type_name -> galemeet.cluster.v1.Association.UplinkPayloadTypesEntry
-	10, // 22: galemeet.cluster.v1.UplinkStream.upper_encodings:type_name -> galemeet.cluster.v1.UplinkStream
-	3,  // 23: galemeet.cluster.v1.Subscribe.transport:type_name -> galemeet.cluster.v1.TransportKey
-	12, // 24: galemeet.cluster.v1.Subscribe.tiles:type_name -> galemeet.cluster.v1.Tile
-	3,  // 25: galemeet.cluster.v1.HandOver.transport:type_name -> galemeet.cluster.v1.TransportKey
-	3,  // 26: galemeet.cluster.v1.HandedOver.transport:type_name -> galemeet.cluster.v1.TransportKey
-	16, // 27: galemeet.cluster.v1.HandedOver.positions:type_name -> galemeet.cluster.v1.SourcePosition
-	3,  // 28: galemeet.cluster.v1.TakeOver.transport:type_name -> galemeet.cluster.v1.TransportKey
-	16, // 29: galemeet.cluster.v1.TakeOver.positions:type_name -> galemeet.cluster.v1.SourcePosition
-	30, // 30: galemeet.cluster.v1.Event.refusal:type_name -> galemeet.cluster.v1.Refusal
-	19, // 31: galemeet.cluster.v1.Event.meeting_synced:type_name -> galemeet.cluster.v1.MeetingSynced
-	20, // 32: galemeet.cluster.v1.Event.admitted:type_name -> galemeet.cluster.v1.Admitted
-	22, // 33: galemeet.cluster.v1.Event.transport_state:type_name -> galemeet.cluster.v1.TransportState
-	23, // 34: galemeet.cluster.v1.Event.viewer_status:type_name -> galemeet.cluster.v1.ViewerStatus
-	25, // 35: galemeet.cluster.v1.Event.layer_demand:type_name -> galemeet.cluster.v1.LayerDemand
-	26, // 36: galemeet.cluster.v1.Event.speaker:type_name -> galemeet.cluster.v1.Speaker
-	14, // 37: galemeet.cluster.v1.Event.handed_over:type_name -> galemeet.cluster.v1.HandedOver
-	24, // 38: galemeet.cluster.v1.Event.layout_state:type_name -> galemeet.cluster.v1.LayoutState
-	3,  // 39: galemeet.cluster.v1.MeetingSynced.transports:type_name -> galemeet.cluster.v1.TransportKey
-	21, // 40: galemeet.cluster.v1.Admitted.candidates:type_name -> galemeet.cluster.v1.Candidate
-	3,  // 41: galemeet.cluster.v1.TransportState.transport:type_name -> galemeet.cluster.v1.TransportKey
-	9,  // 42: galemeet.cluster.v1.TransportState.association:type_name -> galemeet.cluster.v1.Association
-	3,  // 43: galemeet.cluster.v1.ViewerStatus.transport:type_name -> galemeet.cluster.v1.TransportKey
-	12, // 44: galemeet.cluster.v1.ViewerStatus.tiles:type_name -> galemeet.cluster.v1.Tile
-	3,  // 45: galemeet.cluster.v1.LayoutState.transport:type_name -> galemeet.cluster.v1.TransportKey
-	3,  // 46: galemeet.cluster.v1.LayerDemand.transport:type_name -> galemeet.cluster.v1.TransportKey
-	0,  // 47: galemeet.cluster.v1.Forwarder.Control:input_type -> galemeet.cluster.v1.CommandBatch
-	1,  // 48: galemeet.cluster.v1.Forwarder.Control:output_type -> galemeet.cluster.v1.EventBatch
-	48, // [48:49] is the sub-list for method output_type
-	47, // [47:48] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	27, // 13: galemeet.cluster.v1.SyncMeeting.rooms:type_name -> galemeet.cluster.v1.SyncMeeting.RoomsEntry
+	3,  // 14: galemeet.cluster.v1.Publisher.transport:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 15: galemeet.cluster.v1.Admit.transport:type_name -> galemeet.cluster.v1.TransportKey
+	30, // 16: galemeet.cluster.v1.Admit.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
+	8,  // 17: galemeet.cluster.v1.Admit.parameters:type_name -> galemeet.cluster.v1.TransportParameters
+	12, // 18: galemeet.cluster.v1.Admit.tiles:type_name -> galemeet.cluster.v1.Tile
+	9,  // 19: galemeet.cluster.v1.Admit.adopted:type_name -> galemeet.cluster.v1.Association
+	10, // 20: galemeet.cluster.v1.TransportParameters.uplink_streams:type_name -> galemeet.cluster.v1.UplinkStream
+	8,  // 21: galemeet.cluster.v1.Association.parameters:type_name -> galemeet.cluster.v1.TransportParameters
+	28, // 22: galemeet.cluster.v1.Association.uplink_payload_types:type_name -> galemeet.cluster.v1.Association.UplinkPayloadTypesEntry
+	10, // 23: galemeet.cluster.v1.UplinkStream.upper_encodings:type_name -> galemeet.cluster.v1.UplinkStream
+	3,  // 24: galemeet.cluster.v1.Subscribe.transport:type_name -> galemeet.cluster.v1.TransportKey
+	12, // 25: galemeet.cluster.v1.Subscribe.tiles:type_name -> galemeet.cluster.v1.Tile
+	3,  // 26: galemeet.cluster.v1.HandOver.transport:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 27: galemeet.cluster.v1.HandedOver.transport:type_name -> galemeet.cluster.v1.TransportKey
+	16, // 28: galemeet.cluster.v1.HandedOver.positions:type_name -> galemeet.cluster.v1.SourcePosition
+	3,  // 29: galemeet.cluster.v1.TakeOver.transport:type_name -> galemeet.cluster.v1.TransportKey
+	16, // 30: galemeet.cluster.v1.TakeOver.positions:type_name -> galemeet.cluster.v1.SourcePosition
+	31, // 31: galemeet.cluster.v1.Event.refusal:type_name -> galemeet.cluster.v1.Refusal
+	19, // 32: galemeet.cluster.v1.Event.meeting_synced:type_name -> galemeet.cluster.v1.MeetingSynced
+	20, // 33: galemeet.cluster.v1.Event.admitted:type_name -> galemeet.cluster.v1.Admitted
+	22, // 34: galemeet.cluster.v1.Event.transport_state:type_name -> galemeet.cluster.v1.TransportState
+	23, // 35: galemeet.cluster.v1.Event.viewer_status:type_name -> galemeet.cluster.v1.ViewerStatus
+	25, // 36: galemeet.cluster.v1.Event.layer_demand:type_name -> galemeet.cluster.v1.LayerDemand
+	26, // 37: galemeet.cluster.v1.Event.speaker:type_name -> galemeet.cluster.v1.Speaker
+	14, // 38: galemeet.cluster.v1.Event.handed_over:type_name -> galemeet.cluster.v1.HandedOver
+	24, // 39: galemeet.cluster.v1.Event.layout_state:type_name -> galemeet.cluster.v1.LayoutState
+	3,  // 40: galemeet.cluster.v1.MeetingSynced.transports:type_name -> galemeet.cluster.v1.TransportKey
+	21, // 41: galemeet.cluster.v1.Admitted.candidates:type_name -> galemeet.cluster.v1.Candidate
+	3,  // 42: galemeet.cluster.v1.TransportState.transport:type_name -> galemeet.cluster.v1.TransportKey
+	9,  // 43: galemeet.cluster.v1.TransportState.association:type_name -> galemeet.cluster.v1.Association
+	3,  // 44: galemeet.cluster.v1.ViewerStatus.transport:type_name -> galemeet.cluster.v1.TransportKey
+	12, // 45: galemeet.cluster.v1.ViewerStatus.tiles:type_name -> galemeet.cluster.v1.Tile
+	3,  // 46: galemeet.cluster.v1.LayoutState.transport:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 47: galemeet.cluster.v1.LayerDemand.transport:type_name -> galemeet.cluster.v1.TransportKey
+	0,  // 48: galemeet.cluster.v1.Forwarder.Control:input_type -> galemeet.cluster.v1.CommandBatch
+	1,  // 49: galemeet.cluster.v1.Forwarder.Control:output_type -> galemeet.cluster.v1.EventBatch
+	49, // [49:50] is the sub-list for method output_type
+	48, // [48:49] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_forwarder_proto_init() }
@@ -2496,7 +2512,7 @@ func file_galemeet_cluster_v1_forwarder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_forwarder_proto_rawDesc), len(file_galemeet_cluster_v1_forwarder_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

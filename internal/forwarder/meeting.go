@@ -21,6 +21,8 @@ type meeting struct {
 	// events is the stream that sent the last SyncMeeting. The loops read it without the mutex.
 	events     atomic.Pointer[eventQueue]
 	publishers []*clusterpb.Publisher
+	// rooms is clusterpb.SyncMeeting.Rooms.
+	rooms map[uint32]uint32
 	// isFallback means that the members here have failed to reach another forwarder, so their failures show nothing about this one.
 	isFallback bool
 	// hasFallback means that one of the assignment's forwarders is a fallback.
@@ -88,6 +90,8 @@ func (r *registry) syncMeeting(meetingID string, sender epochs, sync *clusterpb.
 	if sync.Roster != nil {
 		answer.Kind = &clusterpb.Event_MeetingSynced{MeetingSynced: r.reconcileTransports(m, sync.Roster.MemberIndexes)}
 	}
+	// A member that the roster lacks would count as one of the main room, so its transports are released first.
+	m.rooms = sync.Rooms
 	// The answer precedes the events that the loops repeat.
 	sendAnswer(answer)
 	r.relays.setMeeting(m.key, r.loops[m.loopIndexes[0]], others, isFallback)
@@ -128,6 +132,7 @@ func (r *registry) syncLoops(m *meeting, repeatEvents bool) {
 		state := engine.MeetingState{
 			Key:          m.key,
 			Forwarders:   m.otherForwarders,
+			Rooms:        m.rooms,
 			EmitEvent:    m.emitEvent,
 			Usage:        &m.usage,
 			RepeatEvents: repeatEvents,

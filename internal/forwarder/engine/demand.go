@@ -37,7 +37,7 @@ func (s *source) raiseDemand(layerCount int) {
 // recomputeDemand lets the demand fall, and repeats it upstream.
 func (s *source) recomputeDemand() {
 	layerCount := 0
-	if s.audio && len(s.meeting.sessions) > 0 {
+	if s.audio && s.room.sessionCount > 0 {
 		layerCount = 1
 	}
 	for _, slot := range s.subscribers {

@@ -110,6 +110,8 @@ type MeetingState struct {
 	Key relay.MeetingKey
 	// Routes lists the streams that may be forwarded.
 	Routes []Route
+	// Rooms is clusterpb.SyncMeeting.Rooms. The loops share it.
+	Rooms map[uint32]uint32
 	// Forwarders lists the other incarnations of the assignment. Relay messages from any other are dropped.
 	Forwarders []uint64
 	// EmitEvent delivers an event to the meeting's gateway. It must not block.

@@ -3,12 +3,12 @@ package engine
 import (
 	"cmp"
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
-	"github.com/galewood-learning/galemeet/internal/media/speaker"
 	"github.com/galewood-learning/galemeet/internal/ordered"
 	"github.com/galewood-learning/galemeet/internal/transport/srtp"
 )
@@ -26,11 +26,8 @@ type meeting struct {
 	// streams holds every stream that has a route or a publisher on this loop.
 	streams map[relay.StreamID]*stream
 
-	speakers speaker.Selector
-	// reportedSpeaker is the last stream of speakers.Dominant that was handled. In a planned
-	// move, a speaker can become dominant on a relayed stream and then continue on this loop.
-	reportedSpeaker   relay.StreamID
-	speakerReportTime time.Duration
+	mainRoom      room
+	breakoutRooms map[uint8]*room
 	// clientBytes and relayBytes have not been added to state.Usage yet.
 	clientBytes, relayBytes uint64
 	quorum                  quorumState
@@ -44,6 +41,8 @@ func newMeeting(loop *Loop) *meeting {
 		sessions: map[SessionKey]*session{},
 		sources:  map[uint32]*source{},
 		streams:  map[relay.StreamID]*stream{},
+
+		breakoutRooms: map[uint8]*room{},
 	}
 }
 
@@ -69,7 +68,10 @@ func (l *Loop) listSessions(yield func(*session) bool) {
 }
 
 func (m *meeting) applyState(state MeetingState) {
-	m.state = state
+	hasRoomChange := !maps.Equal(m.state.Rooms, state.Rooms)
+	if m.state = state; hasRoomChange {
+		m.applyRooms()
+	}
 	upstreams := make(map[relay.StreamID]Peer, len(state.Routes))
 	for _, route := range state.Routes {
 		upstreams[route.Stream] = route.Upstream
@@ -81,7 +83,7 @@ func (m *meeting) applyState(state MeetingState) {
 		stream.setRoute(upstream, isRouted)
 	}
 	if state.RepeatEvents {
-		m.reportedSpeaker = relay.StreamID{}
+		m.repeatSpeakers()
 		for _, session := range m.listSessions() {
 			session.repeatEvents()
 		}
@@ -152,22 +154,24 @@ func (m *meeting) runMaintenance() {
 
 // observeAudio ranks an audio packet of stream. It reports whether the stream is among the loudest.
 func (m *meeting) observeAudio(stream *stream, level uint8) bool {
-	sourceID := stream.id.SourceID
-	if m.speakers.ObservePacket(m.loop.now, sourceID, level, stream.isTeacher) {
+	sourceID, room := stream.id.SourceID, stream.source.room
+	if room.speakers.ObservePacket(m.loop.now, sourceID, level, stream.isTeacher) {
 		for _, session := range m.listSessions() {
-			session.assignAudioSlots()
+			if session.viewing.room == room {
+				session.assignAudioSlots()
+			}
 		}
 	}
 	// Every loop of the meeting detects a change, each at its own time, and the speaker's loop reports it. The gateway
 	// keeps the last report, which can be one that the other loops never agreed with. An undisputed speaker corrects that.
-	isRepeated := len(stream.links) > 0 && m.loop.now >= m.speakerReportTime+speakerRepeatInterval && m.speakers.IsUndisputed
-	if m.speakers.Dominant == sourceID && (m.reportedSpeaker != stream.id || isRepeated) {
-		m.reportedSpeaker, m.speakerReportTime = stream.id, m.loop.now
+	isRepeated := len(stream.links) > 0 && m.loop.now >= room.speakerReportTime+speakerRepeatInterval && room.speakers.IsUndisputed
+	if room.speakers.Dominant == sourceID && (room.reportedSpeaker != stream.id || isRepeated) {
+		room.reportedSpeaker, room.speakerReportTime = stream.id, m.loop.now
 		if stream.uplink != nil {
 			m.state.EmitEvent(&clusterpb.Event{Kind: &clusterpb.Event_Speaker{
 				Speaker: &clusterpb.Speaker{MemberIndex: stream.uplink.session.config.Key.MemberIndex},
 			}})
 		}
 	}
-	return slices.Contains(m.speakers.Loudest, sourceID)
+	return slices.Contains(room.speakers.Loudest, sourceID)
 }

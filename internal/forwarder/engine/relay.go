@@ -56,8 +56,12 @@ func (l *Loop) handleRelayMessage(sender Peer, encoded []byte) {
 		return
 	}
 	stream := meeting.streams[message.Stream]
-	if stream == nil || !stream.isForwarded {
-		// A forwarder that has missed the end of the stream would take silence for a failure of this one.
+	isOtherRoom := stream != nil && message.Kind == relay.KindSubscribe && message.Subscription.Room != stream.source.room.number
+	if isOtherRoom {
+		stream.removeLink(sender)
+	}
+	if stream == nil || !stream.isForwarded || isOtherRoom {
+		// A forwarder that has missed the end or the move of the stream would take silence for a failure of this one.
 		if message.Kind == relay.KindSubscribe && message.Subscription.LayerCount > 0 && sender.Incarnation != 0 {
 			meeting.sendRelayMessage(relay.KindInactive, message.Stream, sender)
 		}
@@ -111,7 +115,7 @@ func (s *stream) sendSubscription() {
 	if s.upstream.Incarnation != 0 && state.sendTime > answerDeadline {
 		loop.config.Host.ReportSuspicion(s.upstream.Incarnation)
 	}
-	state.last = relay.Subscription{LayerCount: uint8(layerCount), KeyframePriority: s.keyframes.GetPendingPriority(loop.now)}
+	state.last = relay.Subscription{LayerCount: uint8(layerCount), KeyframePriority: s.keyframes.GetPendingPriority(loop.now), Room: s.source.room.number}
 	if start := s.log.FindKeyframe(); start != nil {
 		state.last.KeyframeEnd = start.Sequence + 1
 	}
@@ -159,12 +163,14 @@ func (s *stream) findLinkIndex(peer Peer) int {
 	return slices.IndexFunc(s.links, func(l link) bool { return l.peer == peer })
 }
 
+func (s *stream) removeLink(peer Peer) {
+	s.links = slices.DeleteFunc(s.links, func(l link) bool { return l.peer == peer })
+}
+
 func (s *stream) handleSubscription(peer Peer, subscription relay.Subscription) {
 	loop, index := s.getLoop(), s.findLinkIndex(peer)
 	if subscription.LayerCount == 0 {
-		if index >= 0 {
-			s.links = slices.Delete(s.links, index, index+1)
-		}
+		s.removeLink(peer)
 		return
 	}
 	subscription.LayerCount = s.limitRelayedLayers(peer, subscription.LayerCount)

@@ -73,13 +73,14 @@ func (m *meeting) addSession(config SessionConfig) {
 		lastReceiveTime: m.loop.now,
 	}
 	s.bandwidth.claim.Rank = m.computeSheddingRank(config.Key.MemberIndex)
+	s.enterRoom(m.ensureRoom(config.Key.MemberIndex))
 	s.startSuccession()
 	s.createSlots(int(parameters.VideoSlotCount), int(parameters.AudioSlotCount))
 	s.createUplinks(parameters.UplinkStreams)
 	m.sessions[config.Key] = s
 	m.loop.sessions.byFragment[config.Credentials.UsernameFragment] = s
-	if len(m.sessions) == 1 {
-		// The first session on a loop needs the audio sources, and the loop may have been idle.
+	if s.viewing.room.sessionCount == 1 {
+		// A room's first session on a loop needs the audio sources, and the loop may have been idle.
 		m.loop.nextMaintenanceTime = min(m.loop.nextMaintenanceTime, m.loop.now+maintenanceInterval)
 		for _, source := range ordered.Entries(m.sources) {
 			source.recomputeDemand()
@@ -115,6 +116,7 @@ func (s *session) close() {
 		uplink.stream.uplink = nil
 		uplink.stream.updateForwarding()
 	}
+	s.viewing.room.sessionCount--
 	delete(s.meeting.sessions, s.config.Key)
 }
 

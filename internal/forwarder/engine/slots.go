@@ -40,9 +40,10 @@ type viewing struct {
 	screenWindow congestion.TransferWindow
 	positions    []sourcePosition
 	status       reportedStatus
-	// admissionTime is when the member's first transport was committed. Nothing earlier is replayed, except a screen's current picture.
-	// It is zero on later transports, whose successionTime or whose publishers' transports are newer.
+	// admissionTime is when the member's first transport was committed, or when it entered its room. Nothing earlier is
+	// replayed, except a screen's current picture. It starts as zero on later transports, whose successionTime or whose publishers' transports are newer.
 	admissionTime time.Duration
+	room          *room
 	succession
 }
 
@@ -86,6 +87,11 @@ func (s *session) applySubscriptions() {
 	} else {
 		s.loop.governor.RemoveClaim(&s.bandwidth.claim)
 	}
+	if len(s.meeting.state.Rooms) > 0 {
+		tiles = slices.DeleteFunc(slices.Clone(tiles), func(tile *clusterpb.Tile) bool {
+			return s.meeting.ensureRoom(signaling.SourceID(tile.SourceId).GetMemberIndex()) != s.viewing.room
+		})
+	}
 	// Sources are released first, so that one that changes its slot resumes after its last position.
 	for index := range s.videoSlotCount {
 		slot := &s.slots[index]
@@ -110,12 +116,12 @@ func (s *session) applySubscriptions() {
 	s.scheduleService(s.loop.now)
 }
 
-// assignAudioSlots fills the audio slots with the loudest other members. A source keeps its slot while it stays among them.
+// assignAudioSlots fills the audio slots with the loudest other members of the room. A source keeps its slot while it stays among them.
 func (s *session) assignAudioSlots() {
 	audioSlots := s.slots[s.videoSlotCount:]
 	selected := make([]uint32, 0, signaling.MaxAudioSlotCount)
 	isListening := s.isWatching() && !s.viewing.isHeld
-	for _, sourceID := range s.meeting.speakers.Loudest {
+	for _, sourceID := range s.viewing.room.speakers.Loudest {
 		if isListening && len(selected) < len(audioSlots) && signaling.SourceID(sourceID).GetMemberIndex() != s.config.Key.MemberIndex {
 			selected = append(selected, sourceID)
 		}

@@ -15,6 +15,7 @@ const allLayers = 1<<packetlog.LayerCount - 1
 // source is a microphone, camera or screen, across its publisher's transports.
 type source struct {
 	meeting         *meeting
+	room            *room
 	id              uint32
 	audio, isScreen bool
 	// streams holds the streams that may be forwarded, newest generation first.
@@ -45,6 +46,7 @@ type source struct {
 func newSource(meeting *meeting, id uint32) *source {
 	kind := signaling.SourceID(id).GetKind()
 	source := &source{meeting: meeting, id: id, audio: kind == signaling.SourceMicrophone, isScreen: kind == signaling.SourceScreen}
+	source.room = meeting.ensureRoom(signaling.SourceID(id).GetMemberIndex())
 	source.rates, source.permittedLayer = new(allocation.Meter).GetRates(meeting.loop.now), packetlog.TopLayer
 	return source
 }

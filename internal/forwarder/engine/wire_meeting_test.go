@@ -36,6 +36,9 @@ type wireMeeting struct {
 	tasks   map[time.Duration][]func()
 	// isChained makes each loop after the first subscribe to its predecessor instead of the publisher's loop.
 	isChained bool
+	// rooms is MeetingState.Rooms. outdatedLoop, if set, gets no MeetingState.
+	rooms        map[uint32]uint32
+	outdatedLoop *Loop
 }
 
 type wireSocket struct {
@@ -110,7 +113,7 @@ func (m *wireMeeting) advanceTime(duration time.Duration) {
 
 // syncRoutes gives each loop the sources that are on, on all transports of their publishers.
 func (m *wireMeeting) syncRoutes() {
-	state := MeetingState{Key: wireMeetingKey, EmitEvent: m.handleEvent, Usage: &Usage{}}
+	state := MeetingState{Key: wireMeetingKey, EmitEvent: m.handleEvent, Usage: &Usage{}, Rooms: m.rooms}
 	for _, client := range m.clients {
 		for _, source := range client.sources {
 			for _, s := range client.sessions {
@@ -122,6 +125,9 @@ func (m *wireMeeting) syncRoutes() {
 		}
 	}
 	for _, loop := range m.loops {
+		if loop == m.outdatedLoop {
+			continue
+		}
 		if m.isChained && loop.index > 0 {
 			state.Routes = slices.Clone(state.Routes)
 			for index := range state.Routes {

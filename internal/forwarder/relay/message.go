@@ -76,6 +76,8 @@ type Subscription struct {
 	KeyframeEnd uint32
 	// KeyframeRecoveryDelay is the time until every viewer of a screen downstream can take another keyframe.
 	KeyframeRecoveryDelay time.Duration
+	// Room is where the subscriber believes the publisher to be. The encoding omits the main room.
+	Room uint8
 }
 
 // Message is a decoded message. Only the body field of its Kind is meaningful.
@@ -116,6 +118,9 @@ func (m *Message) Append(buffer []byte, now time.Duration) []byte {
 		buffer = append(buffer, m.Subscription.LayerCount, byte(m.Subscription.KeyframePriority))
 		buffer = order.AppendUint32(buffer, m.Subscription.KeyframeEnd)
 		buffer = order.AppendUint64(buffer, uint64(m.Subscription.KeyframeRecoveryDelay))
+		if m.Subscription.Room != 0 {
+			buffer = append(buffer, m.Subscription.Room)
+		}
 	case KindStatus:
 		buffer = order.AppendUint32(order.AppendUint64(buffer, m.ClockMapping.NTPTime), m.ClockMapping.Timestamp)
 		buffer = order.AppendUint64(order.AppendUint32(buffer, m.NextSequence), uint64(m.NextSequenceAge))
@@ -154,7 +159,10 @@ func (m *Message) Parse(encoded []byte, now time.Duration) error {
 		}
 	case m.Kind == KindSubscribe && len(body) >= subscribeBytes &&
 		body[0] <= packetlog.LayerCount && keyframe.Priority(body[1]) <= keyframe.PriorityUrgent:
-		m.Subscription = Subscription{body[0], keyframe.Priority(body[1]), order.Uint32(body[2:]), time.Duration(order.Uint64(body[6:]))}
+		m.Subscription = Subscription{body[0], keyframe.Priority(body[1]), order.Uint32(body[2:]), time.Duration(order.Uint64(body[6:])), 0}
+		if len(body) > subscribeBytes {
+			m.Subscription.Room = body[subscribeBytes]
+		}
 	case m.Kind == KindStatus && len(body) >= statusBytes:
 		m.ClockMapping = rtcppacket.ClockMapping{NTPTime: order.Uint64(body), Timestamp: order.Uint32(body[8:])}
 		m.NextSequence, m.NextSequenceAge = order.Uint32(body[12:]), time.Duration(order.Uint64(body[16:]))

@@ -16,8 +16,8 @@ var testMessages = []Message{
 	{Kind: KindMedia, Packet: packetlog.Packet{
 		Payload: []byte("media"), ArrivalTime: time.Second, Sequence: 70000, Timestamp: 5, Layer: 1, CarriedLayer: 2, AudioLevel: 30, Marker: true,
 	}},
-	{Kind: KindSubscribe, Subscription: Subscription{3, keyframe.PriorityUrgent, 9, 0}},
-	{Kind: KindSubscribe, Subscription: Subscription{1, keyframe.PriorityNone, 9, time.Second}},
+	{Kind: KindSubscribe, Subscription: Subscription{3, keyframe.PriorityUrgent, 9, 0, 0}},
+	{Kind: KindSubscribe, Subscription: Subscription{1, keyframe.PriorityNone, 9, time.Second, 7}},
 	{Kind: KindStatus, ClockMapping: rtcppacket.ClockMapping{NTPTime: 1 << 40, Timestamp: 3}},
 	{Kind: KindStatus, NextSequence: 70000, NextSequenceAge: 200 * time.Millisecond},
 	{Kind: KindRepair, Sequences: []uint32{1, 70000}},

@@ -116,6 +116,10 @@ func (c *Coordinator) Activate(now time.Duration, index uint32, transportID uint
 
 func (c *Coordinator) activateTransport(now time.Duration, t *transport) {
 	m := t.member
+	if c.rooms.isUnsent {
+		// The transport would otherwise start in the main room.
+		c.syncPublishers(now)
+	}
 	// The newest transport that may have sent media stays until its hand-over.
 	var previous *transport
 	for _, other := range m.transports {

@@ -30,6 +30,7 @@ type Coordinator struct {
 
 	extension  extensionState
 	publishers publisherState
+	rooms      roomState
 	moves      moveState
 	// startTime is when this owner took over the meeting.
 	startTime time.Duration
@@ -86,6 +87,7 @@ type Member struct {
 	HasMedia  bool
 	IsTeacher bool
 	Sources   signaling.MemberState
+	Room      uint8
 }
 
 // New returns the coordinator of an owner that has just loaded the roster with members.

@@ -116,7 +116,7 @@ func (c *Coordinator) SetAssignment(now time.Duration, assignment *clusterpb.Ass
 		f.isFallback = assigned.IsFallback
 		c.setLeaving(f, assigned.Leaving)
 	}
-	c.publishers.isUnsent = false
+	c.publishers.isUnsent, c.rooms.isUnsent = false, false
 	clear(c.extension.retryTimes[:])
 }
 
@@ -148,7 +148,7 @@ func (c *Coordinator) dropTransports(now time.Duration, f *forwarder, isLost fun
 }
 
 func (c *Coordinator) buildSync(roster *clusterpb.RosterIndexes) *clusterpb.Command {
-	sync := &clusterpb.SyncMeeting{Assignment: c.assignment, Roster: roster, KeepPublishers: c.recoveryDeadline != 0}
+	sync := &clusterpb.SyncMeeting{Assignment: c.assignment, Roster: roster, KeepPublishers: c.recoveryDeadline != 0, Rooms: c.rooms.shareRooms()}
 	if !sync.KeepPublishers {
 		sync.Publishers = c.publishers.list
 	}

@@ -127,6 +127,7 @@ func (c *Coordinator) CommitMember(description Member) {
 	}
 	m := c.members[description.Index]
 	m.isCommitted, m.Sources, m.IsTeacher = true, description.Sources, description.IsTeacher
+	c.rooms.setRoom(m.Index, description.Room)
 	c.updatePublisher(m)
 }
 
@@ -139,6 +140,7 @@ func (c *Coordinator) RemoveMember(index uint32) {
 	c.releaseTransports(m, func(*transport) bool { return true })
 	m.isCommitted, m.Sources = false, signaling.MemberState{}
 	c.updatePublisher(m)
+	c.forgetRoom(index)
 	delete(c.members, index)
 }
 

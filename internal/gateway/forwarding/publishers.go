@@ -83,10 +83,10 @@ func (p *publisherState) buildEntries(memberIndex uint32) (entries []*clusterpb.
 
 func (c *Coordinator) syncPublishers(now time.Duration) {
 	c.refreshPublishers()
-	if !c.publishers.isUnsent || c.recoveryDeadline != 0 {
+	if !c.rooms.isUnsent && (!c.publishers.isUnsent || c.recoveryDeadline != 0) {
 		return
 	}
-	c.publishers.isUnsent = false
+	c.publishers.isUnsent, c.rooms.isUnsent = false, false
 	for _, f := range c.forwarders {
 		if !f.isCloseSent {
 			c.sendSync(now, f)

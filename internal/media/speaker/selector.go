@@ -65,7 +65,7 @@ func (t *talker) applyDecay(now time.Duration) {
 	t.score, t.power, t.updateTime = t.score*decay, t.power*decay, now
 }
 
-// Selector holds the scores of one meeting. The zero value is ready for use.
+// Selector holds the scores of one room. The zero value is ready for use.
 type Selector struct {
 	// Loudest has at most LoudestCount sources that are not silent: the loudest, the speaking teachers, then the others by loudness.
 	Loudest []uint32
@@ -94,6 +94,15 @@ func (s *Selector) ObservePacket(now time.Duration, sourceID uint32, level uint8
 	}
 	s.updateDominant(now)
 	return s.updateLoudest(now)
+}
+
+// RemoveSource forgets a source that has left the room.
+func (s *Selector) RemoveSource(sourceID uint32) {
+	s.talkers = slices.DeleteFunc(s.talkers, func(t talker) bool { return t.sourceID == sourceID })
+	s.Loudest = slices.DeleteFunc(s.Loudest, func(id uint32) bool { return id == sourceID })
+	if s.Dominant == sourceID {
+		s.Dominant = 0
+	}
 }
 
 func (s *Selector) addSound(now time.Duration, sourceID uint32, level uint8, isTeacher bool) {

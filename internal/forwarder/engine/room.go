@@ -1,0 +1,89 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
+	"github.com/galewood-learning/galemeet/internal/media/speaker"
+	"github.com/galewood-learning/galemeet/internal/ordered"
+)
+
+// A session is bound only to sources of its own room, so rooms add no check to the path of a packet.
+// A relay subscription names the room, so a loop with an outdated MeetingState.Rooms gets nothing from a publisher that has moved.
+
+// room is one loop's part of a breakout room or of the main room.
+type room struct {
+	// number is signaling.Member.Room.
+	number       uint8
+	sessionCount int
+
+	speakers speaker.Selector
+	// reportedSpeaker is the last stream of speakers.Dominant that was handled. In a planned
+	// move, a speaker can become dominant on a relayed stream and then continue on this loop.
+	reportedSpeaker   relay.StreamID
+	speakerReportTime time.Duration
+}
+
+// ensureRoom returns the room of the member with memberIndex.
+func (m *meeting) ensureRoom(memberIndex uint32) *room {
+	number := uint8(m.state.Rooms[memberIndex])
+	if number == 0 {
+		return &m.mainRoom
+	}
+	if m.breakoutRooms[number] == nil {
+		m.breakoutRooms[number] = &room{number: number}
+	}
+	return m.breakoutRooms[number]
+}
+
+// applyRooms runs after a change of MeetingState.Rooms.
+func (m *meeting) applyRooms() {
+	for id, source := range ordered.Entries(m.sources) {
+		source.setRoom(m.ensureRoom(signaling.SourceID(id).GetMemberIndex()))
+	}
+	for key, session := range m.listSessions() {
+		if entered := m.ensureRoom(key.MemberIndex); entered != session.viewing.room {
+			session.viewing.room.sessionCount--
+			session.enterRoom(entered)
+			session.viewing.admissionTime = m.loop.now
+		}
+		session.applySubscriptions()
+	}
+	for _, source := range ordered.Entries(m.sources) {
+		source.recomputeDemand()
+	}
+}
+
+func (s *session) enterRoom(entered *room) {
+	s.viewing.room = entered
+	entered.sessionCount++
+}
+
+// setRoom discards what the source has sent in another room.
+func (s *source) setRoom(entered *room) {
+	if entered == s.room {
+		return
+	}
+	if s.room.speakers.RemoveSource(s.id); s.room.reportedSpeaker.SourceID == s.id {
+		s.room.reportedSpeaker = relay.StreamID{}
+	}
+	s.room = entered
+	for _, stream := range s.streams {
+		stream.links = nil
+		s.detachCursors(stream.log)
+		if stream.uplink != nil {
+			stream.uplink.discardPackets()
+		} else {
+			stream.endSubscription()
+		}
+	}
+}
+
+// repeatSpeakers makes each room report its speaker again.
+func (m *meeting) repeatSpeakers() {
+	m.mainRoom.reportedSpeaker = relay.StreamID{}
+	for _, breakoutRoom := range m.breakoutRooms {
+		breakoutRoom.reportedSpeaker = relay.StreamID{}
+	}
+}

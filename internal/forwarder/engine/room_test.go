@@ -1,0 +1,83 @@
+package engine
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+func (m *wireMeeting) moveToRoom(room uint32, clients ...*wireClient) {
+	m.rooms = maps.Collect(maps.All(m.rooms))
+	for _, client := range clients {
+		if m.rooms[uint32(client.index+1)] = room; room == 0 {
+			delete(m.rooms, uint32(client.index+1))
+		}
+	}
+	m.syncRoutes()
+}
+
+func TestSourceReachesOnlyItsRoom(t *testing.T) {
+	runForEachSourceKind(t, func(t *testing.T, m *wireMeeting, source *wireSource, addViewer func(int) *wireClient) {
+		partners, others := []*wireClient{addViewer(0), addViewer(1)}, []*wireClient{addViewer(0), addViewer(1), addViewer(0), addViewer(1)}
+		requireStartAt(t, source, 0, others...)
+		moveTime := m.now
+		m.moveToRoom(1, source.client, partners[0], partners[1])
+		m.moveToRoom(2, others[:2]...)
+		m.advanceTime(time.Second)
+		for _, partner := range partners {
+			require.NotEmpty(t, partner.listStampsSince(source, moveTime))
+		}
+		m.advanceTime(2 * time.Second)
+		returnTime := m.now
+		m.moveToRoom(0, m.clients...)
+		m.advanceTime(time.Second)
+		for _, other := range others {
+			require.NotEmpty(t, other.listStampsSince(source, returnTime))
+			require.Equal(t, other.listStampsSince(source, returnTime), other.listStampsSince(source, moveTime))
+		}
+	})
+}
+
+func TestVisitorGetsNothingSentBeforeItsEntry(t *testing.T) {
+	runForEachSourceKind(t, func(t *testing.T, m *wireMeeting, source *wireSource, addViewer func(int) *wireClient) {
+		m.moveToRoom(1, source.client, addViewer(1))
+		local, relayed := addViewer(0), addViewer(1)
+		source.needsKeyframe = true
+		m.advanceTime(500 * time.Millisecond)
+		m.moveToRoom(1, local, relayed)
+		requireStartAt(t, source, m.now, local, relayed)
+	})
+}
+
+func TestLoopWithOutdatedRoomsGetsNothingFromMovedPublisher(t *testing.T) {
+	runForEachSourceKind(t, func(t *testing.T, m *wireMeeting, source *wireSource, addViewer func(int) *wireClient) {
+		viewer := addViewer(1)
+		requireStartAt(t, source, 0, viewer)
+		m.outdatedLoop = m.loops[1]
+		moveTime := m.now
+		m.moveToRoom(1, source.client)
+		m.advanceTime(3 * time.Second)
+		require.Empty(t, viewer.listStampsSince(source, moveTime))
+	})
+}
+
+func TestEachRoomSelectsItsOwnSpeakers(t *testing.T) {
+	m := newWireMeeting(t, 1)
+	for range 5 {
+		m.addPublisher(signaling.SourceMicrophone, 1).audioLevel = 10
+	}
+	quiet, listener := m.addPublisher(signaling.SourceMicrophone, 1), m.addViewer(1, 0)
+	quiet.audioLevel = 40
+	m.moveToRoom(1, quiet.client, listener)
+	requireStartAt(t, quiet, 0, listener)
+	require.Len(t, listener.stampsBySource, 1)
+	require.Equal(t, quiet.id, quiet.client.getSession().viewing.room.speakers.Dominant)
+	m.advanceTime(demandHoldTime)
+	for _, stream := range m.loops[0].meetings[wireMeetingKey].streams {
+		require.Equal(t, stream.id.SourceID == quiet.id, len(stream.links) > 0, "only the audio of the listener's room is relayed")
+	}
+}
