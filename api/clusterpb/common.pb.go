@@ -602,11 +602,14 @@ func (x *LessonPolicy) GetOpenWithoutTeacher() bool {
 
 // Reserve is the wire form of budget.Reserve, which documents the fields.
 type Reserve struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BaseShare     float64                `protobuf:"fixed64,1,opt,name=base_share,json=baseShare,proto3" json:"base_share,omitempty"`
-	ExtraShare    float64                `protobuf:"fixed64,3,opt,name=extra_share,json=extraShare,proto3" json:"extra_share,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	BaseShare  float64                `protobuf:"fixed64,1,opt,name=base_share,json=baseShare,proto3" json:"base_share,omitempty"`
+	ExtraShare float64                `protobuf:"fixed64,3,opt,name=extra_share,json=extraShare,proto3" json:"extra_share,omitempty"`
+	// These order the reserves, because the epochs of different shards are not comparable.
+	LeaderEpoch    uint64 `protobuf:"varint,10,opt,name=leader_epoch,json=leaderEpoch,proto3" json:"leader_epoch,omitempty"`
+	SequenceNumber uint64 `protobuf:"varint,11,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Reserve) Reset() {
@@ -649,6 +652,20 @@ func (x *Reserve) GetBaseShare() float64 {
 func (x *Reserve) GetExtraShare() float64 {
 	if x != nil {
 		return x.ExtraShare
+	}
+	return 0
+}
+
+func (x *Reserve) GetLeaderEpoch() uint64 {
+	if x != nil {
+		return x.LeaderEpoch
+	}
+	return 0
+}
+
+func (x *Reserve) GetSequenceNumber() uint64 {
+	if x != nil {
+		return x.SequenceNumber
 	}
 	return 0
 }
@@ -1212,12 +1229,15 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\x0fteacher_absence\x18\a \x01(\tR\x0eteacherAbsence\x12\x1d\n" +
 	"\n" +
 	"banned_ids\x18\b \x03(\tR\tbannedIds\x120\n" +
-	"\x14open_without_teacher\x18\t \x01(\bR\x12openWithoutTeacher\"I\n" +
+	"\x14open_without_teacher\x18\t \x01(\bR\x12openWithoutTeacher\"\x95\x01\n" +
 	"\aReserve\x12\x1d\n" +
 	"\n" +
 	"base_share\x18\x01 \x01(\x01R\tbaseShare\x12\x1f\n" +
 	"\vextra_share\x18\x03 \x01(\x01R\n" +
-	"extraShare\"\xc6\x01\n" +
+	"extraShare\x12!\n" +
+	"\fleader_epoch\x18\n" +
+	" \x01(\x04R\vleaderEpoch\x12'\n" +
+	"\x0fsequence_number\x18\v \x01(\x04R\x0esequenceNumber\"\xc6\x01\n" +
 	"\x11AssignedForwarder\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.galemeet.cluster.v1.NodeR\x04node\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12#\n" +

@@ -725,9 +725,11 @@ type AssignmentUpdate struct {
 	// All live gateways, sent first and after each change.
 	Gateways []*Node `protobuf:"bytes,3,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// The forwarders whose control port every gateway tests now. Each message has the complete list.
-	ProbeTargets  []*Node `protobuf:"bytes,10,rep,name=probe_targets,json=probeTargets,proto3" json:"probe_targets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProbeTargets []*Node `protobuf:"bytes,10,rep,name=probe_targets,json=probeTargets,proto3" json:"probe_targets,omitempty"`
+	// Whether the leader can write to each shard from number 1 on. Each message has the complete list.
+	ShardAvailability []bool `protobuf:"varint,30,rep,packed,name=shard_availability,json=shardAvailability,proto3" json:"shard_availability,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AssignmentUpdate) Reset() {
@@ -784,6 +786,13 @@ func (x *AssignmentUpdate) GetGateways() []*Node {
 func (x *AssignmentUpdate) GetProbeTargets() []*Node {
 	if x != nil {
 		return x.ProbeTargets
+	}
+	return nil
+}
+
+func (x *AssignmentUpdate) GetShardAvailability() []bool {
+	if x != nil {
+		return x.ShardAvailability
 	}
 	return nil
 }
@@ -1791,6 +1800,8 @@ type ClusterStatus struct {
 	Events []*ClusterEvent `protobuf:"bytes,21,rep,name=events,proto3" json:"events,omitempty"`
 	// The version of the leader's binary.
 	LeaderVersion string `protobuf:"bytes,22,opt,name=leader_version,json=leaderVersion,proto3" json:"leader_version,omitempty"`
+	// Empty while the global group has all meetings.
+	Shards        []*ShardStatus `protobuf:"bytes,30,rep,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1895,6 +1906,83 @@ func (x *ClusterStatus) GetLeaderVersion() string {
 	return ""
 }
 
+func (x *ClusterStatus) GetShards() []*ShardStatus {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+type ShardStatus struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// "available", "unavailable" or "adding".
+	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// Both are zero if the shard has been unavailable since the leader's election.
+	MeetingCount  uint32 `protobuf:"varint,3,opt,name=meeting_count,json=meetingCount,proto3" json:"meeting_count,omitempty"`
+	MemberCount   uint32 `protobuf:"varint,4,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardStatus) Reset() {
+	*x = ShardStatus{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardStatus) ProtoMessage() {}
+
+func (x *ShardStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
+func (*ShardStatus) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ShardStatus) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *ShardStatus) GetMeetingCount() uint32 {
+	if x != nil {
+		return x.MeetingCount
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
 // ClusterEvent is something that an operator should know of.
 type ClusterEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1917,7 +2005,7 @@ type ClusterEvent struct {
 
 func (x *ClusterEvent) Reset() {
 	*x = ClusterEvent{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2017,7 @@ func (x *ClusterEvent) String() string {
 func (*ClusterEvent) ProtoMessage() {}
 
 func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2030,7 @@ func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterEvent.ProtoReflect.Descriptor instead.
 func (*ClusterEvent) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{29}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ClusterEvent) GetSequenceNumber() uint32 {
@@ -2020,7 +2108,7 @@ type ZoneStatus struct {
 
 func (x *ZoneStatus) Reset() {
 	*x = ZoneStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2120,7 @@ func (x *ZoneStatus) String() string {
 func (*ZoneStatus) ProtoMessage() {}
 
 func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2133,7 @@ func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneStatus.ProtoReflect.Descriptor instead.
 func (*ZoneStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{30}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ZoneStatus) GetName() string {
@@ -2120,7 +2208,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2220,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2233,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{31}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2230,7 +2318,7 @@ type MeetingStatus struct {
 
 func (x *MeetingStatus) Reset() {
 	*x = MeetingStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[32]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2330,7 @@ func (x *MeetingStatus) String() string {
 func (*MeetingStatus) ProtoMessage() {}
 
 func (x *MeetingStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[32]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2343,7 @@ func (x *MeetingStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeetingStatus.ProtoReflect.Descriptor instead.
 func (*MeetingStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{32}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MeetingStatus) GetAssignment() *Assignment {
@@ -2291,7 +2379,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[33]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2391,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[33]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2404,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{33}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NodeRecord) GetNode() *Node {
@@ -2344,7 +2432,7 @@ type OverflowRecord struct {
 
 func (x *OverflowRecord) Reset() {
 	*x = OverflowRecord{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[34]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2444,7 @@ func (x *OverflowRecord) String() string {
 func (*OverflowRecord) ProtoMessage() {}
 
 func (x *OverflowRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[34]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2457,7 @@ func (x *OverflowRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverflowRecord.ProtoReflect.Descriptor instead.
 func (*OverflowRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{34}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *OverflowRecord) GetState() string {
@@ -2440,13 +2528,14 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x14\n" +
 	"\x12EndMeetingResponse\"J\n" +
 	"\x17WatchAssignmentsRequest\x12/\n" +
-	"\x13gateway_incarnation\x18\x01 \x01(\x04R\x12gatewayIncarnation\"\xe8\x01\n" +
+	"\x13gateway_incarnation\x18\x01 \x01(\x04R\x12gatewayIncarnation\"\x97\x02\n" +
 	"\x10AssignmentUpdate\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\bR\bsnapshot\x12A\n" +
 	"\vassignments\x18\x02 \x03(\v2\x1f.galemeet.cluster.v1.AssignmentR\vassignments\x125\n" +
 	"\bgateways\x18\x03 \x03(\v2\x19.galemeet.cluster.v1.NodeR\bgateways\x12>\n" +
 	"\rprobe_targets\x18\n" +
-	" \x03(\v2\x19.galemeet.cluster.v1.NodeR\fprobeTargets\";\n" +
+	" \x03(\v2\x19.galemeet.cluster.v1.NodeR\fprobeTargets\x12-\n" +
+	"\x12shard_availability\x18\x1e \x03(\bR\x11shardAvailability\";\n" +
 	"\x17DrainIncarnationRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\x1a\n" +
 	"\x18DrainIncarnationResponse\"N\n" +
@@ -2511,7 +2600,7 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x14ListMeetingsResponse\x12>\n" +
 	"\bmeetings\x18\x01 \x03(\v2\".galemeet.cluster.v1.MeetingStatusR\bmeetings\"=\n" +
 	"\x10GetStatusRequest\x12)\n" +
-	"\x10include_meetings\x18\x01 \x01(\bR\x0fincludeMeetings\"\xc1\x03\n" +
+	"\x10include_meetings\x18\x01 \x01(\bR\x0fincludeMeetings\"\xfb\x03\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12!\n" +
 	"\fleader_epoch\x18\x02 \x01(\x04R\vleaderEpoch\x12#\n" +
@@ -2523,7 +2612,13 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\n" +
 	"join_count\x18\x14 \x01(\x04R\tjoinCount\x129\n" +
 	"\x06events\x18\x15 \x03(\v2!.galemeet.cluster.v1.ClusterEventR\x06events\x12%\n" +
-	"\x0eleader_version\x18\x16 \x01(\tR\rleaderVersion\"\x84\x02\n" +
+	"\x0eleader_version\x18\x16 \x01(\tR\rleaderVersion\x128\n" +
+	"\x06shards\x18\x1e \x03(\v2 .galemeet.cluster.v1.ShardStatusR\x06shards\"\x83\x01\n" +
+	"\vShardStatus\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\x12#\n" +
+	"\rmeeting_count\x18\x03 \x01(\rR\fmeetingCount\x12!\n" +
+	"\fmember_count\x18\x04 \x01(\rR\vmemberCount\"\x84\x02\n" +
 	"\fClusterEvent\x12'\n" +
 	"\x0fsequence_number\x18\x01 \x01(\rR\x0esequenceNumber\x12 \n" +
 	"\funix_time_ms\x18\x02 \x01(\x03R\n" +
@@ -2605,7 +2700,7 @@ func file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP() []byte {
 }
 
 var file_galemeet_cluster_v1_global_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_galemeet_cluster_v1_global_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_galemeet_cluster_v1_global_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_galemeet_cluster_v1_global_controller_proto_goTypes = []any{
 	(ScheduleState)(0),               // 0: galemeet.cluster.v1.ScheduleState
 	(*RegisterNodeRequest)(nil),      // 1: galemeet.cluster.v1.RegisterNodeRequest
@@ -2637,84 +2732,86 @@ var file_galemeet_cluster_v1_global_controller_proto_goTypes = []any{
 	(*ListMeetingsResponse)(nil),     // 27: galemeet.cluster.v1.ListMeetingsResponse
 	(*GetStatusRequest)(nil),         // 28: galemeet.cluster.v1.GetStatusRequest
 	(*ClusterStatus)(nil),            // 29: galemeet.cluster.v1.ClusterStatus
-	(*ClusterEvent)(nil),             // 30: galemeet.cluster.v1.ClusterEvent
-	(*ZoneStatus)(nil),               // 31: galemeet.cluster.v1.ZoneStatus
-	(*NodeStatus)(nil),               // 32: galemeet.cluster.v1.NodeStatus
-	(*MeetingStatus)(nil),            // 33: galemeet.cluster.v1.MeetingStatus
-	(*NodeRecord)(nil),               // 34: galemeet.cluster.v1.NodeRecord
-	(*OverflowRecord)(nil),           // 35: galemeet.cluster.v1.OverflowRecord
-	(*Node)(nil),                     // 36: galemeet.cluster.v1.Node
-	(AdmissionClass)(0),              // 37: galemeet.cluster.v1.AdmissionClass
-	(*Assignment)(nil),               // 38: galemeet.cluster.v1.Assignment
-	(*Refusal)(nil),                  // 39: galemeet.cluster.v1.Refusal
-	(*ForwarderLoad)(nil),            // 40: galemeet.cluster.v1.ForwarderLoad
-	(*LessonPolicy)(nil),             // 41: galemeet.cluster.v1.LessonPolicy
-	(*fieldmaskpb.FieldMask)(nil),    // 42: google.protobuf.FieldMask
+	(*ShardStatus)(nil),              // 30: galemeet.cluster.v1.ShardStatus
+	(*ClusterEvent)(nil),             // 31: galemeet.cluster.v1.ClusterEvent
+	(*ZoneStatus)(nil),               // 32: galemeet.cluster.v1.ZoneStatus
+	(*NodeStatus)(nil),               // 33: galemeet.cluster.v1.NodeStatus
+	(*MeetingStatus)(nil),            // 34: galemeet.cluster.v1.MeetingStatus
+	(*NodeRecord)(nil),               // 35: galemeet.cluster.v1.NodeRecord
+	(*OverflowRecord)(nil),           // 36: galemeet.cluster.v1.OverflowRecord
+	(*Node)(nil),                     // 37: galemeet.cluster.v1.Node
+	(AdmissionClass)(0),              // 38: galemeet.cluster.v1.AdmissionClass
+	(*Assignment)(nil),               // 39: galemeet.cluster.v1.Assignment
+	(*Refusal)(nil),                  // 40: galemeet.cluster.v1.Refusal
+	(*ForwarderLoad)(nil),            // 41: galemeet.cluster.v1.ForwarderLoad
+	(*LessonPolicy)(nil),             // 42: galemeet.cluster.v1.LessonPolicy
+	(*fieldmaskpb.FieldMask)(nil),    // 43: google.protobuf.FieldMask
 }
 var file_galemeet_cluster_v1_global_controller_proto_depIdxs = []int32{
-	36, // 0: galemeet.cluster.v1.RegisterNodeRequest.node:type_name -> galemeet.cluster.v1.Node
-	37, // 1: galemeet.cluster.v1.ExtendAssignmentRequest.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
-	38, // 2: galemeet.cluster.v1.AssignmentResponse.assignment:type_name -> galemeet.cluster.v1.Assignment
-	39, // 3: galemeet.cluster.v1.AssignmentResponse.refusal:type_name -> galemeet.cluster.v1.Refusal
-	38, // 4: galemeet.cluster.v1.AssignmentResponse.other_assignments:type_name -> galemeet.cluster.v1.Assignment
-	38, // 5: galemeet.cluster.v1.AssignmentUpdate.assignments:type_name -> galemeet.cluster.v1.Assignment
-	36, // 6: galemeet.cluster.v1.AssignmentUpdate.gateways:type_name -> galemeet.cluster.v1.Node
-	36, // 7: galemeet.cluster.v1.AssignmentUpdate.probe_targets:type_name -> galemeet.cluster.v1.Node
-	40, // 8: galemeet.cluster.v1.RequestReliefRequest.load:type_name -> galemeet.cluster.v1.ForwarderLoad
+	37, // 0: galemeet.cluster.v1.RegisterNodeRequest.node:type_name -> galemeet.cluster.v1.Node
+	38, // 1: galemeet.cluster.v1.ExtendAssignmentRequest.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
+	39, // 2: galemeet.cluster.v1.AssignmentResponse.assignment:type_name -> galemeet.cluster.v1.Assignment
+	40, // 3: galemeet.cluster.v1.AssignmentResponse.refusal:type_name -> galemeet.cluster.v1.Refusal
+	39, // 4: galemeet.cluster.v1.AssignmentResponse.other_assignments:type_name -> galemeet.cluster.v1.Assignment
+	39, // 5: galemeet.cluster.v1.AssignmentUpdate.assignments:type_name -> galemeet.cluster.v1.Assignment
+	37, // 6: galemeet.cluster.v1.AssignmentUpdate.gateways:type_name -> galemeet.cluster.v1.Node
+	37, // 7: galemeet.cluster.v1.AssignmentUpdate.probe_targets:type_name -> galemeet.cluster.v1.Node
+	41, // 8: galemeet.cluster.v1.RequestReliefRequest.load:type_name -> galemeet.cluster.v1.ForwarderLoad
 	15, // 9: galemeet.cluster.v1.SetDrainRequest.target:type_name -> galemeet.cluster.v1.DrainTarget
 	17, // 10: galemeet.cluster.v1.SetDrainRequest.ticket:type_name -> galemeet.cluster.v1.WriteTicket
-	41, // 11: galemeet.cluster.v1.Schedule.policy:type_name -> galemeet.cluster.v1.LessonPolicy
+	42, // 11: galemeet.cluster.v1.Schedule.policy:type_name -> galemeet.cluster.v1.LessonPolicy
 	0,  // 12: galemeet.cluster.v1.Schedule.state:type_name -> galemeet.cluster.v1.ScheduleState
 	20, // 13: galemeet.cluster.v1.SetScheduleRequest.schedule:type_name -> galemeet.cluster.v1.Schedule
-	42, // 14: galemeet.cluster.v1.SetScheduleRequest.update_mask:type_name -> google.protobuf.FieldMask
+	43, // 14: galemeet.cluster.v1.SetScheduleRequest.update_mask:type_name -> google.protobuf.FieldMask
 	20, // 15: galemeet.cluster.v1.SetScheduleRequest.schedules:type_name -> galemeet.cluster.v1.Schedule
 	17, // 16: galemeet.cluster.v1.SetScheduleRequest.ticket:type_name -> galemeet.cluster.v1.WriteTicket
 	20, // 17: galemeet.cluster.v1.SetScheduleResponse.schedules:type_name -> galemeet.cluster.v1.Schedule
 	20, // 18: galemeet.cluster.v1.ListSchedulesRequest.after:type_name -> galemeet.cluster.v1.Schedule
 	20, // 19: galemeet.cluster.v1.ListSchedulesResponse.schedules:type_name -> galemeet.cluster.v1.Schedule
-	33, // 20: galemeet.cluster.v1.ListMeetingsResponse.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
-	31, // 21: galemeet.cluster.v1.ClusterStatus.zones:type_name -> galemeet.cluster.v1.ZoneStatus
-	32, // 22: galemeet.cluster.v1.ClusterStatus.nodes:type_name -> galemeet.cluster.v1.NodeStatus
-	33, // 23: galemeet.cluster.v1.ClusterStatus.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
-	30, // 24: galemeet.cluster.v1.ClusterStatus.events:type_name -> galemeet.cluster.v1.ClusterEvent
-	36, // 25: galemeet.cluster.v1.NodeStatus.node:type_name -> galemeet.cluster.v1.Node
-	38, // 26: galemeet.cluster.v1.MeetingStatus.assignment:type_name -> galemeet.cluster.v1.Assignment
-	36, // 27: galemeet.cluster.v1.NodeRecord.node:type_name -> galemeet.cluster.v1.Node
-	1,  // 28: galemeet.cluster.v1.GlobalController.RegisterNode:input_type -> galemeet.cluster.v1.RegisterNodeRequest
-	3,  // 29: galemeet.cluster.v1.GlobalController.ResolveMeeting:input_type -> galemeet.cluster.v1.ResolveMeetingRequest
-	4,  // 30: galemeet.cluster.v1.GlobalController.ExtendAssignment:input_type -> galemeet.cluster.v1.ExtendAssignmentRequest
-	5,  // 31: galemeet.cluster.v1.GlobalController.ConfirmStopped:input_type -> galemeet.cluster.v1.ConfirmStoppedRequest
-	7,  // 32: galemeet.cluster.v1.GlobalController.EndMeeting:input_type -> galemeet.cluster.v1.EndMeetingRequest
-	9,  // 33: galemeet.cluster.v1.GlobalController.WatchAssignments:input_type -> galemeet.cluster.v1.WatchAssignmentsRequest
-	11, // 34: galemeet.cluster.v1.GlobalController.DrainIncarnation:input_type -> galemeet.cluster.v1.DrainIncarnationRequest
-	13, // 35: galemeet.cluster.v1.GlobalController.RequestRelief:input_type -> galemeet.cluster.v1.RequestReliefRequest
-	16, // 36: galemeet.cluster.v1.GlobalController.GetWriteTicket:input_type -> galemeet.cluster.v1.GetWriteTicketRequest
-	18, // 37: galemeet.cluster.v1.GlobalController.SetDrain:input_type -> galemeet.cluster.v1.SetDrainRequest
-	21, // 38: galemeet.cluster.v1.GlobalController.SetSchedule:input_type -> galemeet.cluster.v1.SetScheduleRequest
-	23, // 39: galemeet.cluster.v1.GlobalController.GetSchedule:input_type -> galemeet.cluster.v1.GetScheduleRequest
-	24, // 40: galemeet.cluster.v1.GlobalController.ListSchedules:input_type -> galemeet.cluster.v1.ListSchedulesRequest
-	26, // 41: galemeet.cluster.v1.GlobalController.ListMeetings:input_type -> galemeet.cluster.v1.ListMeetingsRequest
-	28, // 42: galemeet.cluster.v1.GlobalController.GetStatus:input_type -> galemeet.cluster.v1.GetStatusRequest
-	2,  // 43: galemeet.cluster.v1.GlobalController.RegisterNode:output_type -> galemeet.cluster.v1.RegisterNodeResponse
-	6,  // 44: galemeet.cluster.v1.GlobalController.ResolveMeeting:output_type -> galemeet.cluster.v1.AssignmentResponse
-	6,  // 45: galemeet.cluster.v1.GlobalController.ExtendAssignment:output_type -> galemeet.cluster.v1.AssignmentResponse
-	6,  // 46: galemeet.cluster.v1.GlobalController.ConfirmStopped:output_type -> galemeet.cluster.v1.AssignmentResponse
-	8,  // 47: galemeet.cluster.v1.GlobalController.EndMeeting:output_type -> galemeet.cluster.v1.EndMeetingResponse
-	10, // 48: galemeet.cluster.v1.GlobalController.WatchAssignments:output_type -> galemeet.cluster.v1.AssignmentUpdate
-	12, // 49: galemeet.cluster.v1.GlobalController.DrainIncarnation:output_type -> galemeet.cluster.v1.DrainIncarnationResponse
-	14, // 50: galemeet.cluster.v1.GlobalController.RequestRelief:output_type -> galemeet.cluster.v1.RequestReliefResponse
-	17, // 51: galemeet.cluster.v1.GlobalController.GetWriteTicket:output_type -> galemeet.cluster.v1.WriteTicket
-	19, // 52: galemeet.cluster.v1.GlobalController.SetDrain:output_type -> galemeet.cluster.v1.SetDrainResponse
-	22, // 53: galemeet.cluster.v1.GlobalController.SetSchedule:output_type -> galemeet.cluster.v1.SetScheduleResponse
-	20, // 54: galemeet.cluster.v1.GlobalController.GetSchedule:output_type -> galemeet.cluster.v1.Schedule
-	25, // 55: galemeet.cluster.v1.GlobalController.ListSchedules:output_type -> galemeet.cluster.v1.ListSchedulesResponse
-	27, // 56: galemeet.cluster.v1.GlobalController.ListMeetings:output_type -> galemeet.cluster.v1.ListMeetingsResponse
-	29, // 57: galemeet.cluster.v1.GlobalController.GetStatus:output_type -> galemeet.cluster.v1.ClusterStatus
-	43, // [43:58] is the sub-list for method output_type
-	28, // [28:43] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	34, // 20: galemeet.cluster.v1.ListMeetingsResponse.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
+	32, // 21: galemeet.cluster.v1.ClusterStatus.zones:type_name -> galemeet.cluster.v1.ZoneStatus
+	33, // 22: galemeet.cluster.v1.ClusterStatus.nodes:type_name -> galemeet.cluster.v1.NodeStatus
+	34, // 23: galemeet.cluster.v1.ClusterStatus.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
+	31, // 24: galemeet.cluster.v1.ClusterStatus.events:type_name -> galemeet.cluster.v1.ClusterEvent
+	30, // 25: galemeet.cluster.v1.ClusterStatus.shards:type_name -> galemeet.cluster.v1.ShardStatus
+	37, // 26: galemeet.cluster.v1.NodeStatus.node:type_name -> galemeet.cluster.v1.Node
+	39, // 27: galemeet.cluster.v1.MeetingStatus.assignment:type_name -> galemeet.cluster.v1.Assignment
+	37, // 28: galemeet.cluster.v1.NodeRecord.node:type_name -> galemeet.cluster.v1.Node
+	1,  // 29: galemeet.cluster.v1.GlobalController.RegisterNode:input_type -> galemeet.cluster.v1.RegisterNodeRequest
+	3,  // 30: galemeet.cluster.v1.GlobalController.ResolveMeeting:input_type -> galemeet.cluster.v1.ResolveMeetingRequest
+	4,  // 31: galemeet.cluster.v1.GlobalController.ExtendAssignment:input_type -> galemeet.cluster.v1.ExtendAssignmentRequest
+	5,  // 32: galemeet.cluster.v1.GlobalController.ConfirmStopped:input_type -> galemeet.cluster.v1.ConfirmStoppedRequest
+	7,  // 33: galemeet.cluster.v1.GlobalController.EndMeeting:input_type -> galemeet.cluster.v1.EndMeetingRequest
+	9,  // 34: galemeet.cluster.v1.GlobalController.WatchAssignments:input_type -> galemeet.cluster.v1.WatchAssignmentsRequest
+	11, // 35: galemeet.cluster.v1.GlobalController.DrainIncarnation:input_type -> galemeet.cluster.v1.DrainIncarnationRequest
+	13, // 36: galemeet.cluster.v1.GlobalController.RequestRelief:input_type -> galemeet.cluster.v1.RequestReliefRequest
+	16, // 37: galemeet.cluster.v1.GlobalController.GetWriteTicket:input_type -> galemeet.cluster.v1.GetWriteTicketRequest
+	18, // 38: galemeet.cluster.v1.GlobalController.SetDrain:input_type -> galemeet.cluster.v1.SetDrainRequest
+	21, // 39: galemeet.cluster.v1.GlobalController.SetSchedule:input_type -> galemeet.cluster.v1.SetScheduleRequest
+	23, // 40: galemeet.cluster.v1.GlobalController.GetSchedule:input_type -> galemeet.cluster.v1.GetScheduleRequest
+	24, // 41: galemeet.cluster.v1.GlobalController.ListSchedules:input_type -> galemeet.cluster.v1.ListSchedulesRequest
+	26, // 42: galemeet.cluster.v1.GlobalController.ListMeetings:input_type -> galemeet.cluster.v1.ListMeetingsRequest
+	28, // 43: galemeet.cluster.v1.GlobalController.GetStatus:input_type -> galemeet.cluster.v1.GetStatusRequest
+	2,  // 44: galemeet.cluster.v1.GlobalController.RegisterNode:output_type -> galemeet.cluster.v1.RegisterNodeResponse
+	6,  // 45: galemeet.cluster.v1.GlobalController.ResolveMeeting:output_type -> galemeet.cluster.v1.AssignmentResponse
+	6,  // 46: galemeet.cluster.v1.GlobalController.ExtendAssignment:output_type -> galemeet.cluster.v1.AssignmentResponse
+	6,  // 47: galemeet.cluster.v1.GlobalController.ConfirmStopped:output_type -> galemeet.cluster.v1.AssignmentResponse
+	8,  // 48: galemeet.cluster.v1.GlobalController.EndMeeting:output_type -> galemeet.cluster.v1.EndMeetingResponse
+	10, // 49: galemeet.cluster.v1.GlobalController.WatchAssignments:output_type -> galemeet.cluster.v1.AssignmentUpdate
+	12, // 50: galemeet.cluster.v1.GlobalController.DrainIncarnation:output_type -> galemeet.cluster.v1.DrainIncarnationResponse
+	14, // 51: galemeet.cluster.v1.GlobalController.RequestRelief:output_type -> galemeet.cluster.v1.RequestReliefResponse
+	17, // 52: galemeet.cluster.v1.GlobalController.GetWriteTicket:output_type -> galemeet.cluster.v1.WriteTicket
+	19, // 53: galemeet.cluster.v1.GlobalController.SetDrain:output_type -> galemeet.cluster.v1.SetDrainResponse
+	22, // 54: galemeet.cluster.v1.GlobalController.SetSchedule:output_type -> galemeet.cluster.v1.SetScheduleResponse
+	20, // 55: galemeet.cluster.v1.GlobalController.GetSchedule:output_type -> galemeet.cluster.v1.Schedule
+	25, // 56: galemeet.cluster.v1.GlobalController.ListSchedules:output_type -> galemeet.cluster.v1.ListSchedulesResponse
+	27, // 57: galemeet.cluster.v1.GlobalController.ListMeetings:output_type -> galemeet.cluster.v1.ListMeetingsResponse
+	29, // 58: galemeet.cluster.v1.GlobalController.GetStatus:output_type -> galemeet.cluster.v1.ClusterStatus
+	44, // [44:59] is the sub-list for method output_type
+	29, // [29:44] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_global_controller_proto_init() }
@@ -2733,7 +2830,7 @@ func file_galemeet_cluster_v1_global_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_global_controller_proto_rawDesc), len(file_galemeet_cluster_v1_global_controller_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

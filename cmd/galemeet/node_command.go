@@ -113,7 +113,7 @@ func completeIdentity(identity node.Identity, cluster *config.Cluster) (node.Ide
 	var address string
 	switch identity.Role {
 	case pki.RoleGlobalController:
-		if controller := cluster.FindGlobalController(identity.Name); controller != nil {
+		if controller, _ := cluster.FindStoreMember(identity.Name); controller != nil {
 			identity.Zone, address = controller.Zone, controller.Address
 		}
 	case pki.RoleZoneController:

@@ -54,6 +54,12 @@ func writeStatusTables(output io.Writer, clusterStatus *clusterpb.ClusterStatus,
 	for _, zone := range clusterStatus.Zones {
 		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", zone.Name, zone.State, zone.ForwarderCount, formatLoad(zone.CapacityKbps, zone.PresentKbps, zone.ReservedKbps))
 	}
+	if len(clusterStatus.Shards) > 0 {
+		fmt.Fprintln(table, "\nSHARD\tSTATE\tMEETINGS\tMEMBERS")
+		for _, shard := range clusterStatus.Shards {
+			fmt.Fprintf(table, "%d\t%s\t%d\t%d\n", shard.Number, shard.State, shard.MeetingCount, shard.MemberCount)
+		}
+	}
 	if includeNodes {
 		fmt.Fprintln(table, "\nNODE\tZONE\tSTATE\tMEETINGS\tMEMBERS\tCAPACITY MBIT/S\tPRESENT\tRESERVED\tVERSION")
 		for _, entry := range clusterStatus.Nodes {

@@ -13,7 +13,7 @@ import (
 // http.ProxyFromEnvironment. That reads the variable once, so the process must not have sent a request yet.
 func exemptStorePeersFromProxy(cluster *config.Cluster) error {
 	exemptions := cmp.Or(os.Getenv("NO_PROXY"), os.Getenv("no_proxy"))
-	for _, controller := range cluster.GlobalControllers {
+	for _, controller := range cluster.ListStoreMembers() {
 		exemptions += "," + controller.StorePeerAddress
 	}
 	exemptions = strings.TrimPrefix(exemptions, ",")

@@ -81,10 +81,9 @@ type Options struct {
 
 // Budget is the state of one forwarder. It is not safe for concurrent use.
 type Budget struct {
-	options      Options
-	committed    Cost
-	reserve      Reserve
-	reserveEpoch uint64
+	options   Options
+	committed Cost
+	reserve   Reserve
 	// idle is the part of committed that is reserved for cameras that are off, and for their tiles.
 	idle Cost
 	// joinCostFactor is the cost factor of base costs at the latest join, when the Reserve was last known to be free.
@@ -99,12 +98,8 @@ func New(options Options) *Budget {
 	return &Budget{options: options, joinCostFactor: options.CostFactor, processor: newProcessor(options)}
 }
 
-// SetReserve applies the reserve of an assignment, unless one with the same or a later epoch has set it.
-func (b *Budget) SetReserve(epoch uint64, reserve Reserve) {
-	if epoch > b.reserveEpoch {
-		b.reserve, b.reserveEpoch = reserve, epoch
-	}
-}
+// SetReserve applies the reserve of an assignment.
+func (b *Budget) SetReserve(reserve Reserve) { b.reserve = reserve }
 
 // Admit adds cost if the invariants of kind hold with it. Otherwise the error names the exceeded limit.
 func (b *Budget) Admit(kind Kind, cost Cost) error {

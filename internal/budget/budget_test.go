@@ -57,8 +57,7 @@ func TestOnlyRunningMeetingsGrowIntoTheReserve(t *testing.T) {
 	b := newTestBudget(8, 100*stripCost.Full.Kbps)
 	require.Equal(t, 90, fillBudget(b, KindNewMeeting, stripCost))
 	require.Equal(t, 5, fillBudget(b, KindRunningMeeting, stripCost))
-	b.SetReserve(7, Reserve{ExtraShare: 0.25})
-	b.SetReserve(6, Reserve{})
+	b.SetReserve(Reserve{ExtraShare: 0.25})
 	require.ErrorContains(t, b.Admit(KindNewMeeting, stripCost), "full-quality egress")
 	require.Equal(t, 95*5/4-95, fillBudget(b, KindRunningMeeting, stripCost))
 	require.NoError(t, b.Admit(KindRunningMeeting, Cost{}.Subtract(stripCost)), "a smaller layout always fits")
@@ -66,7 +65,7 @@ func TestOnlyRunningMeetingsGrowIntoTheReserve(t *testing.T) {
 
 func TestJoinsAfterAFailureLeaveSlackForRehoming(t *testing.T) {
 	b := newTestBudget(8, 0)
-	b.SetReserve(1, Reserve{ExtraShare: 1})
+	b.SetReserve(Reserve{ExtraShare: 1})
 	joinCount := fillBudget(b, KindRunningMeeting, galleryCost)
 	require.InDelta(t, joinCount/9, fillBudget(b, KindRehoming, galleryCost), 1)
 }
@@ -86,7 +85,7 @@ func TestBaseCostOfAnyForwarderFitsOnTheOthers(t *testing.T) {
 		}
 		failed, displacedCount := rapid.SampledFrom(budgets).Draw(t, "failed"), 0
 		for _, b := range budgets {
-			b.SetReserve(1, Reserve{BaseShare: ComputeBaseReserve(len(budgets), largestKbps, totalKbps)})
+			b.SetReserve(Reserve{BaseShare: ComputeBaseReserve(len(budgets), largestKbps, totalKbps)})
 			count := fillBudget(b, KindRunningMeeting, cost)
 			require.LessOrEqual(t, b.ConvertToKbps(b.GetCommitted()), b.GetCapacityKbps()*95/100+1)
 			if b == failed {
@@ -103,7 +102,7 @@ func TestBaseCostOfAnyForwarderFitsOnTheOthers(t *testing.T) {
 func TestReserveSurvivesACPUThatSlowsAfterTheJoins(t *testing.T) {
 	for costFactor, isKept := range map[float64]bool{1: true, 1.3: true, 2: false} {
 		b := newTestBudget(4, 0)
-		b.SetReserve(1, Reserve{BaseShare: 1.0 / 3})
+		b.SetReserve(Reserve{BaseShare: 1.0 / 3})
 		joinCount := fillBudget(b, KindRunningMeeting, galleryCost)
 		runLoops(b, time.Minute, 0.4, costFactor, false)
 		require.NoError(t, b.Admit(KindRunningMeeting, Cost{}), "an unchanged layout")

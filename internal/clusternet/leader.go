@@ -27,6 +27,9 @@ var ErrNotLeader = status.Error(codes.Unavailable, "this global controller is no
 // ErrRestoreHold is the answer of a leader that may not serve assignments yet.
 var ErrRestoreHold = status.Error(codes.Unavailable, "the store was restored, and the earlier generation's leases have not expired yet")
 
+// ErrShardUnavailable is the answer of a leader that cannot use a shard that the request needs.
+var ErrShardUnavailable = status.Error(codes.Unavailable, "a shard of the store is unavailable")
+
 // LeaderConnection is a grpc.ClientConnInterface that follows the global leader.
 //
 // A unary call tries each replica at most once, for at most leaderTimeout, and fails with
@@ -62,7 +65,7 @@ func (c *LeaderConnection) Invoke(ctx context.Context, method string, request, r
 		err = c.replicas[index].Invoke(attemptContext, method, request, response, options...)
 		cancel()
 		c.recordAnswer(err)
-		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded || errors.Is(err, ErrRestoreHold) {
+		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded || errors.Is(err, ErrRestoreHold) || errors.Is(err, ErrShardUnavailable) {
 			if err == nil {
 				c.leaderIndex.Store(index)
 			}

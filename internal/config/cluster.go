@@ -21,6 +21,8 @@ type Cluster struct {
 	SecretsDirectory  string             `yaml:"secrets_directory"`
 	GlobalControllers []GlobalController `yaml:"global_controllers"`
 	Zones             []Zone             `yaml:"zones"`
+	// Shards store the meetings, once galemeet shard add has added them.
+	Shards []Shard `yaml:"shards,omitempty"`
 
 	Forwarder Forwarder `yaml:"forwarder,omitempty"`
 	Gateway   Gateway   `yaml:"gateway,omitempty"`

@@ -24,7 +24,8 @@ func ValidateName(name string) error {
 func (c *Cluster) Validate() error {
 	check := topologyCheck{keyByValue: map[string]string{}}
 	check.checkZones(c)
-	check.checkGlobalControllers(c)
+	check.checkStoreMembers(c, "global_controllers", c.GlobalControllers)
+	check.checkShards(c)
 	return errors.Join(append(check.errs,
 		c.Forwarder.validate(), c.Gateway.validate(), c.History.validate(), c.Lease.validate(), c.Placement.Validate())...)
 }
@@ -70,12 +71,12 @@ func (t *topologyCheck) checkZones(c *Cluster) {
 	}
 }
 
-func (t *topologyCheck) checkGlobalControllers(c *Cluster) {
-	if count := len(c.GlobalControllers); count != 3 && count != 5 {
-		t.addError("global_controllers has %d entries; expected 3 or 5", count)
+func (t *topologyCheck) checkStoreMembers(c *Cluster, listKey string, members []GlobalController) {
+	if count := len(members); count != 3 && count != 5 {
+		t.addError("%s has %d entries; expected 3 or 5", listKey, count)
 	}
-	for index, controller := range c.GlobalControllers {
-		key := fmt.Sprintf("global_controllers[%d]", index)
+	for index, controller := range members {
+		key := fmt.Sprintf("%s[%d]", listKey, index)
 		t.checkName(key+".name", "node", controller.Name)
 		if zone := c.FindZone(controller.Zone); zone == nil || zone.Role != ZoneRoleHome {
 			t.addError("%s.zone is %q, which is not a home zone", key, controller.Zone)

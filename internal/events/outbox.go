@@ -6,10 +6,13 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"strconv"
+	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/galewood-learning/galemeet/internal/sharding"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -30,11 +33,20 @@ const (
 	pageRecordCount = 500
 )
 
-// Outbox holds the events of one store until the database has them. It is safe for concurrent use.
-type Outbox struct{ client *store.Client }
+// Outbox holds the events of one etcd group until the database has them. It is safe for concurrent use.
+type Outbox struct {
+	// global is the client of the global group, which has the outbox ID, the attached database and the clocks.
+	client, global *store.Client
+	shardNumber    int
+}
 
-// NewOutbox returns the outbox in the store of client.
-func NewOutbox(client *store.Client) *Outbox { return &Outbox{client} }
+// NewOutbox returns the outbox of the global group, which client reaches.
+func NewOutbox(client *store.Client) *Outbox { return &Outbox{client, client, sharding.GlobalGroup} }
+
+// SelectShard returns the outbox of a shard that the store's client knows.
+func (o *Outbox) SelectShard(shardNumber int) *Outbox {
+	return &Outbox{o.global.GetShards().GetClient(shardNumber), o.global, shardNumber}
+}
 
 // commitTransaction retries until ctx ends, so the operations must be idempotent.
 func (o *Outbox) commitTransaction(ctx context.Context, guards []clientv3.Cmp, operations []clientv3.Op) (response *clientv3.TxnResponse, err error) {
@@ -83,6 +95,10 @@ var ErrOtherDatabase = errors.New("the cluster's history is in another database 
 
 // ReadID returns the ID of the outbox. The first call attaches the database with databaseID, and any other then gets ErrOtherDatabase.
 func (o *Outbox) ReadID(ctx context.Context, databaseID string) (string, error) {
+	if o.shardNumber != sharding.GlobalGroup {
+		globalID, err := NewOutbox(o.global).ReadID(ctx, databaseID)
+		return globalID + "/" + strconv.Itoa(o.shardNumber), err
+	}
 	attachedID, err := o.readOrCreateValue(ctx, databaseIDKey, databaseID)
 	if err != nil {
 		return "", err
@@ -91,6 +107,12 @@ func (o *Outbox) ReadID(ctx context.Context, databaseID string) (string, error) 
 		return "", ErrOtherDatabase
 	}
 	return o.readOrCreateValue(ctx, outboxIDKey, rand.Text())
+}
+
+// GetStoreID returns the part of outboxID that all groups of one store share.
+func GetStoreID(outboxID string) string {
+	storeID, _, _ := strings.Cut(outboxID, "/")
+	return storeID
 }
 
 // AttachDatabase replaces the attached database.
@@ -123,7 +145,7 @@ func (o *Outbox) guardGeneration(ctx context.Context) (uint64, []clientv3.Cmp, e
 
 // ReadReportedTime is store.Client.ReadReportedTime.
 func (o *Outbox) ReadReportedTime(ctx context.Context) (time.Time, error) {
-	return o.client.ReadReportedTime(ctx)
+	return o.global.ReadReportedTime(ctx)
 }
 
 // ReadPage returns the first records after afterKey, which is empty for the first page. It returns none at the end.
@@ -187,7 +209,12 @@ func (o *Outbox) DeleteRecords(ctx context.Context, databaseID string, records [
 	if err != nil {
 		return err
 	}
-	guards := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(deletedKey), "=", revision), clientv3.Compare(clientv3.Value(databaseIDKey), "=", databaseID)}
+	guards := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(deletedKey), "=", revision)}
+	if o.shardNumber == sharding.GlobalGroup {
+		guards = append(guards, clientv3.Compare(clientv3.Value(databaseIDKey), "=", databaseID))
+	} else if _, err := o.ReadID(ctx, databaseID); err != nil {
+		return err
+	}
 	// If a guard fails, the records stay for a later pass.
 	_, err = o.commitTransaction(ctx, guards, append(operations, clientv3.OpPut(deletedKey, string(value))))
 	return err

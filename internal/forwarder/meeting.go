@@ -71,8 +71,10 @@ func (r *registry) syncMeeting(meetingID string, sender epochs, sync *clusterpb.
 	}
 	m := r.ensureMeeting(meetingID, sender)
 	m.events.Store(queue)
-	reserve := sync.GetAssignment().GetReserve()
-	r.budget.SetReserve(sender.assignment, budget.Reserve{BaseShare: reserve.GetBaseShare(), ExtraShare: reserve.GetExtraShare()})
+	if reserve := sync.GetAssignment().GetReserve(); !r.reserve.IsNewerThan(reserve) {
+		r.reserve = reserve
+		r.budget.SetReserve(budget.Reserve{BaseShare: reserve.GetBaseShare(), ExtraShare: reserve.GetExtraShare()})
+	}
 	if m.isFallback && !isFallback {
 		// These members would be a majority until the rest of the meeting arrives.
 		m.connections.unconnectedMembers = nil

@@ -29,6 +29,8 @@ type registryConfig struct {
 	tcpPort         uint16
 	// budget is guarded by the registry's mutex.
 	budget *budget.Budget
+	// reserve is the newest one of any assignment.
+	reserve *clusterpb.Reserve
 	// readCoreCount returns budget.Sample.CoreCount.
 	readCoreCount func() float64
 }

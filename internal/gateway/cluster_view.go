@@ -11,6 +11,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
 	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/membership"
+	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 const (
@@ -30,6 +31,7 @@ type clusterView struct {
 	membership *membership.Membership
 	forwarders *forwarderlink.Pool
 	refusals   *refusalPeriod
+	shards     *store.Shards
 
 	mutex sync.Mutex
 	// lastContactTime is that of the leader's last message. availableSince starts the

@@ -119,8 +119,8 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	defer committer.Close()
 
 	endpoint := &signalEndpoint{hub: socket.NewHub(clientListener.gate.IsCongested), metrics: counters, refusals: refusals, slots: &connectionSlots{limits: limits}}
-	g := newGateway(environment, options, keyring, endpoint, rosterstore.New(storeClient, committer))
-	g.store = storeClient
+	g := newGateway(environment, options, keyring, endpoint, rosterstore.New(committer))
+	g.store, g.cluster.shards = storeClient, storeClient.GetShards()
 	environment.SetReadinessCheck(g.checkStoreIsolation)
 	stopHistoryWorkers, err := startHistoryWorkers(environment, storeClient)
 	if err != nil {

@@ -174,3 +174,5 @@ func (f *virtualForwarder) Send(command *clusterpb.Command) {
 		f.handler.HandleForwarderEvent(f.incarnation, event)
 	}
 }
+
+func (*virtualGateway) readStoredOwners(context.Context, string) []*clusterpb.Node { return nil }

@@ -7,6 +7,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 	"github.com/galewood-learning/galemeet/internal/lesson"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 )
 
 // registry has the meetings that this gateway owns. It is safe for concurrent use.
@@ -19,9 +20,9 @@ type registry struct {
 	// meetings is indexed by assignment key. byMeetingID has the same values, in slices that are never modified.
 	meetings    map[string]*meeting.Meeting
 	byMeetingID map[string][]*meeting.Meeting
-	// maxRemovedEpoch is the highest owner epoch that was removed from meetings. A delayed
+	// maxRemovedEpochs has each partition's highest owner epoch that was removed from meetings. A delayed
 	// assignment up to it may name a meeting that has run here, whatever its IsCreation says.
-	maxRemovedEpoch uint64
+	maxRemovedEpochs [sharding.PartitionCount]uint64
 }
 
 func newRegistry(services *meeting.Services) *registry {
@@ -76,7 +77,7 @@ func (r *registry) applyAssignment(assignment *clusterpb.Assignment) *meeting.Me
 	if r.incarnation == 0 || assignment.Owner.GetIncarnation() != r.incarnation {
 		return nil
 	}
-	owned = meeting.Start(r.services, assignment, assignment.IsCreation && assignment.OwnerEpoch > r.maxRemovedEpoch, r.removeMeeting)
+	owned = meeting.Start(r.services, assignment, assignment.IsCreation && assignment.OwnerEpoch > r.maxRemovedEpochs[sharding.ComputePartition(assignment.MeetingId)], r.removeMeeting)
 	r.meetings[assignment.MeetingId] = owned
 	meetingID, _ := lesson.ParseKey(assignment.MeetingId)
 	r.byMeetingID[meetingID] = append(slices.Clip(r.byMeetingID[meetingID]), owned)
@@ -115,5 +116,6 @@ func (r *registry) deleteMeeting(owned *meeting.Meeting) {
 	if len(r.byMeetingID[meetingID]) == 0 {
 		delete(r.byMeetingID, meetingID)
 	}
-	r.maxRemovedEpoch = max(r.maxRemovedEpoch, owned.GetOwnerEpoch())
+	partition := sharding.ComputePartition(owned.GetID())
+	r.maxRemovedEpochs[partition] = max(r.maxRemovedEpochs[partition], owned.GetOwnerEpoch())
 }

@@ -51,6 +51,7 @@ type router struct {
 type leaseHolder interface {
 	holdsLease() bool
 	getIncarnation() uint64
+	readStoredOwners(ctx context.Context, meetingID string) []*clusterpb.Node
 }
 
 // proxyPool is implemented by proxy.Pool.
@@ -128,6 +129,9 @@ func (r *router) attemptAttach(ctx context.Context, connection meeting.Connectio
 		return attachLocally(owned, connection, join)
 	}
 	if knownOwner == nil || !isFirst {
+		if upstream, err := r.attachToStoredOwner(ctx, connection, join); upstream != nil || err != nil {
+			return upstream, err
+		}
 		response, err := r.resolveJoin(ctx, join)
 		if err == nil {
 			return r.attachResolved(ctx, connection, join, response)

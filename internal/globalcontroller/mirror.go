@@ -2,27 +2,37 @@ package globalcontroller
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/failover"
+	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
 	"github.com/galewood-learning/galemeet/internal/placement"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
-// mirror is every replica's copy of the control records and member counts. It lets
+// mirror is every replica's copy of one group's control records and member counts. It lets
 // a new leader start without reading the store, and tells it which meetings are growing.
 type mirror struct {
-	logger *slog.Logger
+	logger      *slog.Logger
+	shardNumber int
 	// loaded is closed after the first snapshot of the control records.
 	loaded chan struct{}
 
 	mutex sync.Mutex
+	// shardCount is the group's own. Keys of meetings that it gives to another shard await their deletion.
+	shardCount int
 	// entries omits the schedules.
 	entries   map[string]store.Entry
 	schedules scheduleMirror
@@ -38,17 +48,52 @@ type mirror struct {
 	handleMemberCount func(meetingID string, memberCount int)
 }
 
-func newMirror(logger *slog.Logger) *mirror {
+func newMirror(logger *slog.Logger, shardNumber int) *mirror {
 	return &mirror{
+		shardNumber: shardNumber, shardCount: shardNumber,
 		logger: logger, loaded: make(chan struct{}), schedules: newScheduleMirror(), entries: map[string]store.Entry{}, fenceTimes: map[string]time.Duration{}, updated: make(chan struct{}),
 	}
+}
+
+// followGroup keeps the mirror current until ctx ends.
+func (m *mirror) followGroup(ctx context.Context, client *store.Client) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return client.Follow(ctx, store.ControlPrefix, m.applyControlUpdate) })
+	tasks.Go(func() error { return client.Follow(ctx, store.MemberCountPrefix, m.applyMemberCountUpdate) })
+	return tasks.Wait()
+}
+
+func (m *mirror) hasKey(key string) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.entries[key].Version != 0
+}
+
+func (m *mirror) isMoved(lessonKey string) bool {
+	return sharding.SelectShard(lessonKey, m.shardCount) != m.shardNumber
+}
+
+// decodeState is the function decodeState without the moved meetings, and with the schedules. The caller holds the mutex.
+func (m *mirror) decodeState(entries map[string]store.Entry) (core.State, map[uint64]string, error) {
+	state, nodeKeys, err := decodeState(entries)
+	if err == nil {
+		state.Schedules, err = m.schedules.cloneIndex()
+	}
+	if err != nil {
+		return state, nil, fmt.Errorf("%w: %w", errUnreadableRecords, err)
+	}
+	state.ShardCount = m.shardCount
+	state.Assignments = slices.DeleteFunc(state.Assignments, func(assignment *clusterpb.Assignment) bool { return m.isMoved(assignment.MeetingId) })
+	return state, nodeKeys, nil
 }
 
 func (m *mirror) applyControlUpdate(update store.Update) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	hasMovedSchedules := false
 	if update.IsSnapshot {
 		clear(m.entries)
+		m.shardCount = m.shardNumber
 		m.schedules = newScheduleMirror()
 	}
 	for _, entry := range update.Entries {
@@ -68,6 +113,13 @@ func (m *mirror) applyControlUpdate(update store.Update) error {
 	}
 	if update.IsSnapshot {
 		maps.DeleteFunc(m.fenceTimes, func(key string, _ time.Duration) bool { _, isStored := m.entries[key]; return !isStored })
+	}
+	for m.entries[store.GetShardKey(m.shardCount+1)].Version != 0 {
+		m.shardCount++
+		hasMovedSchedules = true
+	}
+	if hasMovedSchedules {
+		m.schedules.deleteMeetings(m.isMoved)
 	}
 	if m.version == 0 && update.Version != 0 {
 		close(m.loaded)
@@ -121,7 +173,7 @@ func (m *mirror) applyMemberCountUpdate(update store.Update) error {
 		}
 		attendance.SetMemberCount(now, int(memberCount))
 		m.attendance[meetingID] = attendance
-		if m.handleMemberCount != nil {
+		if m.handleMemberCount != nil && !m.isMoved(meetingID) {
 			m.handleMemberCount(meetingID, int(memberCount))
 		}
 	}

@@ -26,7 +26,7 @@ func TestOwnerChangeFencesCommitsBeforeNewOwnerLoadsRoster(t *testing.T) {
 		require.NoError(t, err)
 		return result.Version
 	}
-	rosters, ownerEpoch := rosterstore.New(client, gatewayCommitter), setOwner("first", true)
+	rosters, ownerEpoch := rosterstore.New(gatewayCommitter), setOwner("first", true)
 	commit, statuses := &roster.Commit{Head: &roster.Head{}}, make(chan roster.CommitStatus, 1)
 	attemptCommit := func() roster.CommitStatus {
 		rosters.Commit("math", ownerEpoch, commit, func(status roster.CommitStatus, version uint64) {

@@ -9,7 +9,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -20,26 +22,46 @@ func (t *term) reportRosterHeads(ctx context.Context, request *clusterpb.SetSche
 	if len(keys) == 0 {
 		return nil
 	}
+	keysByShard := map[int][]string{}
+	for _, key := range keys {
+		shardNumber := sharding.SelectShard(key, len(t.shardRecords))
+		keysByShard[shardNumber] = append(keysByShard[shardNumber], key)
+	}
+	heads := map[string]*clusterpb.RosterHeadRecord{}
+	for shardNumber, shardKeys := range keysByShard {
+		if err := t.readRosterHeads(ctx, shardNumber, shardKeys, heads); err != nil {
+			return err
+		}
+	}
+	_, err := callTerm(ctx, t, func(_ time.Duration, leader *core.Leader, reply func(*struct{}, error)) {
+		leader.SetRosterHeads(heads, func() { reply(nil, nil) })
+	})
+	return err
+}
+
+// readRosterHeads adds the head of each of keys to heads.
+func (t *term) readRosterHeads(ctx context.Context, shardNumber int, keys []string, heads map[string]*clusterpb.RosterHeadRecord) error {
 	reads := make([]clientv3.Op, len(keys))
 	for index, key := range keys {
 		reads[index] = clientv3.OpGet(store.GetRosterPrefix(key) + store.RosterHeadSuffix)
 	}
-	response, err := (*registry)(t).commit(ctx, reads...)
-	if err != nil {
+	var response *clientv3.TxnResponse
+	err := t.replica.shards.GetClient(shardNumber).Attempt(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
+		response, err = member.Txn(ctx).Then(reads...).Commit()
+		return err
+	})
+	if err != nil && shardNumber == sharding.GlobalGroup {
 		return errNotLeader
+	} else if err != nil {
+		return clusternet.ErrShardUnavailable
 	}
-	heads := map[string]*clusterpb.RosterHeadRecord{}
 	for index, key := range keys {
-		var head clusterpb.RosterHeadRecord
+		heads[key] = &clusterpb.RosterHeadRecord{}
 		for _, pair := range response.Responses[index].GetResponseRange().Kvs {
-			if err := store.DecodeRecord(pair.Value, &head); err != nil {
+			if err := store.DecodeRecord(pair.Value, heads[key]); err != nil {
 				return status.Errorf(codes.Internal, "store key %q: %v", pair.Key, err)
 			}
 		}
-		heads[key] = &head
 	}
-	_, err = callTerm(ctx, t, func(_ time.Duration, leader *core.Leader, reply func(*struct{}, error)) {
-		leader.SetRosterHeads(heads, func() { reply(nil, nil) })
-	})
-	return err
+	return nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/provision"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/diskprobe"
 	"github.com/galewood-learning/galemeet/internal/store/recovery"
@@ -48,8 +49,11 @@ type replica struct {
 	environment *node.Environment
 	member      *store.Member
 	mirror      *mirror
-	provisioner provision.Provisioner
-	metrics     *metrics
+	shards      *store.Shards
+	// shardMirrors starts with shard 1.
+	shardMirrors [sharding.MaxShardCount]*mirror
+	provisioner  provision.Provisioner
+	metrics      *metrics
 	// term is nil unless this replica leads.
 	term atomic.Pointer[term]
 	// writeProbeErr is nil unless the last write of probeStoreWrites failed.
@@ -60,11 +64,11 @@ type replica struct {
 
 // Run serves until ctx is canceled, then hands over leadership and returns nil.
 func Run(ctx context.Context, environment *node.Environment, options Options) error {
-	settings := environment.Config.FindGlobalController(environment.Name)
+	settings, shardNumber := environment.Config.FindStoreMember(environment.Name)
 	if settings == nil {
 		return fmt.Errorf("the cluster file has no global controller with the name %q", environment.Name)
 	}
-	if options.Provisioner == nil {
+	if options.Provisioner == nil && shardNumber == sharding.GlobalGroup {
 		provisioner := provision.CommandProvisioner{Cluster: environment.Config}
 		if err := provisioner.CheckCommands(); err != nil {
 			return err
@@ -91,6 +95,11 @@ func (r *replica) run(ctx context.Context, address string, options Options) erro
 	if options.Bootstrap {
 		memberOptions.Mode = store.StartModeBootstrap
 	}
+	group, serve := r.environment, r.serveWithMember
+	_, shardNumber := r.environment.Config.FindStoreMember(r.environment.Name)
+	if shardNumber != sharding.GlobalGroup {
+		group, serve = r.environment.SelectShardGroup(shardNumber), r.serveShardMember
+	}
 	storeManager, err := recovery.New(r.environment, memberOptions)
 	if err != nil {
 		return err
@@ -98,7 +107,7 @@ func (r *replica) run(ctx context.Context, address string, options Options) erro
 	server := r.environment.Network.NewServer(pki.RoleGlobalController, pki.RoleGateway, pki.RoleForwarder, pki.RoleOperator)
 	clusterpb.RegisterGlobalControllerServer(server, r)
 	clusterpb.RegisterWitnessDirectoryServer(server, witnessDirectory{replica: r})
-	disk := &diskMonitor{environment: r.environment, prober: diskprobe.Prober{Directory: options.DataDirectory}}
+	disk := &diskMonitor{environment: group, prober: diskprobe.Prober{Directory: options.DataDirectory}}
 	clusterpb.RegisterStoreDiskServer(server, disk)
 	storeManager.Register(server)
 
@@ -113,19 +122,19 @@ func (r *replica) run(ctx context.Context, address string, options Options) erro
 		}
 		registerStoreMetrics(r.environment.Metrics, member)
 		tasks.Go(func() error { return disk.monitorDisk(ctx, member) })
-		return r.serveWithMember(ctx, member)
+		return serve(ctx, member)
 	})
 	return tasks.Wait()
 }
 
 // serveWithMember mirrors the store and leads when elected, until ctx ends or member stops.
 func (r *replica) serveWithMember(ctx context.Context, member *store.Member) error {
-	r.member, r.mirror = member, newMirror(r.environment.Logger)
+	r.member = member
+	r.createMirrors()
+	defer r.shards.Close()
 	r.environment.SetReadinessCheck(r.checkStore)
-	client := member.GetClient()
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return client.Follow(ctx, store.ControlPrefix, r.mirror.applyControlUpdate) })
-	tasks.Go(func() error { return client.Follow(ctx, store.MemberCountPrefix, r.mirror.applyMemberCountUpdate) })
+	tasks.Go(func() error { return r.followStore(ctx) })
 	tasks.Go(func() error { return r.exchangeClocks(ctx) })
 	tasks.Go(func() error { return r.probeStoreWrites(ctx) })
 	tasks.Go(func() error {
@@ -138,15 +147,17 @@ func (r *replica) serveWithMember(ctx context.Context, member *store.Member) err
 		r.environment.SetStatus(node.Status{Ready: true})
 		return r.leadWhenElected(ctx)
 	})
-	tasks.Go(func() error {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-member.Done():
-			return errors.New("the store member stopped")
-		}
-	})
+	tasks.Go(func() error { return r.waitForMemberStop(ctx) })
 	return tasks.Wait()
+}
+
+func (r *replica) waitForMemberStop(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-r.member.Done():
+		return errors.New("the store member stopped")
+	}
 }
 
 // checkStore returns an error while the store cannot commit a join.

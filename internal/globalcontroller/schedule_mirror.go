@@ -2,6 +2,7 @@ package globalcontroller
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"unique"
 
@@ -44,4 +45,12 @@ func (m *scheduleMirror) cloneIndex() (*timetable.Index, error) {
 		return nil, fmt.Errorf("store key %q: %w", key, err)
 	}
 	return m.index.Clone(), nil
+}
+
+func (m *scheduleMirror) deleteMeetings(isDeleted func(lessonKey string) bool) {
+	for _, schedule := range slices.AppendSeq(slices.Collect(m.index.ScanListed(nil)), m.index.ScanDeleted()) {
+		if isDeleted(schedule.MeetingId) {
+			m.index.Delete(schedule.MeetingId, schedule.LessonId)
+		}
+	}
 }

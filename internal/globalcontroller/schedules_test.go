@@ -14,6 +14,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/node/nodetest"
 	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -31,7 +32,7 @@ func TestScheduleSearchEndsWithItsRequestOrTerm(t *testing.T) {
 func TestTermStartDoesNotProcessEverySchedule(t *testing.T) {
 	const scheduleCount = 10_000
 	environment := nodetest.NewEnvironment(t, nodetest.NewCluster(t, 3, "north"), pki.RoleGlobalController, "global-0")
-	records := newMirror(environment.Logger)
+	records := newMirror(environment.Logger, sharding.GlobalGroup)
 	require.NoError(t, records.applyMemberCountUpdate(store.Update{IsSnapshot: true}))
 	update := store.Update{IsSnapshot: true}
 	for index := range scheduleCount {

@@ -83,6 +83,8 @@ func convertError(err error) error {
 		return nil
 	case errors.Is(err, core.ErrNotFound):
 		return status.Error(codes.NotFound, err.Error())
+	case errors.Is(err, core.ErrShardUnavailable):
+		return clusternet.ErrShardUnavailable
 	case errors.Is(err, core.ErrOverloaded):
 		return status.Error(codes.ResourceExhausted, err.Error())
 	case errors.Is(err, core.ErrStaleEpoch):
@@ -243,17 +245,20 @@ func (t *term) searchSchedules(ctx context.Context, request *clusterpb.ListSched
 	if err := ctx.Err(); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
-	var snapshot *timetable.Index
-	t.update(func(time.Duration) { snapshot = t.leader.SnapshotSchedules() })
-	if snapshot == nil {
-		return nil, errNotLeader
+	var snapshot timetable.ShardedIndex
+	err := errNotLeader
+	t.update(func(time.Duration) {
+		snapshot, err = t.leader.SnapshotSchedules(), convertError(t.leader.RequireLoaded(request.MeetingId))
+	})
+	if err != nil {
+		return nil, err
 	}
 	return slices.Collect(snapshot.ScanListed(request)), nil
 }
 
 func (r *replica) ListMeetings(ctx context.Context, request *clusterpb.ListMeetingsRequest) (*clusterpb.ListMeetingsResponse, error) {
 	return callLeader(ctx, r, apiRoles, func(_ time.Duration, leader *core.Leader, reply func(*clusterpb.ListMeetingsResponse, error)) {
-		reply(&clusterpb.ListMeetingsResponse{Meetings: leader.ListMeetings(request)}, nil)
+		reply(&clusterpb.ListMeetingsResponse{Meetings: leader.ListMeetings(request)}, leader.RequireLoaded(""))
 	})
 }
 
@@ -273,6 +278,9 @@ func (t *term) getStatus(includeMeetings bool) (response *clusterpb.ClusterStatu
 	t.update(func(time.Duration) {
 		response = t.leader.GetStatus(includeMeetings)
 		response.Leader, response.LeaderEpoch, response.LeaderVersion = t.replica.environment.Name, t.epoch, t.replica.environment.Version
+		if t.isAddingShard.Load() {
+			response.Shards[len(response.Shards)-1].State = core.ShardStateAdding
+		}
 		response.Events = slices.Clone(t.events)
 	})
 	return response

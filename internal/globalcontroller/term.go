@@ -18,6 +18,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/placement"
 	"github.com/galewood-learning/galemeet/internal/provision"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -44,8 +45,11 @@ type term struct {
 	epoch     uint64
 	guards    []clientv3.Cmp
 	committer *store.Committer
-	driver    *failover.Driver
-	tasks     sync.WaitGroup
+	// shardRecords has the entries of store.ShardPrefix. It does not change after start.
+	shardRecords  []store.Entry
+	isAddingShard atomic.Bool
+	driver        *failover.Driver
+	tasks         sync.WaitGroup
 	// restoreHold is nil once the term serves assignments. The mutex protects its fields.
 	restoreHold atomic.Pointer[restoreHold]
 	// scheduleSearchMutex serializes the searches by prefix. It is locked before mutex.
@@ -53,8 +57,8 @@ type term struct {
 
 	mutex  sync.Mutex
 	leader *core.Leader
-	// lastWriteVersion is the highest version at which a write passed guards, or zero.
-	lastWriteVersion uint64
+	// writers is indexed by shard number.
+	writers map[int]*shardWriter
 	// nodeKeys maps each registered incarnation to its store key.
 	nodeKeys map[uint64]string
 	// watchers holds the open assignment streams of each gateway incarnation.
@@ -67,11 +71,11 @@ type term struct {
 	actionCancelFuncs map[provision.Action]context.CancelFunc
 }
 
-// runTerm leads until ctx ends, the member loses leadership or a write fails, and returns the cause.
+// runTerm leads until ctx ends, the member loses leadership or a write to the global group fails, and returns the cause.
 func (r *replica) runTerm(ctx context.Context) error {
 	current := &term{replica: r, watchers: map[uint64]map[*watcher]struct{}{}, actionCancelFuncs: map[provision.Action]context.CancelFunc{}}
 	current.ctx, current.end = context.WithCancelCause(ctx)
-	current.committer = store.NewCommitter(r.member.GetClient(), store.CommitterOptions{GroupInterval: leaderGroupInterval, MaxQueueLength: leaderQueueLength})
+	current.committer = newLeaderCommitter(r.member.GetClient())
 	defer current.stop()
 	current.tasks.Go(func() {
 		if r.member.WaitForLeadership(current.ctx, false) == nil {
@@ -120,6 +124,7 @@ func (t *term) start() error {
 		return fmt.Errorf("write the leader key: %w", err)
 	}
 	t.epoch, t.guards = result.Version, store.GuardVersion(store.LeaderKey, result.Version)
+	t.writers = map[int]*shardWriter{sharding.GlobalGroup: {t.ctx, t.end, t.committer, t.guards, t.epoch}}
 	t.events.add(&clusterpb.ClusterEvent{Kind: eventLeaderElected, Subject: environment.Name})
 	t.driver = failover.NewDriver(environment, (*registry)(t), failover.Callbacks{
 		OnUnavailable: func(incarnations map[uint64]bool) {
@@ -144,36 +149,45 @@ func (t *term) start() error {
 	if err := t.replica.mirror.subscribe(t.ctx, t.epoch, t.restoreLeader); err != nil {
 		return err
 	}
+	if err := t.replica.shards.AddRecords(t.shardRecords); err != nil {
+		return err
+	}
+	t.startShards()
 	t.tasks.Go(func() { t.end(t.driver.Run(t.ctx)) })
 	return nil
 }
 
 // restoreLeader runs with the mirror's mutex held.
 func (t *term) restoreLeader(entries map[string]store.Entry, attendance map[string]placement.Attendance) (func(string, int), error) {
-	state, nodeKeys, err := decodeState(entries)
-	if err == nil {
-		state.Schedules, err = t.replica.mirror.schedules.cloneIndex()
-	}
+	state, nodeKeys, err := t.replica.mirror.decodeState(entries)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errUnreadableRecords, err)
+		return nil, err
 	}
-	state.Attendance, t.nodeKeys = attendance, nodeKeys
+	state.LeaderEpoch, state.Attendance, t.nodeKeys = t.epoch, attendance, nodeKeys
+	for index := range state.ShardCount {
+		t.shardRecords = append(t.shardRecords, entries[store.GetShardKey(index+1)])
+	}
+	t.isAddingShard.Store(entries[store.ShardAdditionKey].Version != 0)
 	_, isRestorePending := entries[store.RestoreHoldKey]
 	t.restoreHold.Store(newRestoreHold(clock.ReadBootTime(), t.replica.environment.Config.Lease, store.GetGeneration(t.epoch), state.Nodes, isRestorePending))
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	state.WallTime = time.Now()
 	t.leader = core.NewLeader(clock.ReadBootTime(), t.replica.environment.Config, random, state)
-	return func(meetingID string, memberCount int) {
-		t.update(func(now time.Duration) { t.leader.SetMemberCount(now, meetingID, memberCount) })
-	}, nil
+	return t.setMemberCount, nil
+}
+
+func (t *term) setMemberCount(meetingID string, memberCount int) {
+	t.update(func(now time.Duration) { t.leader.SetMemberCount(now, meetingID, memberCount) })
 }
 
 func (t *term) stop() {
 	t.end(context.Canceled)
-	t.replica.mirror.unsubscribe()
 	t.update(nil) // Waits for an update in progress, which may start a task.
 	t.committer.Close()
 	t.tasks.Wait()
+	for _, source := range append(t.replica.shardMirrors[:], t.replica.mirror) {
+		source.unsubscribe()
+	}
 }
 
 // update calls change with exclusive access to the core, then performs the effects.
@@ -201,30 +215,29 @@ func (t *term) update(change func(now time.Duration)) {
 }
 
 func (t *term) submitWrite(write core.Write) {
+	writer := t.writers[write.ShardNumber]
 	transaction, err := encodeChange(write.Change, t.nodeKeys)
 	if err == nil {
-		transaction.Guards, transaction.VerifiedVersion = t.guards, max(t.epoch, t.lastWriteVersion)
+		transaction.Guards, transaction.VerifiedVersion = writer.guards, writer.verifiedVersion
 		submittedAt := time.Now()
-		err = t.committer.Submit(transaction, func(result store.Result, err error) {
+		err = writer.committer.Submit(transaction, func(result store.Result, err error) {
 			t.replica.metrics.commitDuration.Observe(time.Since(submittedAt).Seconds())
-			t.completeWrite(write, result, err)
+			writer.checkResult(result, err)
+			t.completeWrite(writer, write, result)
 		})
 	}
 	if err != nil {
-		t.end(err)
+		writer.fail(err)
 	}
 }
 
-func (t *term) completeWrite(write core.Write, result store.Result, err error) {
-	if err == nil && !result.IsApplied {
-		err = errEpochReplaced
-	}
-	if err != nil {
-		t.end(err)
-		return
-	}
+func (t *term) completeWrite(writer *shardWriter, write core.Write, result store.Result) {
 	t.update(func(now time.Duration) {
-		t.lastWriteVersion = max(t.lastWriteVersion, result.Version)
+		// After a failure, later writes stay pending too, so that their repetition keeps the order.
+		if writer.ctx.Err() != nil {
+			return
+		}
+		writer.verifiedVersion = max(writer.verifiedVersion, result.Version)
 		switch change := write.Change.(type) {
 		case core.NodeDeletion:
 			delete(t.nodeKeys, change.Incarnation)

@@ -28,14 +28,9 @@ func startLeadingReplica(t *testing.T, members []*store.Member, logger *slog.Log
 	member := members[leaderIndex]
 	self := &replica{environment: nodetest.NewEnvironment(t, nodetest.NewCluster(t, 3, "north"), pki.RoleGlobalController, "global-0"), member: member}
 	self.environment.Logger = logger
-	self.metrics, self.mirror = newMetrics(self.environment.Metrics, self.term.Load), newMirror(self.environment.Logger)
-	followStore := func(ctx context.Context) error {
-		return member.GetClient().Follow(ctx, store.ControlPrefix, self.mirror.applyControlUpdate)
-	}
-	followCounts := func(ctx context.Context) error {
-		return member.GetClient().Follow(ctx, store.MemberCountPrefix, self.mirror.applyMemberCountUpdate)
-	}
-	for _, runTask := range []func(context.Context) error{followStore, followCounts, self.leadWhenElected} {
+	self.metrics = newMetrics(self.environment.Metrics, self.term.Load)
+	self.createMirrors()
+	for _, runTask := range []func(context.Context) error{self.followStore, self.leadWhenElected} {
 		nodetest.StartTask(t, func(ctx context.Context) error {
 			if err := runTask(ctx); ctx.Err() == nil {
 				return err

@@ -44,6 +44,16 @@ func (t *term) notifyWatchers(effects core.Effects) {
 	}
 }
 
+// repeatSnapshots follows the load of a shard, whose meetings the earlier snapshots lacked.
+func (t *term) repeatSnapshots() {
+	for incarnation, targets := range t.watchers {
+		for target := range targets {
+			target.pending.Snapshot, target.pending.Assignments = true, append(target.pending.Assignments, t.leader.ListOwnedAssignments(incarnation)...)
+			target.wake()
+		}
+	}
+}
+
 func (t *term) setProbeTargets(incarnations []uint64) {
 	t.update(func(time.Duration) { t.probeTargets = t.leader.ListRegistrations(incarnations) })
 }
@@ -71,7 +81,7 @@ func (t *term) streamAssignments(gatewayIncarnation uint64, stream grpc.ServerSt
 		var message *clusterpb.AssignmentUpdate
 		t.update(func(time.Duration) {
 			message, current.pending = current.pending, &clusterpb.AssignmentUpdate{}
-			message.ProbeTargets = t.probeTargets
+			message.ProbeTargets, message.ShardAvailability = t.probeTargets, t.leader.ListShardAvailability()
 		})
 		if message == nil {
 			return errNotLeader

@@ -40,6 +40,8 @@ type Options struct {
 	// Directory receives the cluster file, secrets, store data and logs/NAME.log.
 	Directory string
 	Zones     []Zone
+	// ShardCount shards store the meetings from the start. The cluster file lists DeferredShardCount further ones, for AddShards.
+	ShardCount, DeferredShardCount int
 	// Configure, if set, adjusts the cluster file before it is written.
 	Configure func(*config.Cluster)
 	// WriteClusterFile, if set, replaces config.Cluster.Write, for a Binary that does not know every setting.
@@ -131,6 +133,18 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 		for _, process := range processes {
 			if err := process.WaitUntilReady(ctx); err != nil {
 				return nil, errors.Join(err, cluster.GetUnexpectedExits())
+			}
+		}
+	}
+	if options.ShardCount > 0 {
+		if err := cluster.AddShards(ctx, options.ShardCount); err != nil {
+			return nil, errors.Join(err, cluster.GetUnexpectedExits())
+		}
+		for _, member := range cluster.Select(func(process *Process) bool {
+			return process.ShardNumber > 0 && process.ShardNumber <= options.ShardCount
+		}) {
+			if err := member.WaitUntilReady(ctx); err != nil {
+				return nil, err
 			}
 		}
 	}

@@ -21,6 +21,9 @@ import (
 
 // Process is one node of a local cluster, across its restarts. Its exported fields are constant.
 type Process struct {
+	// ShardNumber is positive for a member of a shard, which has the role of a global controller.
+	ShardNumber int
+
 	Role    pki.Role
 	Name    string
 	Zone    string

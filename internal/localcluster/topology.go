@@ -21,10 +21,10 @@ const (
 
 // planTopology fills Config and Processes. Global controllers are spread over the home zones.
 func (c *Cluster) planTopology() error {
-	zones := c.options.Zones
+	zones, shardCount := c.options.Zones, c.options.ShardCount+c.options.DeferredShardCount
 	var homeZoneIndexes []int
 	for index, zone := range zones {
-		if zone.ForwarderCount+zone.GatewayCount+config.ZoneControllerCount+globalControllerCount > maxZoneProcessCount {
+		if zone.ForwarderCount+zone.GatewayCount+config.ZoneControllerCount+globalControllerCount*(1+shardCount) > maxZoneProcessCount {
 			return fmt.Errorf("zone %s has more than %d processes", zone.Name, maxZoneProcessCount)
 		}
 		if !zone.Overflow {
@@ -38,7 +38,11 @@ func (c *Cluster) planTopology() error {
 	c.Config = config.NewCluster()
 	planner := topologyPlanner{Cluster: c, processCounts: make([]int, len(zones))}
 	for index := range globalControllerCount {
-		planner.addGlobalController(index, homeZoneIndexes[index%len(homeZoneIndexes)])
+		_, controller := planner.addStoreMember(fmt.Sprintf("global-%d", index+1), homeZoneIndexes[index%len(homeZoneIndexes)])
+		c.Config.GlobalControllers = append(c.Config.GlobalControllers, controller)
+	}
+	for index := range shardCount {
+		planner.addShard(index+1, homeZoneIndexes)
 	}
 	for zoneIndex := range zones {
 		planner.addZoneControllers(zoneIndex)
@@ -117,17 +121,17 @@ func (p *topologyPlanner) addProcess(role pki.Role, name string, zoneIndex int) 
 	return process
 }
 
-func (p *topologyPlanner) addGlobalController(index, zoneIndex int) {
-	process := p.addProcess(pki.RoleGlobalController, fmt.Sprintf("global-%d", index+1), zoneIndex)
+func (p *topologyPlanner) addStoreMember(name string, zoneIndex int) (*Process, config.GlobalController) {
+	process := p.addProcess(pki.RoleGlobalController, name, zoneIndex)
 	process.DataDirectory = filepath.Join(p.getDataDirectory(), process.Name)
 	process.arguments = append(process.arguments, "--data-directory", process.DataDirectory)
-	p.Config.GlobalControllers = append(p.Config.GlobalControllers, config.GlobalController{
+	return process, config.GlobalController{
 		Name:               process.Name,
 		Zone:               process.Zone,
 		Address:            p.addresses.allocatePort(process.Address),
 		StoreClientAddress: p.addresses.allocatePort(process.Address),
 		StorePeerAddress:   p.addresses.allocatePort(process.Address),
-	})
+	}
 }
 
 func (p *topologyPlanner) addZoneControllers(zoneIndex int) {

@@ -52,6 +52,8 @@ type Status struct {
 	Ready bool `json:"ready"`
 	// Leader is set on the global controller that leads.
 	Leader bool `json:"leader,omitempty"`
+	// ShardLeader is set on the member that leads its shard.
+	ShardLeader bool `json:"shard_leader,omitempty"`
 	// PublicURL is a gateway's base URL.
 	PublicURL string `json:"public_url,omitempty"`
 }
@@ -84,6 +86,12 @@ func NewEnvironment(identity Identity, cluster *config.Cluster, emulation *clust
 		Logger:       logger.With("node", identity.Name),
 		Metrics:      prometheus.NewRegistry(),
 	}, nil
+}
+
+// SelectShardGroup returns the environment in which the members of shardNumber replace the global controllers.
+// It shares the connections of e, and must not be closed.
+func (e *Environment) SelectShardGroup(shardNumber int) *Environment {
+	return &Environment{Identity: e.Identity, Config: e.Config.SelectShardGroup(shardNumber), Secrets: e.Secrets, Network: e.Network, Logger: e.Logger.With("shard", shardNumber)}
 }
 
 // SetStatus publishes the node's status. A role calls it when it becomes ready, and on each change.

@@ -48,6 +48,7 @@ type ClientOptions struct {
 // changes the member after a failure. It is safe for concurrent use.
 type Client struct {
 	members      []*clientv3.Client
+	shards       *Shards
 	currentIndex atomic.Int32
 	// leader is nil until a probe has found one. The client of an embedded member makes no probes.
 	leader         atomic.Pointer[leaderRecord]
@@ -70,7 +71,7 @@ func NewClient(options ClientOptions) (*Client, error) {
 		}
 		members = append(members, member)
 	}
-	return newClient(members, options.RequestTimeout), nil
+	return newClient(members, options), nil
 }
 
 func newEtcdClientConfig(address string, options ClientOptions) clientv3.Config {
@@ -100,12 +101,11 @@ func newEtcdClientConfig(address string, options ClientOptions) clientv3.Config 
 	}
 }
 
-func newClient(members []*clientv3.Client, requestTimeout time.Duration) *Client {
-	if requestTimeout == 0 {
-		requestTimeout = DefaultRequestTimeout
-	}
+func newClient(members []*clientv3.Client, options ClientOptions) *Client {
+	requestTimeout := cmp.Or(options.RequestTimeout, DefaultRequestTimeout)
 	ctx, cancel := context.WithCancel(context.Background())
 	client := &Client{members: members, requestTimeout: requestTimeout, probeRequests: make(chan struct{}, 1), cancel: cancel}
+	client.shards = NewShards(client, options)
 	if members[0].ActiveConnection() != nil {
 		client.prober.Go(func() { client.trackLeader(ctx) })
 	}
@@ -116,7 +116,7 @@ func newClient(members []*clientv3.Client, requestTimeout time.Duration) *Client
 func (c *Client) Close() error {
 	c.cancel()
 	c.prober.Wait()
-	return closeMembers(c.members)
+	return errors.Join(closeMembers(c.members), c.shards.Close())
 }
 
 func closeMembers(members []*clientv3.Client) error {

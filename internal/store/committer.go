@@ -38,6 +38,9 @@ var (
 
 // Transaction is one atomic, guarded write.
 type Transaction struct {
+	// LessonKey, if not empty, sends the transaction to the shard of that meeting. The addition of a shard can
+	// reorder such transactions, so their caller waits for each result before it submits a dependent one.
+	LessonKey string
 	// ConflictKey names the data that the transaction guards and writes, such as a
 	// meeting ID. etcd evaluates all guards of a group before any of its writes, so
 	// transactions with equal conflict keys go into successive groups, in order.
@@ -80,6 +83,8 @@ type Result struct {
 	Version uint64
 	// Responses match Operations if IsApplied, else FailureOperations.
 	Responses []*etcdserverpb.ResponseOp
+	// Client reaches the group that has issued Version.
+	Client *Client
 }
 
 // CommitterOptions configures NewCommitter. Zero values select the defaults.
@@ -92,9 +97,9 @@ type CommitterOptions struct {
 	IsCongested func() bool
 }
 
-// Committer commits many independent transactions in one etcd transaction. It is
-// safe for concurrent use.
-type Committer struct {
+// shardCommitter is the part of a Committer that serves one etcd group.
+type shardCommitter struct {
+	router  *Committer
 	client  *Client
 	options CommitterOptions
 	wakeups chan struct{}
@@ -112,40 +117,31 @@ type Committer struct {
 type submission struct {
 	Transaction
 	handleResult func(Result, error)
+	// shardCount is the highest one for which the transaction is known to belong to this group.
+	shardCount int
 }
 
-// NewCommitter starts a committer. Close stops it.
-func NewCommitter(client *Client, options CommitterOptions) *Committer {
-	if options.GroupInterval == 0 {
-		options.GroupInterval = DefaultGroupInterval
-	}
-	if options.MaxQueueLength == 0 {
-		options.MaxQueueLength = DefaultMaxQueueLength
-	}
+func startShardCommitter(router *Committer, client *Client) *shardCommitter {
+	options := router.options
 	ctx, cancel := context.WithCancel(context.Background())
-	committer := &Committer{
-		client: client, options: options, wakeups: make(chan struct{}, 1), cancel: cancel, queue: commitqueue.New[*submission](options.MaxQueueLength, client.requestTimeout),
+	committer := &shardCommitter{
+		router: router, client: client, options: options, wakeups: make(chan struct{}, 1), cancel: cancel, queue: commitqueue.New[*submission](options.MaxQueueLength, client.requestTimeout),
 	}
 	committer.workers.Go(func() { committer.dispatchGroups(ctx) })
 	return committer
 }
 
-// Close fails all unfinished transactions and returns after their callbacks.
-func (c *Committer) Close() {
+func (c *shardCommitter) close() {
 	c.mutex.Lock()
 	queue := c.queue.TakeAll(clock.ReadBootTime())
 	c.isClosed = true
 	c.mutex.Unlock()
 	c.cancel()
 	c.workers.Wait()
-	failAll(queue, fmt.Errorf("%w: committer is closed", ErrNotSubmitted))
+	failAll(queue, errCommitterClosed)
 }
 
-// Submit queues transaction without blocking. If it returns nil, handleResult is
-// called exactly once, on another goroutine, and must not block. Every error,
-// returned or passed to handleResult, wraps ErrNotSubmitted or ErrOutcomeUnknown.
-// A transaction that waits longer than the client's request timeout, while others are sent, fails.
-func (c *Committer) Submit(transaction Transaction, handleResult func(Result, error)) error {
+func (c *shardCommitter) queueSubmission(transaction *submission) error {
 	count, size := transaction.countOperations(), transaction.estimateBytes()
 	if count > MaxTransactionOperationCount || size > maxTransactionBytes {
 		return fmt.Errorf("%w: %d operations of %d bytes exceed the limits of %d operations and %d bytes",
@@ -154,10 +150,10 @@ func (c *Committer) Submit(transaction Transaction, handleResult func(Result, er
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isClosed {
-		return fmt.Errorf("%w: committer is closed", ErrNotSubmitted)
+		return errCommitterClosed
 	}
 	if !c.queue.AddEntry(clock.ReadBootTime(), commitqueue.Entry[*submission]{
-		Value: &submission{transaction, handleResult}, ConflictKey: transaction.ConflictKey, Priority: transaction.Priority, OperationCount: count, ByteCount: size,
+		Value: transaction, ConflictKey: transaction.ConflictKey, Priority: transaction.Priority, OperationCount: count, ByteCount: size,
 	}) {
 		return errQueueFull
 	}
@@ -165,47 +161,14 @@ func (c *Committer) Submit(transaction Transaction, handleResult func(Result, er
 	return nil
 }
 
-// RaisePriority gives the queued transactions of conflictKey at least priority.
-func (c *Committer) RaisePriority(conflictKey string, priority commitqueue.Priority) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.queue.RaisePriority(conflictKey, priority)
-}
-
-// Commit submits transaction and waits for its result. If ctx ends first, the
-// error wraps ErrOutcomeUnknown.
-func (c *Committer) Commit(ctx context.Context, transaction Transaction) (Result, error) {
-	type outcome struct {
-		result Result
-		err    error
-	}
-	outcomes := make(chan outcome, 1)
-	if err := c.Submit(transaction, func(result Result, err error) { outcomes <- outcome{result, err} }); err != nil {
-		return Result{}, err
-	}
-	select {
-	case received := <-outcomes:
-		return received.result, received.err
-	case <-ctx.Done():
-		return Result{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, ctx.Err())
-	}
-}
-
-// GetQueueLength returns the number of transactions that wait for a group.
-func (c *Committer) GetQueueLength() int {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.queue.GetLength()
-}
-
-func (c *Committer) wakeDispatcher() {
+func (c *shardCommitter) wakeDispatcher() {
 	select {
 	case c.wakeups <- struct{}{}:
 	default:
 	}
 }
 
-func (c *Committer) dispatchGroups(ctx context.Context) {
+func (c *shardCommitter) dispatchGroups(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -231,12 +194,19 @@ func (c *Committer) dispatchGroups(ctx context.Context) {
 	}
 }
 
-func (c *Committer) commitGroup(ctx context.Context, group *commitqueue.Group[*submission]) {
+func (c *shardCommitter) commitGroup(ctx context.Context, group *commitqueue.Group[*submission]) {
 	results, err := c.sendGroup(ctx, group.Values)
-	if err != nil {
+	if errors.Is(err, errShardAdded) {
+		for _, refused := range group.Values {
+			if err := c.router.Submit(refused.Transaction, refused.handleResult); err != nil {
+				refused.handleResult(Result{}, err)
+			}
+		}
+	} else if err != nil {
 		failAll(group.Values, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err))
 	}
 	for index, result := range results {
+		result.Client = c.client
 		group.Values[index].handleResult(result, nil)
 	}
 	c.mutex.Lock()

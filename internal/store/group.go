@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -16,10 +18,11 @@ var barrierReads = []clientv3.Op{clientv3.OpGet(GenerationKey), clientv3.OpGet(B
 
 // sendGroup commits group at one revision. It first tries to replace guards by one comparison
 // of the barrier (journal/store-group-commit.md). A failed comparison writes nothing.
-func (c *Committer) sendGroup(ctx context.Context, group []*submission) ([]Result, error) {
+func (c *shardCommitter) sendGroup(ctx context.Context, group []*submission) ([]Result, error) {
 	barrierVersion := c.barrierVersion.Load()
+	shardCount := slices.MinFunc(group, func(a, b *submission) int { return a.shardCount - b.shardCount }).shardCount
 	if slices.ContainsFunc(group, func(member *submission) bool { return member.isVerifiedSince(barrierVersion) }) {
-		response, err := c.sendTransaction(ctx, GuardVersion(BarrierKey, barrierVersion), listOperations(group, barrierVersion), barrierReads)
+		response, err := c.sendTransaction(ctx, shardCount, GuardVersion(BarrierKey, barrierVersion), listOperations(group, barrierVersion), barrierReads)
 		if err != nil {
 			return nil, err
 		}
@@ -34,7 +37,7 @@ func (c *Committer) sendGroup(ctx context.Context, group []*submission) ([]Resul
 			return nil, err
 		}
 	}
-	response, err := c.sendTransaction(ctx, nil, append(listOperations(group, 0), barrierReads...), nil)
+	response, err := c.sendTransaction(ctx, shardCount, nil, append(listOperations(group, 0), barrierReads...), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -45,16 +48,25 @@ func (c *Committer) sendGroup(ctx context.Context, group []*submission) ([]Resul
 	return splitResponses(group, 0, NewVersion(generation, response.Header.Revision), response.Responses), nil
 }
 
-func (c *Committer) sendTransaction(ctx context.Context, guards []clientv3.Cmp, operations, failureOperations []clientv3.Op) (response *clientv3.TxnResponse, err error) {
+// errShardAdded means that a group wrote nothing, because it was routed by an outdated shard count.
+var errShardAdded = errors.New("a shard was added")
+
+func (c *shardCommitter) sendTransaction(ctx context.Context, shardCount int, guards []clientv3.Cmp, operations, failureOperations []clientv3.Op) (response *clientv3.TxnResponse, err error) {
+	guards, failureOperations = append(guards, GuardShardCount(shardCount)...), append(slices.Clip(failureOperations), shardRecordsRead)
 	err = c.client.Attempt(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
 		response, err = member.Txn(ctx).If(guards...).Then(operations...).Else(failureOperations...).Commit()
 		return err
 	})
+	if err == nil && !response.Succeeded {
+		if records := collectEntries(response.Responses[len(failureOperations)-1:]); len(records) > shardCount {
+			return nil, cmp.Or(c.router.shards.AddRecords(records), errShardAdded)
+		}
+	}
 	return response, err
 }
 
 // recordBarrier stores the barrier's version from the responses to barrierReads, and returns the generation.
-func (c *Committer) recordBarrier(responses []*etcdserverpb.ResponseOp) (uint64, error) {
+func (c *shardCommitter) recordBarrier(responses []*etcdserverpb.ResponseOp) (uint64, error) {
 	generation, err := parseGeneration(responses[0].GetResponseRange().Kvs)
 	if err != nil {
 		return 0, err

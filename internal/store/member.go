@@ -78,7 +78,7 @@ func LaunchMember(options MemberOptions) (*Member, error) {
 	guard.server.Store(etcd.Server)
 	ctx, cancel := context.WithCancel(context.Background())
 	member := &Member{etcd: etcd, dataDirectory: options.DataDirectory, logger: options.Logger, cancel: cancel}
-	member.client = newClient([]*clientv3.Client{v3client.New(etcd.Server)}, options.RequestTimeout)
+	member.client = newClient([]*clientv3.Client{v3client.New(etcd.Server)}, ClientOptions{RequestTimeout: options.RequestTimeout})
 	if err := errors.Join(enableStreamTimeout(etcd.Server), installSnapshotTransport(etcd.Server, options.BuildSnapshot)); err != nil {
 		member.Close()
 		return nil, fmt.Errorf("start store member %q: %w", options.Name, err)

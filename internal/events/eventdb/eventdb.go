@@ -2,6 +2,7 @@
 package eventdb
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/database"
 	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 // Tables is safe for concurrent use.
@@ -73,8 +75,24 @@ type Cursor struct {
 	Scan *Scan `json:"scan,omitempty"`
 	// ReconciledGeneration is the last generation whose rosters have corrected the open sessions.
 	ReconciledGeneration uint64 `json:"reconciled_generation"`
+	// SourceVersions has, by outbox ID, the records that must precede the first commit of the cursor.
+	SourceVersions map[string]uint64 `json:"-"`
 	// storedJSON is the stored form from which the cursor derives.
 	storedJSON string
+}
+
+// IsStored reports whether the database had the cursor when it was last read or written.
+func (c *Cursor) IsStored() bool { return c.storedJSON != "" }
+
+// checkSources returns ErrCursorChanged unless the database has the records of SourceVersions, or those of a later restore.
+func (c *Cursor) checkSources(ctx context.Context, querier database.Querier) error {
+	for outboxID, version := range c.SourceVersions {
+		source, err := readCursor(ctx, querier, outboxID)
+		if err != nil || !source.Inserted.Position.Contains(version) && source.ReconciledGeneration <= store.GetGeneration(version) {
+			return cmp.Or(err, ErrCursorChanged)
+		}
+	}
+	return nil
 }
 
 // Scan means that the database also has the records of Target whose keys are at most LastKey.
@@ -89,9 +107,13 @@ type Scan struct {
 var ErrCursorChanged = errors.New("the history database does not have the cursor that this process last saw")
 
 // ReadCursor returns an empty Cursor for an unknown outbox.
-func (t *Tables) ReadCursor(ctx context.Context, outboxID string) (cursor Cursor, err error) {
+func (t *Tables) ReadCursor(ctx context.Context, outboxID string) (Cursor, error) {
+	return readCursor(ctx, t.database, outboxID)
+}
+
+func readCursor(ctx context.Context, querier database.Querier, outboxID string) (cursor Cursor, err error) {
 	cursor.OutboxID = outboxID
-	cursor.storedJSON, err = readCursorJSON(ctx, t.database, outboxID)
+	cursor.storedJSON, err = readCursorJSON(ctx, querier, outboxID)
 	if cursor.storedJSON != "" {
 		err = json.Unmarshal([]byte(cursor.storedJSON), &cursor)
 	}
@@ -115,6 +137,11 @@ func (t *Tables) commitWithCursor(ctx context.Context, cursor *Cursor, run func(
 		}
 		if storedJSON != cursor.storedJSON {
 			return ErrCursorChanged
+		}
+		if !cursor.IsStored() {
+			if err := cursor.checkSources(ctx, transaction); err != nil {
+				return err
+			}
 		}
 		if _, err := transaction.ExecContext(ctx, "INSERT INTO outbox_cursors VALUES ($1, $2) ON CONFLICT (outbox_id) DO UPDATE SET cursor_json = excluded.cursor_json", cursor.OutboxID, string(encoded)); err != nil {
 			return err

@@ -25,8 +25,8 @@ type openSession struct {
 // ListCorrections returns the events that make the open sessions agree with members, the joins of all who
 // were present at version. The database must have the outbox's records up to version.
 //
-// The two differ after a migration, after a restore of the store and after a gap.
-func (t *Tables) ListCorrections(ctx context.Context, cursor *Cursor, members []events.StoredEvent, version uint64) ([]events.StoredEvent, error) {
+// The two differ after a migration, after a restore of the store and after a gap. Only the meetings that match isOfOutbox are compared.
+func (t *Tables) ListCorrections(ctx context.Context, cursor *Cursor, members []events.StoredEvent, version uint64, isOfOutbox func(rosterKey string) bool) ([]events.StoredEvent, error) {
 	openSessions, err := database.QueryRows(ctx, t.database, func(event *openSession) []any {
 		return []any{&event.RosterKey, &event.JoinUnixMs, &event.ParticipantID, &event.LessonID, &event.Name, &event.Role, &event.RosterVersion, &event.UnixMs, &event.outboxID}
 	}, "SELECT "+sessionKeyColumns+", name, role, roster_version, last_ms, outbox_id FROM open_sessions JOIN lessons USING (meeting_id, lesson_id)")
@@ -35,12 +35,14 @@ func (t *Tables) ListCorrections(ctx context.Context, cursor *Cursor, members []
 	}
 	missingMembers := map[sessionKey]events.StoredEvent{}
 	for _, member := range members {
-		missingMembers[getSessionKey(&member)] = member
+		if isOfOutbox(member.RosterKey) {
+			missingMembers[getSessionKey(&member)] = member
+		}
 	}
 	var corrections []events.StoredEvent
 	for _, session := range openSessions {
-		key, isOfReplacedStore := getSessionKey(&session.StoredEvent), session.outboxID != cursor.OutboxID
-		if _, isMember := missingMembers[key]; !isMember && (isOfReplacedStore || session.RosterVersion <= version) {
+		key, isOfReplacedStore := getSessionKey(&session.StoredEvent), events.GetStoreID(session.outboxID) != events.GetStoreID(cursor.OutboxID)
+		if _, isMember := missingMembers[key]; !isMember && isOfOutbox(session.RosterKey) && (isOfReplacedStore || session.RosterVersion <= version) {
 			// ReconciledGeneration is 0 after a gap or a migration, before which the webhook may have got the real leave.
 			corrections = append(corrections, buildUnknownEnd(session.StoredEvent, isOfReplacedStore || cursor.ReconciledGeneration != 0))
 		}

@@ -3,9 +3,13 @@ package ingest
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -18,24 +22,42 @@ const (
 var errBehind = errors.New("the history database does not have the newest events yet")
 
 // WaitUntilCurrent returns once the database has the events of every change that was acknowledged before the call.
-// It needs Run to be called in some process.
-func (i *Ingester) WaitUntilCurrent(ctx context.Context) error {
-	_, outboxID, err := i.tables.VerifyAttachment(ctx, i.outbox)
+// With meetingIDs, it waits only for the changes of those meetings. It needs Run to be called in some process.
+func (i *Ingester) WaitUntilCurrent(ctx context.Context, meetingIDs ...string) error {
+	shardCount, err := i.client.GetShards().ReadCount(ctx)
 	if err != nil {
 		return err
 	}
+	waits, ctx := errgroup.WithContext(ctx)
+	for shardNumber := range shardCount + 1 {
+		if len(meetingIDs) == 0 || slices.ContainsFunc(meetingIDs, func(id string) bool { return events.SelectShard(id, shardCount) == shardNumber }) {
+			waits.Go(func() error {
+				_, err := i.selectShard(shardNumber).waitForOutbox(ctx)
+				return err
+			})
+		}
+	}
+	return waits.Wait()
+}
+
+// waitForOutbox is WaitUntilCurrent for i.outbox alone.
+func (i *Ingester) waitForOutbox(ctx context.Context) (outboxID string, _ error) {
+	_, outboxID, err := i.tables.VerifyAttachment(ctx, i.outbox)
+	if err != nil {
+		return "", err
+	}
 	version, err := i.outbox.WriteBarrier(ctx)
 	if err != nil {
-		return err
+		return "", err
 	}
 	for interval := minPollInterval; clock.Sleep(ctx, interval); interval = min(interval+interval/4, maxPollInterval) {
 		cursor, err := i.tables.ReadCursor(ctx, outboxID)
 		if err != nil && ctx.Err() == nil {
-			return err
+			return "", err
 		}
 		if cursor.Inserted.Position.Contains(version) && cursor.ReconciledGeneration == store.GetGeneration(version) {
-			return nil
+			return outboxID, nil
 		}
 	}
-	return errBehind
+	return "", errBehind
 }

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -71,8 +73,11 @@ func formatTime(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Forma
 
 // reconcileSessions inserts all records, and then corrects the open sessions from the rosters.
 func (c *copier) reconcileSessions(ctx context.Context) error {
-	members, version, err := rosterstore.ListSessions(ctx, c.client)
-	if err == nil {
+	shards := c.client.GetShards()
+	members, version, err := rosterstore.ListSessions(ctx, shards.GetClient(c.shardNumber))
+	// The count is read afterwards, so it omits every meeting whose roster a move has deleted.
+	shardCount, countErr := shards.ReadGroupCount(ctx, c.shardNumber)
+	if err = cmp.Or(err, countErr); err == nil {
 		err = c.scanUntil(ctx, version)
 	}
 	if err != nil {
@@ -80,7 +85,9 @@ func (c *copier) reconcileSessions(ctx context.Context) error {
 	}
 	listContext, cancel := context.WithTimeout(ctx, reconciliationTimeout)
 	defer cancel()
-	corrections, err := c.tables.ListCorrections(listContext, &c.cursor, members, version)
+	corrections, err := c.tables.ListCorrections(listContext, &c.cursor, members, version, func(rosterKey string) bool {
+		return sharding.SelectShard(rosterKey, shardCount) == c.shardNumber
+	})
 	if err != nil {
 		return err
 	}

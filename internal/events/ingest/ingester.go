@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -31,19 +33,22 @@ const (
 	maxBatchEventCount = 20_000
 )
 
-// Ingester serves one outbox. Its methods are safe for concurrent use.
+// Ingester serves the outboxes of all groups. Its methods are safe for concurrent use.
 type Ingester struct {
+	// client reaches the global group.
 	client *store.Client
-	outbox *events.Outbox
-	tables *eventdb.Tables
-	logger *slog.Logger
+	// shardNumber is the group of outbox.
+	shardNumber int
+	outbox      *events.Outbox
+	tables      *eventdb.Tables
+	logger      *slog.Logger
 	// MaintenanceInterval separates the passes that delete records and expired rows. It may be changed before Run.
 	MaintenanceInterval time.Duration
 
 	insertedCount, failureCount, gapCount, droppedCount prometheus.Counter
 }
 
-// New returns the Ingester for the outbox in the store of client. metrics may be nil.
+// New returns the Ingester for the outboxes in the store of client. metrics may be nil.
 func New(client *store.Client, tables *eventdb.Tables, logger *slog.Logger, metrics prometheus.Registerer) *Ingester {
 	newCounter := func(name, help string) prometheus.Counter {
 		return promauto.With(metrics).NewCounter(prometheus.CounterOpts{Name: "galemeet_gateway_" + name, Help: help})
@@ -59,18 +64,31 @@ func New(client *store.Client, tables *eventdb.Tables, logger *slog.Logger, metr
 
 // Run works whenever this process is elected, until ctx ends. It resigns after a failure, which may be this process's alone.
 func (i *Ingester) Run(ctx context.Context) {
+	var worker sync.WaitGroup
+	defer worker.Wait()
+	worker.Go(func() { i.serveOutbox(ctx) })
+	i.reportFailure(ctx, i.client.GetShards().RunForEach(ctx, func(ctx context.Context, shardNumber int) error {
+		i.selectShard(shardNumber).serveOutbox(ctx)
+		return nil
+	}))
+}
+
+func (i *Ingester) serveOutbox(ctx context.Context) {
 	i.outbox.RunWhileElected(ctx, "ingest", func(ctx context.Context) { i.reportFailure(ctx, i.runTerm(ctx)) })
 }
 
 func (i *Ingester) reportFailure(ctx context.Context, err error) {
 	if err != nil && ctx.Err() == nil && !errors.Is(err, events.ErrRestored) {
 		i.failureCount.Inc()
-		i.logger.Warn("event maintenance failed", "error", err)
+		i.logger.Warn("event maintenance failed", "shard", i.shardNumber, "error", err)
 	}
 }
 
 func (i *Ingester) runTerm(ctx context.Context) error {
 	databaseID, cursor, err := i.readCursor(ctx)
+	if err == nil && i.shardNumber != sharding.GlobalGroup && !cursor.IsStored() {
+		err = i.waitForSources(ctx, &cursor)
+	}
 	if err != nil {
 		return err
 	}

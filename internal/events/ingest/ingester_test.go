@@ -54,7 +54,7 @@ func (f fixture) commitMember(participantID string) roster.Event {
 	join := &roster.Join{Member: signaling.Member{Index: r.ReserveIndex(), Role: signaling.RoleTeacher}}
 	require.Nil(f.t, r.Submit(0, &roster.Request{Origin: roster.Origin{ParticipantID: participantID, SessionID: "session"}, ID: 1, Join: join}))
 	commit := r.BeginCommit(time.Now())
-	rosterstore.New(f.client, committer).Commit(participantID, storetest.SetOwner(f.t, f.client, participantID, "owner"), commit, func(status roster.CommitStatus, _ uint64) { statuses <- status })
+	rosterstore.New(committer).Commit(participantID, storetest.SetOwner(f.t, f.client, participantID, "owner"), commit, func(status roster.CommitStatus, _ uint64) { statuses <- status })
 	require.Equal(f.t, roster.StatusApplied, <-statuses)
 	return commit.Events[0]
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 )
 
 const (
@@ -40,7 +41,9 @@ func (i *Ingester) runMaintenance(ctx context.Context, databaseID string) error 
 			return err
 		}
 		// A resignation would discard the watermarks, so a failing expiry would keep the outbox from draining.
-		i.reportFailure(ctx, i.deleteExpiredRows(ctx))
+		if i.shardNumber == sharding.GlobalGroup {
+			i.reportFailure(ctx, i.deleteExpiredRows(ctx))
+		}
 	}
 	return ctx.Err()
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
@@ -31,7 +29,7 @@ var errUnknownMeeting = &signaling.Error{Code: CodeNotFound, Message: "the meeti
 
 // ListAttendance returns the present and ended sessions that filter selects, in the order of eventdb.Tables.ListSessions.
 func (c *Client) ListAttendance(ctx context.Context, filter eventdb.Filter, request PageRequest) (page Page[Attendance], err error) {
-	err = c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
+	err = c.callMeetingHistory(ctx, filter.MeetingID, func(ctx context.Context, tables *eventdb.Tables) (err error) {
 		page, err = readHistoryPage(request, func(after *eventdb.SessionPosition, limit int) ([]eventdb.Session, error) {
 			return tables.ListSessions(ctx, filter, after, limit)
 		}, describeSession)
@@ -71,15 +69,12 @@ func (c *Client) ReadAttendance(ctx context.Context, meetingID string, lessonID 
 
 // requireRunning returns errUnknownMeeting unless the meeting, or one of its lessons, has an owner.
 func (c *Client) requireRunning(ctx context.Context, meetingID string) error {
-	var response *clientv3.TxnResponse
-	err := callStore(ctx, func(ctx context.Context) error {
-		return c.store.Retry(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
-			ownerKey := store.GetOwnerKey(meetingID)
-			response, err = member.Txn(ctx).Then(clientv3.OpGet(ownerKey), clientv3.OpGet(ownerKey+"/", clientv3.WithPrefix())).Commit()
-			return err
-		})
+	var owners []store.Entry
+	err := callStore(ctx, func(ctx context.Context) (err error) {
+		owners, err = c.store.GetShards().ReadMeeting(ctx, store.OwnerPrefix, meetingID)
+		return err
 	})
-	if err == nil && response.Responses[0].GetResponseRange().Count+response.Responses[1].GetResponseRange().Count == 0 {
+	if err == nil && len(owners) == 0 {
 		return errUnknownMeeting
 	}
 	return err
@@ -97,7 +92,7 @@ type AttendedLesson struct {
 
 // ListAttendedLessons returns the past and running lessons that filter selects, in order of their first join.
 func (c *Client) ListAttendedLessons(ctx context.Context, filter eventdb.Filter, request PageRequest) (page Page[AttendedLesson], err error) {
-	err = c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
+	err = c.callMeetingHistory(ctx, filter.MeetingID, func(ctx context.Context, tables *eventdb.Tables) (err error) {
 		page, err = readHistoryPage(request, func(after *eventdb.LessonPosition, limit int) ([]eventdb.Lesson, error) {
 			return tables.ListLessons(ctx, filter, after, limit)
 		}, describeAttendedLesson)

@@ -51,15 +51,20 @@ func (c *Client) callDatabase(ctx context.Context, call func(context.Context, *e
 
 // callHistory is callDatabase once the database has the events of every acknowledged change.
 func (c *Client) callHistory(ctx context.Context, call func(context.Context, *eventdb.Tables) error) error {
+	return c.callMeetingHistory(ctx, "", call)
+}
+
+// callMeetingHistory is callHistory for a call that reads only the events of meetingID, unless that is empty. It needs no other shard.
+func (c *Client) callMeetingHistory(ctx context.Context, meetingID string, call func(context.Context, *eventdb.Tables) error) error {
 	return c.callDatabase(ctx, func(ctx context.Context, tables *eventdb.Tables) error {
-		if err := c.waitForEvents(ctx, tables); err != nil {
+		if err := c.waitForEvents(ctx, tables, meetingID); err != nil {
 			return err
 		}
 		return call(ctx, tables)
 	})
 }
 
-func (c *Client) waitForEvents(ctx context.Context, tables *eventdb.Tables) error {
+func (c *Client) waitForEvents(ctx context.Context, tables *eventdb.Tables, meetingID string) error {
 	var worker sync.WaitGroup
 	defer worker.Wait()
 	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
@@ -68,6 +73,9 @@ func (c *Client) waitForEvents(ctx context.Context, tables *eventdb.Tables) erro
 	if c.environment.Role == pki.RoleOperator {
 		// A command also works while no gateway runs.
 		worker.Go(func() { ingester.Run(ctx) })
+	}
+	if meetingID != "" {
+		return ingester.WaitUntilCurrent(ctx, meetingID)
 	}
 	return ingester.WaitUntilCurrent(ctx)
 }

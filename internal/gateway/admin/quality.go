@@ -31,7 +31,7 @@ func (c *Client) ReadQuality(ctx context.Context, meetingID string, lessonID int
 	if err != nil {
 		return result, RejectInput(err)
 	}
-	err = c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) error {
+	err = c.callMeetingHistory(ctx, meetingID, func(ctx context.Context, tables *eventdb.Tables) error {
 		lessons, err := tables.ListLessons(ctx, eventdb.Filter{MeetingID: meetingID, LessonID: lessonID}, nil, 1)
 		if len(lessons) == 0 {
 			return cmp.Or[error](err, errUnknownMeeting)

@@ -42,7 +42,7 @@ func commitJoins(t *testing.T, client *Client, sessionIDs ...string) {
 		require.Nil(t, r.Submit(0, &roster.Request{Origin: roster.Origin{ParticipantID: "student", SessionID: sessionID}, ID: 1, Join: join}))
 	}
 	statuses := make(chan roster.CommitStatus, 1)
-	rosterstore.New(client.store, committer).Commit(
+	rosterstore.New(committer).Commit(
 		"math", storetest.SetOwner(t, client.store, "math", "owner"), r.BeginCommit(time.Now()), func(status roster.CommitStatus, _ uint64) { statuses <- status })
 	require.Equal(t, roster.StatusApplied, <-statuses)
 }

@@ -70,7 +70,7 @@ func TestSpreadLimitCountsBaseCostsAsTheForwarderDoes(t *testing.T) {
 	require.True(t, f.Flush(f.now).Extension.GetIsOptional())
 
 	forwarderBudget := budget.New(budget.Options{LoopCount: 1, CoreCount: 1, CostFactor: 1, EgressKbps: assemblyCapacityKbps, FailoverReserve: 0.1})
-	forwarderBudget.SetReserve(1, budget.Reserve{BaseShare: baseShare})
+	forwarderBudget.SetReserve(budget.Reserve{BaseShare: baseShare})
 	for range f.forwarders[0].transports {
 		forwarderBudget.ReplaceCost(budget.Cost{}, budget.ComputeViewerCost(galleryLayers))
 	}

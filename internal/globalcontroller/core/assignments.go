@@ -46,7 +46,7 @@ type meeting struct {
 	deferredCalls []func(now time.Duration)
 }
 
-func (l *Leader) restoreMeeting(assignment *clusterpb.Assignment, attendance placement.Attendance) {
+func (l *Leader) restoreMeeting(assignment *clusterpb.Assignment, attendance placement.Attendance) *meeting {
 	restored := &meeting{
 		id: assignment.MeetingId, originZone: assignment.OriginZone, isPinned: assignment.IsPinned, declaredSize: assignment.DeclaredSize,
 		placement:           l.fleet.RestoreMeeting(assignment, l.findZoneOrPlaceholder(assignment.OriginZone), attendance),
@@ -68,6 +68,7 @@ func (l *Leader) restoreMeeting(assignment *clusterpb.Assignment, attendance pla
 	if len(restored.placement.Shares) != len(assignment.Forwarders) {
 		l.commitMeeting(restored, nil)
 	}
+	return restored
 }
 
 // commitMeeting stores the meeting's decided state, then calls reply unless it is nil.
@@ -116,7 +117,7 @@ func (l *Leader) writeAssignment(target *meeting) {
 	isOwnerChanged := assignment.Owner.GetIncarnation() != target.committed.GetOwner().GetIncarnation()
 	target.inFlight, target.isDirty = assignment, false
 	target.inFlightReplies, target.dirtyReplies = target.dirtyReplies, nil
-	l.requestWrite(AssignmentChange{assignment, isOwnerChanged}, func(_ time.Duration, version uint64) {
+	l.requestWrite(l.selectShard(target.id), AssignmentChange{assignment, isOwnerChanged}, func(_ time.Duration, version uint64) {
 		l.completeAssignment(target, version, isOwnerChanged)
 	})
 }

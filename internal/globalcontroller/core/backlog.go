@@ -1,6 +1,8 @@
 package core
 
-import "time"
+import (
+	"time"
+)
 
 const (
 	// maxStepsPerCall bounds the time for which one call works on the backlog to a few milliseconds.
@@ -25,7 +27,7 @@ func (l *Leader) startBulkChange(now time.Duration, change *bulkChange) {
 
 // advanceBacklog continues the bulk changes in the order of their start. Each completed write calls it, so the store sets the pace.
 func (l *Leader) advanceBacklog(now time.Duration) {
-	for stepCount := 0; len(l.backlog) > 0 && stepCount < maxStepsPerCall && l.pendingWriteCount < maxBacklogWriteCount; stepCount++ {
+	for stepCount := 0; len(l.backlog) > 0 && stepCount < maxStepsPerCall && l.countPendingWrites() < maxBacklogWriteCount; stepCount++ {
 		change := l.backlog[0]
 		if len(change.remaining) == 0 {
 			if l.backlog = l.backlog[1:]; change.finish != nil {

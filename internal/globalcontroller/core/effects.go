@@ -44,8 +44,11 @@ type Notification struct {
 type Write struct {
 	// Change is an AssignmentChange, MeetingDeletion, NodeDeletion, DrainChange,
 	// ScheduleChange or provision.Transition.
-	Change       any
-	handleCommit func(now time.Duration, version uint64)
+	Change any
+	// ShardNumber selects the group.
+	ShardNumber    int
+	sequenceNumber uint64
+	handleCommit   func(now time.Duration, version uint64)
 }
 
 // AssignmentChange stores an assignment. The write's version becomes its epoch.
@@ -90,12 +93,15 @@ func (l *Leader) TakeWork() placement.Work { return l.fleet.TakeWork() }
 
 // CompleteWrite reports that write was committed at version.
 func (l *Leader) CompleteWrite(now time.Duration, write Write, version uint64) {
-	l.pendingWriteCount--
+	delete(l.shards[write.ShardNumber].pendingWrites, write.sequenceNumber)
 	write.handleCommit(now, version)
 	l.advanceBacklog(now)
 }
 
-func (l *Leader) requestWrite(change any, handleCommit func(now time.Duration, version uint64)) {
-	l.pendingWriteCount++
-	l.effects.Writes = append(l.effects.Writes, Write{Change: change, handleCommit: handleCommit})
+func (l *Leader) requestWrite(shardNumber int, change any, handleCommit func(now time.Duration, version uint64)) {
+	l.lastWriteNumber++
+	write := Write{change, shardNumber, l.lastWriteNumber, handleCommit}
+	if l.shards[shardNumber].pendingWrites[write.sequenceNumber] = write; l.shards[shardNumber].isAvailable {
+		l.effects.Writes = append(l.effects.Writes, write)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/placement"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 )
 
 // ExpireNodes reassigns the meetings of incarnations that are fenced and whose
@@ -42,7 +43,7 @@ func (l *Leader) removeNodes(incarnations []uint64) {
 			l.fleet.RemoveForwarder(expired.forwarder)
 		}
 		delete(l.nodes, incarnation)
-		l.requestWrite(NodeDeletion{incarnation}, func(time.Duration, uint64) {})
+		l.requestWrite(sharding.GlobalGroup, NodeDeletion{incarnation}, func(time.Duration, uint64) {})
 	}
 }
 

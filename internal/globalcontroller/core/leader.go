@@ -3,8 +3,8 @@
 // A [Leader] lasts for one term. Its caller passes in requests, reports and the
 // time, calls [Leader.TakeEffects] after each of them, commits every [Write] under
 // the leader epoch and reports the commit. No change is visible to a gateway before
-// that. If a write fails or times out, the caller discards the Leader and starts a
-// new term from the store, whose new leader epoch invalidates all writes in flight.
+// that. If a write to the global group fails or times out, the caller discards the Leader and
+// starts a new term, whose leader epoch invalidates all writes in flight. For a shard, see [Leader.SuspendShard].
 package core
 
 import (
@@ -18,6 +18,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/timetable"
 	"github.com/galewood-learning/galemeet/internal/placement"
 	"github.com/galewood-learning/galemeet/internal/provision"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 )
 
 const (
@@ -27,8 +28,11 @@ const (
 	rebalancingInterval = 500 * time.Millisecond
 )
 
-// State is the content of the store at the start of a term.
+// State is the content of the global group at the start of a term.
 type State struct {
+	LeaderEpoch uint64
+	// With a ShardCount above zero, LoadShard supplies the assignments, attendance and schedules.
+	ShardCount int
 	// Nodes holds every registration that has not been deleted, fenced or not.
 	Nodes []*clusterpb.Node
 	// Assignments have their Epoch and OwnerEpoch set.
@@ -86,10 +90,13 @@ type Leader struct {
 	reserve         *clusterpb.Reserve
 	nextReserveTime time.Duration
 
-	effects           Effects
-	pendingWriteCount int
-	joinCount         uint64
-	rebalancedAt      time.Duration
+	effects Effects
+	epoch   uint64
+	// shards is indexed by shard number.
+	shards          []shard
+	lastWriteNumber uint64
+	joinCount       uint64
+	rebalancedAt    time.Duration
 
 	overloadStartedAt, overloadEndsAt time.Duration
 }
@@ -98,7 +105,7 @@ type Leader struct {
 func NewLeader(now time.Duration, cluster *config.Cluster, random *rand.Rand, state State) *Leader {
 	settings := cluster.Placement
 	leader := &Leader{
-		cluster: cluster, random: random, rebalancedAt: now,
+		cluster: cluster, random: random, epoch: state.LeaderEpoch, rebalancedAt: now,
 		fleet: placement.NewFleet(now, placement.Options{
 			Policy: settings.Policy, FailoverReserve: settings.FailoverReserve, Rebalancing: settings.Rebalancing, Random: random,
 		}),
@@ -124,13 +131,10 @@ func NewLeader(now time.Duration, cluster *config.Cluster, random *rand.Rand, st
 	for _, registration := range state.Nodes {
 		leader.AddNode(registration)
 	}
-	if len(state.Assignments) > 0 {
-		leader.reserve = slices.MaxFunc(state.Assignments, func(a, b *clusterpb.Assignment) int { return cmp.Compare(a.Epoch, b.Epoch) }).Reserve
+	for range state.ShardCount + 1 {
+		leader.shards = append(leader.shards, shard{pendingWrites: map[uint64]Write{}})
 	}
-	slices.SortFunc(state.Assignments, func(a, b *clusterpb.Assignment) int { return cmp.Compare(a.MeetingId, b.MeetingId) })
-	for _, assignment := range state.Assignments {
-		leader.restoreMeeting(assignment, state.Attendance[assignment.MeetingId])
-	}
+	leader.LoadShard(now, sharding.GlobalGroup, ShardState{state.Assignments, state.Attendance, state.Schedules})
 	return leader
 }
 

@@ -44,8 +44,8 @@ func (l *Leader) deleteMeeting(deleted *meeting) {
 
 // findCurrent returns the meeting's schedule that lesson.Resolve selects now, or nil, and an interval in which that result holds.
 func (x *scheduleIndex) findCurrent(meetingID string) (*clusterpb.Schedule, unixInterval) {
-	unixMs := x.wallTime.UnixMilli()
-	previous, next := x.FindPrevious(meetingID, unixMs+1), x.FindNext(meetingID, unixMs)
+	unixMs, index := x.wallTime.UnixMilli(), x.SelectIndex(meetingID)
+	previous, next := index.FindPrevious(meetingID, unixMs+1), index.FindNext(meetingID, unixMs)
 	switch {
 	case previous == nil && next == nil:
 		return nil, unixInterval{math.MinInt64, math.MaxInt64}
@@ -132,9 +132,10 @@ func (l *Leader) buildLessons(target *meeting) []*clusterpb.Lesson {
 		return nil
 	}
 	var schedules []*clusterpb.Schedule
-	for _, center := range []*clusterpb.Schedule{l.schedules.FindByID(meetingID, lessonID), current} {
+	index := l.schedules.SelectIndex(meetingID)
+	for _, center := range []*clusterpb.Schedule{index.FindByID(meetingID, lessonID), current} {
 		if timetable.IsJoinable(center) && !slices.Contains(schedules, center) {
-			schedules = append(schedules, l.schedules.FindPrevious(meetingID, center.StartUnixMs), center, l.schedules.FindNext(meetingID, center.StartUnixMs))
+			schedules = append(schedules, index.FindPrevious(meetingID, center.StartUnixMs), center, index.FindNext(meetingID, center.StartUnixMs))
 		}
 	}
 	return describeLessons(lessonID, schedules...)

@@ -12,6 +12,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
 	"github.com/galewood-learning/galemeet/internal/lesson"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 )
 
 // getUnixMs returns the time minute minutes after lessonStartTime.
@@ -101,7 +102,7 @@ func TestAssignmentFollowsEditsAndIsNotWrittenAtBoundary(t *testing.T) {
 	require.True(t, leader.assignments[getMathKey(0)].Lessons[0].Policy.ChatDisabled)
 
 	// The term ends between the commit of a deletion and that of the assignment.
-	schedules := leader.SnapshotSchedules()
+	schedules := leader.SnapshotSchedules()[sharding.GlobalGroup]
 	schedules.Delete("math", secondID)
 	leader.schedules = schedules
 	leader.startTerm()

@@ -10,6 +10,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/placement"
 	"github.com/galewood-learning/galemeet/internal/provision"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 )
 
 type nodeIdentity struct {
@@ -228,7 +229,7 @@ func (l *Leader) SetDrain(target DrainTarget, isDraining bool, reply func(error)
 		reply(err)
 		return
 	}
-	l.requestWrite(DrainChange{target, isDraining}, func(now time.Duration, _ uint64) {
+	l.requestWrite(sharding.GlobalGroup, DrainChange{target, isDraining}, func(now time.Duration, _ uint64) {
 		l.drains[target] = isDraining
 		l.updateExclusions()
 		l.startDrains(now)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/provision"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 )
 
 func (l *Leader) advanceOverflow(now time.Duration) {
@@ -15,7 +16,7 @@ func (l *Leader) advanceOverflow(now time.Duration) {
 	forecast := l.fleet.ForecastOverflow(now, l.overflow.GetLookahead())
 	effects := l.overflow.AdvanceClock(now, provision.Demand(forecast), func(name string) provision.Observation { return l.observeZone(now, name) })
 	for _, transition := range effects.Transitions {
-		l.requestWrite(transition, func(now time.Duration, _ uint64) {
+		l.requestWrite(sharding.GlobalGroup, transition, func(now time.Duration, _ uint64) {
 			l.overflow.CompleteTransition(transition)
 			l.advanceOverflow(now)
 		})
@@ -39,7 +40,7 @@ func (l *Leader) observeZone(now time.Duration, name string) provision.Observati
 	})
 	return provision.Observation{
 		UsableKbps: l.fleet.GetUsableKbps(zone), HasForwarders: zone.HasAvailableForwarder(),
-		HasMeetings: zone.HasMeetings() || ownsMeetings, IsDisabled: l.drains[DrainTarget{Zone: name}],
+		HasMeetings: zone.HasMeetings() || ownsMeetings || l.RequireLoaded("") != nil, IsDisabled: l.drains[DrainTarget{Zone: name}],
 		HasPinnedDemand: zone.HasPinnedDemand(now),
 	}
 }

@@ -52,7 +52,9 @@ type Reply func(*clusterpb.AssignmentResponse, error)
 
 // ResolveMeeting returns a meeting's assignment, and creates it if there is none.
 func (l *Leader) ResolveMeeting(now time.Duration, request *clusterpb.ResolveMeetingRequest, reply Reply) {
-	if request.ResolveLesson {
+	if !l.shards[l.selectShard(request.MeetingId)].isLoaded {
+		reply(nil, ErrShardUnavailable)
+	} else if request.ResolveLesson {
 		l.resolveLesson(now, request, reply)
 	} else {
 		l.resolveKey(now, request.MeetingId, request, reply)
@@ -62,7 +64,12 @@ func (l *Leader) ResolveMeeting(now time.Duration, request *clusterpb.ResolveMee
 // resolveKey serves request with the assignment that has key, a lesson.FormatKey.
 func (l *Leader) resolveKey(now time.Duration, key string, request *clusterpb.ResolveMeetingRequest, reply Reply) {
 	existing := l.meetings[key]
-	switch {
+	switch isWritable := l.isWritable(key); {
+	case !isWritable && existing != nil && existing.committed != nil && !existing.isEnding:
+		// Members can still resume at the owner.
+		reply(newAssignmentResponse(existing.committed), nil)
+	case !isWritable && (existing != nil || !request.LookupOnly):
+		reply(nil, ErrShardUnavailable)
 	case existing != nil && existing.isEnding:
 		existing.deferredCalls = append(existing.deferredCalls, func(now time.Duration) { l.ResolveMeeting(now, request, reply) })
 	case existing != nil:
@@ -95,7 +102,7 @@ func (l *Leader) createMeeting(now time.Duration, key string, request *clusterpb
 			return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: fmt.Sprintf("pinned zone %q does not exist", originZone)}
 		}
 	}
-	if l.pendingWriteCount >= maxPendingWriteCount {
+	if l.countPendingWrites() >= maxPendingWriteCount {
 		return &signaling.Error{Code: signaling.CodeOverloaded, Message: "the store is overloaded"}
 	}
 	owner := l.selectFirstOwner(caller)
@@ -155,8 +162,11 @@ func (l *Leader) recordOverload(now time.Duration) time.Duration {
 	return now - l.overloadStartedAt
 }
 
-// findCommittedMeeting returns a meeting that has an assignment.
+// findCommittedMeeting returns a meeting that has an assignment and can get another.
 func (l *Leader) findCommittedMeeting(meetingID string) (*meeting, error) {
+	if !l.isWritable(meetingID) {
+		return nil, ErrShardUnavailable
+	}
 	target := l.meetings[meetingID]
 	if target == nil || target.committed == nil || target.isEnding {
 		return nil, fmt.Errorf("%w: the meeting has no assignment", ErrNotFound)
@@ -248,6 +258,8 @@ func isLeavingIn(assignment *clusterpb.Assignment, incarnation uint64) bool {
 func (l *Leader) EndMeeting(request *clusterpb.EndMeetingRequest, reply func(error)) {
 	target := l.meetings[request.MeetingId]
 	switch {
+	case !l.isWritable(request.MeetingId):
+		reply(ErrShardUnavailable)
 	case target == nil:
 		reply(nil)
 	case target.isEnding:
@@ -258,7 +270,7 @@ func (l *Leader) EndMeeting(request *clusterpb.EndMeetingRequest, reply func(err
 		target.isEnding = true
 		target.setOwner(nil)
 		l.fleet.RemoveMeeting(target.placement)
-		l.requestWrite(MeetingDeletion{target.id}, func(now time.Duration, _ uint64) {
+		l.requestWrite(l.selectShard(target.id), MeetingDeletion{target.id}, func(now time.Duration, _ uint64) {
 			l.deleteMeeting(target)
 			reply(nil)
 			for _, call := range target.deferredCalls {

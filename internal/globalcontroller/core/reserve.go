@@ -18,7 +18,7 @@ const (
 
 func (l *Leader) buildReserve() *clusterpb.Reserve {
 	reserve := l.fleet.UpdateReserve()
-	return &clusterpb.Reserve{BaseShare: reserve.BaseShare, ExtraShare: reserve.ExtraShare}
+	return &clusterpb.Reserve{BaseShare: reserve.BaseShare, ExtraShare: reserve.ExtraShare, LeaderEpoch: l.epoch, SequenceNumber: l.reserve.GetSequenceNumber() + 1}
 }
 
 // announceReserve sends a changed reserve to every forwarder, in the assignment of one of its meetings.

@@ -31,6 +31,12 @@ var ErrOverloaded = errors.New("overloaded")
 // SetSchedule stores or removes schedules, and calls reply with the result. If one is invalid, it changes none.
 // It replaces the elements of request.Schedules with their stored forms, which must not be modified.
 func (l *Leader) SetSchedule(wallTime time.Time, request *clusterpb.SetScheduleRequest, reply func(error)) {
+	for _, schedule := range append(slices.Clip(request.Schedules), request.Schedule) {
+		if schedule != nil && !l.isWritable(schedule.MeetingId) {
+			reply(ErrShardUnavailable)
+			return
+		}
+	}
 	planChanges := l.planScheduleWrites
 	if request.Remove {
 		planChanges = l.planScheduleDeletions
@@ -70,7 +76,7 @@ func (l *Leader) planScheduleDeletions(wallTime time.Time, request *clusterpb.Se
 	case request.Schedule.LessonId != 0:
 		selected = append(selected, l.schedules.FindByID(meetingID, request.Schedule.LessonId))
 	case request.Schedule.StartUnixMs != 0:
-		stored := l.schedules.FindByStart(meetingID, request.Schedule.StartUnixMs)
+		stored := l.schedules.SelectIndex(meetingID).FindByStart(meetingID, request.Schedule.StartUnixMs)
 		if timetable.IsListed(stored) && l.findLessonMeeting(stored).isRunning() {
 			return nil, fmt.Errorf("the lesson is running, and another start_time would be another lesson; move it with PATCH, or delete it with DELETE, "+
 				"on /v1/schedules/%s/%[2]d (commands take --lesson %[2]d)", meetingID, stored.LessonId)
@@ -130,7 +136,7 @@ func (l *Leader) isLessonIDUsed(schedule *clusterpb.Schedule) bool {
 
 // buildSchedule returns the record that results from requested. Its lesson ID is zero if it is a new lesson.
 func (l *Leader) buildSchedule(wallTime time.Time, requested *clusterpb.Schedule, updateMask *fieldmaskpb.FieldMask) (schedule *clusterpb.Schedule, err error) {
-	storedAtStart := l.schedules.FindByStart(requested.MeetingId, requested.StartUnixMs)
+	storedAtStart := l.schedules.SelectIndex(requested.MeetingId).FindByStart(requested.MeetingId, requested.StartUnixMs)
 	stored := storedAtStart
 	if requested.LessonId != 0 {
 		if stored, err = l.GetSchedule(requested.MeetingId, requested.LessonId); err != nil {

@@ -25,7 +25,7 @@ const (
 
 // scheduleIndex holds the committed schedules, and counts the writes in flight.
 type scheduleIndex struct {
-	*timetable.Index
+	timetable.ShardedIndex
 	maxCount int
 	// pendingCounts holds the writes in flight, by lesson key.
 	pendingCounts map[string]int
@@ -38,10 +38,7 @@ type scheduleIndex struct {
 }
 
 func newScheduleIndex(state State) scheduleIndex {
-	if state.Schedules == nil {
-		state.Schedules = timetable.NewIndex()
-	}
-	return scheduleIndex{Index: state.Schedules, maxCount: maxScheduleCount, pendingCounts: map[string]int{}, pendingAdditions: map[string]string{}, wallTime: state.WallTime}
+	return scheduleIndex{ShardedIndex: timetable.NewShardedIndex(state.ShardCount), maxCount: maxScheduleCount, pendingCounts: map[string]int{}, pendingAdditions: map[string]string{}, wallTime: state.WallTime}
 }
 
 func getLessonKey(schedule *clusterpb.Schedule) string {
@@ -70,7 +67,7 @@ func newUnknownLessonError(lessonID int64) error {
 
 // SnapshotSchedules returns, in constant time, the schedules that are committed now.
 // The result may be used concurrently with the Leader's methods.
-func (l *Leader) SnapshotSchedules() *timetable.Index { return l.schedules.Clone() }
+func (l *Leader) SnapshotSchedules() timetable.ShardedIndex { return l.schedules.Clone() }
 
 // SetWallTime sets the time by which joins are resolved to lessons. AdvanceSchedules also sets it.
 func (l *Leader) SetWallTime(wallTime time.Time) { l.schedules.wallTime = wallTime }
@@ -99,8 +96,12 @@ func (l *Leader) ExpireSchedules(confirmedTime time.Time) {
 		}
 		return remainingCount > 0
 	}
-	l.schedules.ScanDeleted()(deleteIfExpired)
-	l.schedules.ScanListed(&clusterpb.ListSchedulesRequest{UntilUnixMs: confirmedTime.Add(-lesson.RetentionAfterStart).UnixMilli()})(deleteIfExpired)
+	for shardNumber, index := range l.schedules.ShardedIndex {
+		if l.shards[shardNumber].isAvailable {
+			index.ScanDeleted()(deleteIfExpired)
+			index.ScanListed(&clusterpb.ListSchedulesRequest{UntilUnixMs: confirmedTime.Add(-lesson.RetentionAfterStart).UnixMilli()})(deleteIfExpired)
+		}
+	}
 }
 
 // computeExpiry returns the Unix millisecond after which schedule is deleted, unless its lesson is running.
@@ -170,15 +171,15 @@ func (l *Leader) writeSchedule(change ScheduleChange, handleCommit func()) {
 	if index.FindByID(schedule.MeetingId, schedule.LessonId) == nil {
 		index.pendingAdditions[key] = schedule.CallerPrefix
 	}
-	l.requestWrite(change, func(time.Duration, uint64) {
+	l.requestWrite(l.selectShard(key), change, func(time.Duration, uint64) {
 		delete(index.pendingAdditions, key)
 		if index.pendingCounts[key]--; index.pendingCounts[key] == 0 {
 			delete(index.pendingCounts, key)
 		}
 		if change.IsRemoved {
-			index.Delete(schedule.MeetingId, schedule.LessonId)
+			index.SelectIndex(key).Delete(schedule.MeetingId, schedule.LessonId)
 		} else {
-			index.Put(schedule)
+			index.SelectIndex(key).Put(schedule)
 		}
 		l.removeUnusedDeletions(schedule.MeetingId)
 		l.refreshMeetingLessons(schedule.MeetingId)

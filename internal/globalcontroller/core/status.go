@@ -16,6 +16,13 @@ const (
 	NodeStateUnavailable = "unavailable"
 )
 
+// The values of ShardStatus.State.
+const (
+	ShardStateAvailable   = "available"
+	ShardStateUnavailable = "unavailable"
+	ShardStateAdding      = "adding"
+)
+
 // GetStatus returns the leader's view of the fleet, without the leader's name and epoch.
 func (l *Leader) GetStatus(includeMeetings bool) *clusterpb.ClusterStatus {
 	status := &clusterpb.ClusterStatus{Zones: l.listZoneStatuses(), JoinCount: l.joinCount}
@@ -25,19 +32,28 @@ func (l *Leader) GetStatus(includeMeetings bool) *clusterpb.ClusterStatus {
 	slices.SortFunc(status.Nodes, func(a, b *clusterpb.NodeStatus) int {
 		return cmp.Or(cmp.Compare(a.Node.Zone, b.Node.Zone), cmp.Compare(a.Node.Name, b.Node.Name), cmp.Compare(a.Node.Incarnation, b.Node.Incarnation))
 	})
+	for number, target := range l.shards {
+		status.Shards = append(status.Shards, &clusterpb.ShardStatus{Number: uint32(number), State: ShardStateAvailable})
+		if !target.isAvailable {
+			status.Shards[number].State = ShardStateUnavailable
+		}
+	}
 	for _, target := range l.meetings {
 		if target.committed == nil || target.isEnding {
 			continue
 		}
-		memberCount := uint32(target.placement.GetMemberCount())
+		memberCount, shardStatus := uint32(target.placement.GetMemberCount()), status.Shards[l.selectShard(target.id)]
 		if target.isRunning() {
 			status.MeetingCount++
+			shardStatus.MeetingCount++
 		}
 		status.MemberCount += memberCount
+		shardStatus.MemberCount += memberCount
 		if includeMeetings {
 			status.Meetings = append(status.Meetings, &clusterpb.MeetingStatus{Assignment: target.committed, MemberCount: memberCount})
 		}
 	}
+	status.Shards = status.Shards[1:]
 	slices.SortFunc(status.Meetings, func(a, b *clusterpb.MeetingStatus) int {
 		return cmp.Compare(a.Assignment.MeetingId, b.Assignment.MeetingId)
 	})

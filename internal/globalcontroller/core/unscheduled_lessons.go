@@ -37,7 +37,7 @@ func (l *Leader) getAssignmentKey(meetingID string, lessonID int64) string {
 
 // keepsUnscheduled is lesson.KeepsUnscheduled for the committed schedules of meetingID.
 func (x *scheduleIndex) keepsUnscheduled(meetingID string) bool {
-	return lesson.KeepsUnscheduled(lesson.DecodeAll(describeLessons(0, x.FindNext(meetingID, 0))), x.wallTime.UnixMilli())
+	return lesson.KeepsUnscheduled(lesson.DecodeAll(describeLessons(0, x.SelectIndex(meetingID).FindNext(meetingID, 0))), x.wallTime.UnixMilli())
 }
 
 // findAdoptedID returns the ID of the unscheduled lesson that the new schedule adopts, or zero.

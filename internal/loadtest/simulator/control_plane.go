@@ -57,7 +57,7 @@ func newControlPlane(c *cluster) *controlPlane {
 }
 
 func (p *controlPlane) electLeader() {
-	// The store returns them in key order, which selects the leader's initial reserve among assignments with equal epochs.
+	// The store returns them in key order.
 	var assignments []*clusterpb.Assignment
 	for _, assignment := range ordered.Entries(p.store.assignments) {
 		assignments = append(assignments, assignment)
@@ -66,7 +66,7 @@ func (p *controlPlane) electLeader() {
 	p.electionTime = p.GetTime()
 	p.leader = core.NewLeader(p.ReadClock(), p.config, rand.New(rand.NewPCG(p.Uint64(), 0)), core.State{
 		Nodes: slices.Collect(maps.Values(p.store.nodes)), Assignments: assignments,
-		Attendance: p.store.attendance, Overflow: maps.Clone(p.store.overflow),
+		LeaderEpoch: p.store.version, Attendance: p.store.attendance, Overflow: maps.Clone(p.store.overflow),
 	})
 	p.realTakeover, p.committer = max(p.realTakeover, time.Since(startTime)), p.store.newCommitter(p.Process, leaderGroupInterval, leaderWriteTimeout)
 	p.chargeLeader(time.Duration(len(p.store.assignments))*restoredMeetingCost, p.leader.TakeWork())

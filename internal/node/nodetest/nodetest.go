@@ -85,7 +85,7 @@ func ChooseAddress() netip.Addr {
 func NewEnvironment(t testing.TB, cluster *config.Cluster, role pki.Role, name string) *node.Environment {
 	t.Helper()
 	identity := node.Identity{Role: role, Name: name, Zone: cluster.Zones[0].Name, Address: ChooseAddress()}
-	if controller := cluster.FindGlobalController(name); controller != nil {
+	if controller, _ := cluster.FindStoreMember(name); controller != nil {
 		identity.Zone, identity.Address = controller.Zone, netip.MustParseAddrPort(controller.Address).Addr()
 	} else if controller, zone := cluster.FindZoneController(name); controller != nil {
 		identity.Zone, identity.Address = zone.Name, netip.MustParseAddrPort(controller.Address).Addr()

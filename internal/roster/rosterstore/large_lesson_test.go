@@ -17,7 +17,7 @@ import (
 type largeLesson struct {
 	*roster.Roster
 	t          *testing.T
-	store      *Store
+	store      testStore
 	ownerEpoch uint64
 	wallTime   time.Time
 	ids        []string

@@ -45,7 +45,7 @@ func TestTakeoverBoundsTheBytesInFlight(t *testing.T) {
 	defer client.Close()
 	committer := store.NewCommitter(client, store.CommitterOptions{})
 	defer committer.Close()
-	s := New(client, committer)
+	s := New(committer)
 
 	var pending sync.WaitGroup
 	ownerEpochs := map[string]uint64{}

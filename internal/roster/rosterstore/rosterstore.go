@@ -54,14 +54,13 @@ var ErrOwnerChanged = errors.New("the meeting has another owner epoch")
 
 // Store reads and writes rosters. It is safe for concurrent use.
 type Store struct {
-	client    *store.Client
 	committer *store.Committer
 	readSlots *semaphore.Weighted
 }
 
 // New returns a Store whose transactions share the groups of committer.
-func New(client *store.Client, committer *store.Committer) *Store {
-	return &Store{client: client, committer: committer, readSlots: semaphore.NewWeighted(maxConcurrentReadCount)}
+func New(committer *store.Committer) *Store {
+	return &Store{committer: committer, readSlots: semaphore.NewWeighted(maxConcurrentReadCount)}
 }
 
 // Load reads a roster if ownerEpoch is current. No earlier owner's write can apply
@@ -98,7 +97,7 @@ func (s *Store) readRecords(ctx context.Context, meetingID string, result store.
 		return roster.State{}, err
 	}
 	defer s.readSlots.Release(1)
-	snapshot, err := s.client.ReadAtVersion(ctx, store.GetRosterPrefix(meetingID), result.Version, readPageRecordCount)
+	snapshot, err := result.Client.ReadAtVersion(ctx, store.GetRosterPrefix(meetingID), result.Version, readPageRecordCount)
 	if err != nil {
 		return roster.State{}, err
 	}
@@ -248,6 +247,7 @@ func (b *putBatch) addRecord(key string, record proto.Message) {
 }
 
 func (s *Store) submit(transaction store.Transaction, handleResult func(store.Result, error)) {
+	transaction.LessonKey = transaction.ConflictKey
 	if err := s.committer.Submit(transaction, handleResult); err != nil {
 		handleResult(store.Result{}, err)
 	}

@@ -18,21 +18,26 @@ import (
 
 const meetingID = "math"
 
-func startStore(t *testing.T) *Store {
+type testStore struct {
+	*Store
+	client *store.Client
+}
+
+func startStore(t *testing.T) testStore {
 	client := storetest.StartMember(t).GetClient()
 	committer := store.NewCommitter(client, store.CommitterOptions{})
 	t.Cleanup(committer.Close)
-	return New(client, committer)
+	return testStore{New(committer), client}
 }
 
-func loadState(s *Store, ownerEpoch uint64) (state roster.State, err error) {
+func loadState(s testStore, ownerEpoch uint64) (state roster.State, err error) {
 	done := make(chan struct{})
 	s.Load(meetingID, ownerEpoch, func(loaded roster.State, loadErr error) { state, err = loaded, loadErr; close(done) })
 	<-done
 	return state, err
 }
 
-func attemptCommit(s *Store, ownerEpoch uint64, commit *roster.Commit) (status roster.CommitStatus, version uint64) {
+func attemptCommit(s testStore, ownerEpoch uint64, commit *roster.Commit) (status roster.CommitStatus, version uint64) {
 	done := make(chan struct{})
 	s.Commit(meetingID, ownerEpoch, commit, func(newStatus roster.CommitStatus, newVersion uint64) {
 		status, version = newStatus, newVersion
@@ -53,7 +58,7 @@ func makeModeration(action signaling.Action, participantID string) *roster.Reque
 }
 
 // commitEach gives each request its own commit at wallTime.
-func commitEach(t *testing.T, s *Store, r *roster.Roster, ownerEpoch uint64, wallTime time.Time, requests ...*roster.Request) {
+func commitEach(t *testing.T, s testStore, r *roster.Roster, ownerEpoch uint64, wallTime time.Time, requests ...*roster.Request) {
 	for _, request := range requests {
 		require.Nil(t, r.Submit(0, request))
 		status, version := attemptCommit(s, ownerEpoch, r.BeginCommit(wallTime))

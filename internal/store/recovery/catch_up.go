@@ -75,6 +75,8 @@ func (m *Manager) prepareDirectory(ctx context.Context, peers []peer) (store.Sta
 		return 0, m.directory.rejectRestore()
 	case err != nil:
 		return 0, err
+	case choice.action == actionBootstrap && m.readSeed != nil:
+		return 0, cmp.Or(m.installSeed(ctx), errRestoreLacksQuorum)
 	case choice.action == actionBootstrap:
 		return store.StartModeBootstrap, m.replaceDirectory(m.directory.renameMemberToReplaced)
 	case choice.action == actionMigrate:

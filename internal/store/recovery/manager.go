@@ -38,6 +38,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/checkpoint"
 )
@@ -56,6 +57,8 @@ type Manager struct {
 	directory          dataDirectory
 	identity           clusterIdentity
 	checkpointInterval time.Duration
+	// readSeed is nil for a member of the global group.
+	readSeed func(context.Context) (*shardSeed, error)
 	// releasedIndex is the last log entry that no checkpoint of the running member needs.
 	releasedIndex atomic.Uint64
 	// stopCheckpoints is nil until the member has started.
@@ -84,10 +87,13 @@ type Manager struct {
 	isClosed bool
 }
 
-// New returns the manager of the global controller that environment names. It takes
+// New returns the manager of the store member that environment names. It takes
 // the name, addresses, TLS files and logger of options from environment.
 // store.StartModeBootstrap allows a new store if no member has ever had one.
 func New(environment *node.Environment, options store.MemberOptions) (*Manager, error) {
+	if _, shardNumber := environment.Config.FindStoreMember(environment.Name); shardNumber != sharding.GlobalGroup {
+		return newShardManager(environment, shardNumber, options)
+	}
 	options, err := completeOptions(environment.Config, environment.Name, options)
 	if err != nil {
 		return nil, err

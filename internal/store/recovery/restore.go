@@ -21,6 +21,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/checkpoint"
 	"github.com/galewood-learning/galemeet/internal/store/migration"
@@ -57,6 +58,14 @@ func Restore(ctx context.Context, environment *node.Environment, options Restore
 	if userID, isFound := fileowner.FindOtherUser(options.DataDirectory); isFound {
 		return 0, fmt.Errorf("data directory %s belongs to user %d; run the restore as that user", options.DataDirectory, userID)
 	}
+	cluster := environment.Config
+	_, shardNumber := cluster.FindStoreMember(options.Name)
+	if shardNumber != sharding.GlobalGroup {
+		if options.MinGeneration, err = readRestoreGeneration(ctx, environment, shardNumber); err != nil {
+			return 0, err
+		}
+		environment = environment.SelectShardGroup(shardNumber)
+	}
 	memberOptions, err := completeOptions(environment.Config, options.Name, store.MemberOptions{})
 	if err != nil {
 		return 0, err
@@ -78,11 +87,20 @@ func Restore(ctx context.Context, environment *node.Environment, options Restore
 	}
 	// An unreadable directory is the usual reason for a restore.
 	previous, _ := directory.readLog()
-	minGeneration := max(options.MinGeneration, previous.currentTerm>>generationTermShift+1, findVoterGeneration(ctx, environment)+1)
+	minGeneration := max(options.MinGeneration, previous.currentTerm>>generationTermShift+1)
+	if shardNumber == sharding.GlobalGroup {
+		minGeneration = max(minGeneration, findVoterGeneration(ctx, environment)+1)
+	}
 	var backupRevision int64
 	err = editKeys(directory.getDatabasePath(stagingDirectory), func(keys mvcc.KV, _ backend.Backend) (err error) {
 		backupRevision = keys.Rev()
+		if err := restoreShardRecords(ctx, keys, cluster, shardNumber); err != nil {
+			return err
+		}
 		generation, err = raiseGeneration(ctx, keys, minGeneration, options.KeepsAPITokens)
+		if err == nil && shardNumber != sharding.GlobalGroup && generation != options.MinGeneration {
+			return fmt.Errorf("the shard has already had generation %d; if that is from this restore, start its members, and otherwise restore the global controllers with --min-generation %d", options.MinGeneration, generation)
+		}
 		return err
 	})
 	if err == nil {

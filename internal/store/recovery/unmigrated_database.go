@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"math"
 	"os"
 
@@ -89,7 +90,12 @@ func buildMigratedDatabase(view checkpoint.View, path string) error {
 	if err != nil {
 		return err
 	}
-	return buildDatabase(path, view.LastRevision, func(visit checkpoint.Visitor) error {
+	return buildDatabaseFromPairs(path, view.LastRevision, pairs)
+}
+
+// buildDatabaseFromPairs is buildDatabase for pairs that are sorted by ModRevision.
+func buildDatabaseFromPairs(path string, compactRevision int64, pairs iter.Seq[*mvccpb.KeyValue]) error {
+	return buildDatabase(path, compactRevision, func(visit checkpoint.Visitor) error {
 		var revision mvcc.Revision
 		for pair := range pairs {
 			if revision.Sub++; pair.ModRevision != revision.Main {

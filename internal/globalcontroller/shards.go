@@ -1,0 +1,104 @@
+package globalcontroller
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/sharding"
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+// shardLoadTimeout is how long a new term waits for its shards before it serves the others. Each
+// later load makes the gateways read all their assignments again.
+const shardLoadTimeout = 200 * time.Millisecond
+
+var errShardAdded = errors.New("a shard was added")
+
+// createMirrors prepares the replica for followStore.
+func (r *replica) createMirrors() {
+	r.mirror, r.shards = newMirror(r.environment.Logger, sharding.GlobalGroup), store.NewShards(r.member.GetClient(), store.NewClientOptions(r.environment))
+	for index := range r.shardMirrors {
+		r.shardMirrors[index] = newMirror(r.environment.Logger, index+1)
+	}
+}
+
+// followStore mirrors every group until ctx ends.
+func (r *replica) followStore(ctx context.Context) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return r.mirror.followGroup(ctx, r.member.GetClient()) })
+	tasks.Go(func() error {
+		return r.shards.RunForEach(ctx, func(ctx context.Context, shardNumber int) error {
+			return r.shardMirrors[shardNumber-1].followGroup(ctx, r.shards.GetClient(shardNumber))
+		})
+	})
+	return tasks.Wait()
+}
+
+// startShards returns once the term should serve. A term has one shard count, so it ends when that changes.
+func (t *term) startShards() {
+	t.tasks.Go(func() {
+		if t.replica.shards.WaitForCount(t.ctx, len(t.shardRecords)+1) == nil {
+			t.end(errShardAdded)
+		}
+	})
+	ctx, cancel := context.WithTimeout(t.ctx, shardLoadTimeout)
+	defer cancel()
+	var attempts []context.Context
+	for index := range t.shardRecords {
+		attempt, reportAttempt := context.WithCancel(ctx)
+		attempts = append(attempts, attempt)
+		t.tasks.Go(func() { t.serveShard(index+1, reportAttempt) })
+	}
+	if t.isAddingShard.Load() {
+		t.tasks.Go(func() {
+			for t.completeShardAddition() != nil && clock.Sleep(t.ctx, termRetryInterval) {
+			}
+		})
+	}
+	for _, attempt := range attempts {
+		<-attempt.Done()
+	}
+}
+
+// completeShardAddition waits until the last shard serves, and deletes its meetings from their previous groups.
+// A meeting never returns to a group, so the deletions of a deposed leader are harmless.
+func (t *term) completeShardAddition() error {
+	shards, addedNumber := t.replica.shards, len(t.shardRecords)
+	if _, _, err := shards.GetClient(addedNumber).ReadShardOrigin(t.ctx); err != nil {
+		return err
+	}
+	if _, err := (*registry)(t).commit(t.ctx, clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Value(store.ShardAdditionKey), "=", store.AdditionCopying)},
+		[]clientv3.Op{clientv3.OpPut(store.ShardAdditionKey, store.AdditionDeleting)}, nil)); err != nil {
+		return err
+	}
+	for _, sourceNumber := range sharding.ListShards(addedNumber - 1) {
+		if err := deleteMovedKeys(t.ctx, shards.GetClient(sourceNumber), addedNumber); err != nil {
+			return err
+		}
+	}
+	if _, err := (*registry)(t).commit(t.ctx, clientv3.OpDelete(store.ShardAdditionKey)); err != nil {
+		return err
+	}
+	t.isAddingShard.Store(false)
+	t.replica.environment.Logger.Info("shard added", "shard", addedNumber)
+	return nil
+}
+
+func deleteMovedKeys(ctx context.Context, source *store.Client, addedNumber int) error {
+	return source.ScanMovedKeys(ctx, addedNumber, func(pairs []*mvccpb.KeyValue) error {
+		deletions := make([]clientv3.Op, len(pairs))
+		for index, pair := range pairs {
+			deletions[index] = clientv3.OpDelete(string(pair.Key))
+		}
+		return source.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
+			_, err := member.Txn(ctx).Then(deletions...).Commit()
+			return err
+		})
+	}, clientv3.WithKeysOnly())
+}

@@ -1,0 +1,107 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/pkg/v3/traceutil"
+	etcdlease "go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/node"
+	"github.com/galewood-learning/galemeet/internal/sharding"
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+// WriteBackups is WriteBackup for the global group, and for each shard N at path with the suffix ".shard-N".
+// No transaction spans two groups, so the files need no common instant. A group that fails keeps its earlier file.
+func WriteBackups(ctx context.Context, environment *node.Environment, path string, writeAttachment AttachmentWriter) error {
+	global, err := store.NewClusterClient(environment)
+	if err != nil {
+		return err
+	}
+	defer global.Close()
+	shardCount, err := readSettledShardCount(ctx, environment.Config, global)
+	if errors.Is(err, context.DeadlineExceeded) {
+		// The shards may outlive the global group, whose restore needs their backups.
+		shardCount = len(environment.Config.Shards)
+	} else if err != nil {
+		return err
+	}
+	var errs []error
+	for number := 1; number <= shardCount; number++ {
+		errs = append(errs, WriteBackup(ctx, environment.SelectShardGroup(number), fmt.Sprintf("%s.shard-%d", path, number), nil))
+	}
+	if err := errors.Join(append(errs, WriteBackup(ctx, environment, path, writeAttachment))...); err != nil {
+		return err
+	}
+	if laterCount, err := readSettledShardCount(ctx, environment.Config, global); err != nil || laterCount != shardCount {
+		return cmp.Or(err, errAdditionInProgress)
+	}
+	return nil
+}
+
+var errAdditionInProgress = errors.New("a shard is being added; repeat the backup afterwards")
+
+func readSettledShardCount(ctx context.Context, cluster *config.Cluster, global *store.Client) (int, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	records, err := global.Read(ctx, store.ShardPrefix)
+	addition, additionErr := global.ReadEntry(ctx, store.ShardAdditionKey)
+	if addition.Version != 0 {
+		return 0, errAdditionInProgress
+	}
+	return len(records.Entries), cmp.Or(err, additionErr, compareShardRecords(cluster, records.Entries))
+}
+
+// readRestoreGeneration returns the generation of the restored global group. Only that group's
+// restore fences the forwarders, which may still send although a shard's backup omits them.
+func readRestoreGeneration(ctx context.Context, environment *node.Environment, shardNumber int) (uint64, error) {
+	global, err := store.NewClusterClient(environment)
+	if err != nil {
+		return 0, err
+	}
+	defer global.Close()
+	ctx, cancel := context.WithTimeout(ctx, transferIdleTimeout)
+	defer cancel()
+	permission, err := global.ReadEntry(ctx, store.GetShardRestoreKey(shardNumber))
+	if permission.Version == 0 {
+		return 0, errors.Join(errors.New("all groups are restored together; first restore the global controllers and start them"), err)
+	}
+	return store.GetGeneration(permission.Version), nil
+}
+
+// restoreShardRecords checks that keys are those of the group with shardNumber, and gives them the addresses of cluster.
+func restoreShardRecords(ctx context.Context, keys mvcc.KV, cluster *config.Cluster, shardNumber int) error {
+	records, err := keys.Range(ctx, []byte(store.ShardPrefix), []byte(clientv3.GetPrefixRangeEnd(store.ShardPrefix)), mvcc.RangeOptions{})
+	origins, originErr := keys.Range(ctx, []byte(store.ShardOriginKey), nil, mvcc.RangeOptions{})
+	var origin clusterpb.ShardOrigin
+	if err = cmp.Or(err, originErr); err == nil && len(origins.KVs) > 0 {
+		err = store.DecodeRecord(origins.KVs[0].Value, &origin)
+	}
+	switch {
+	case err != nil:
+		return err
+	case int(origin.Number) != shardNumber:
+		return fmt.Errorf("it is of shard %d, and --name is a member of shard %d; 0 stands for the global controllers", origin.Number, shardNumber)
+	case len(records.KVs) != len(cluster.Shards):
+		return fmt.Errorf("it was taken with %d shards, and the cluster file lists %d; use a later backup, or list only its shards and add the others again", len(records.KVs), len(cluster.Shards))
+	}
+	write := keys.Write(traceutil.TODO())
+	defer write.End()
+	for index, shard := range cluster.Shards {
+		record, err := encodeShardRecord(shard)
+		if err != nil {
+			return err
+		}
+		if write.Put([]byte(store.GetShardKey(index+1)), []byte(record), etcdlease.NoLease); shardNumber == sharding.GlobalGroup {
+			write.Put([]byte(store.GetShardRestoreKey(index+1)), nil, etcdlease.NoLease)
+		}
+	}
+	return nil
+}

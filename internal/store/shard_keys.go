@@ -1,0 +1,109 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/sharding"
+)
+
+const (
+	// ShardPrefix holds one clusterpb.ShardRecord per shard, in every group. Their number is the group's shard count.
+	// A group refuses writes that were routed by a lower count, so a new record freezes the meetings that move.
+	ShardPrefix = ControlPrefix + "shards/"
+	// ShardAdditionKey, in the global group, holds AdditionCopying and then AdditionDeleting while the last shard is being added.
+	ShardAdditionKey = ControlPrefix + "shard-addition"
+	// LeaderEpochKey, in a shard, holds the highest leader epoch that has fenced it, as 16 hexadecimal digits.
+	LeaderEpochKey = ControlPrefix + "leader-epoch"
+	// ShardOriginKey, in a shard, holds its clusterpb.ShardOrigin.
+	ShardOriginKey = "shard-origin"
+)
+
+// The values of ShardAdditionKey.
+const (
+	AdditionCopying  = "copying"
+	AdditionDeleting = "deleting"
+)
+
+// movedPageKeyCount bounds the time for which one read or deletion of moved keys occupies a group.
+const movedPageKeyCount = 1000
+
+// meetingPrefixes cover all keys that move with their meeting.
+var meetingPrefixes = []string{AssignmentPrefix, OwnerPrefix, SchedulePrefix, MemberCountPrefix, RosterPrefix}
+
+// GetShardKey returns the key of the record of shardNumber. The keys sort by number.
+func GetShardKey(shardNumber int) string { return fmt.Sprintf("%s%03d", ShardPrefix, shardNumber) }
+
+// GetShardRestoreKey returns the empty key that the global group has from its restore until that of shardNumber.
+func GetShardRestoreKey(shardNumber int) string {
+	return fmt.Sprintf("%sshard-restores/%03d", ControlPrefix, shardNumber)
+}
+
+// GuardShardCount returns the guards that hold while the group knows at most shardCount shards.
+func GuardShardCount(shardCount int) []clientv3.Cmp {
+	return GuardVersion(GetShardKey(shardCount+1), 0)
+}
+
+// ParseMeetingKey returns the lesson.FormatKey in a store key, or false if the key does not move with a meeting.
+func ParseMeetingKey(key string) (lessonKey string, isMeetingKey bool) {
+	for _, prefix := range meetingPrefixes {
+		if remainder, hasPrefix := strings.CutPrefix(key, prefix); hasPrefix {
+			lessonKey, _, _ = strings.Cut(remainder, meetingIDTerminator)
+			return lessonKey, true
+		}
+	}
+	return "", false
+}
+
+// ScanMovedKeys passes to handlePage the keys of the meetings that the addition of shardNumber takes from this group.
+func (c *Client) ScanMovedKeys(ctx context.Context, shardNumber int, handlePage func([]*mvccpb.KeyValue) error, options ...clientv3.OpOption) error {
+	isRetained := func(pair *mvccpb.KeyValue) bool {
+		lessonKey, _ := ParseMeetingKey(string(pair.Key))
+		return sharding.SelectShard(lessonKey, shardNumber) != shardNumber
+	}
+	for _, prefix := range meetingPrefixes {
+		for startKey := prefix; ; {
+			var pairs []*mvccpb.KeyValue
+			err := c.Retry(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
+				pairs, err = ReadPage(ctx, member, startKey, clientv3.GetPrefixRangeEnd(prefix), movedPageKeyCount, options...)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			if len(pairs) == 0 {
+				break
+			}
+			startKey = string(pairs[len(pairs)-1].Key) + "\x00"
+			if err := handlePage(slices.DeleteFunc(pairs, isRetained)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// ReadShardOrigin returns the origin of a shard, and the version of its first content.
+func (c *Client) ReadShardOrigin(ctx context.Context) (*clusterpb.ShardOrigin, uint64, error) {
+	entry, err := c.ReadEntry(ctx, ShardOriginKey)
+	if err != nil {
+		return nil, 0, err
+	}
+	origin := &clusterpb.ShardOrigin{}
+	return origin, entry.Version, DecodeRecord(entry.Value, origin)
+}
+
+// ReadEntry returns the entry of key, or the zero Entry if it is absent. It retries until ctx ends.
+func (c *Client) ReadEntry(ctx context.Context, key string) (Entry, error) {
+	snapshot, err := c.Read(ctx, key)
+	if len(snapshot.Entries) == 0 || snapshot.Entries[0].Key != key {
+		return Entry{}, err
+	}
+	return snapshot.Entries[0], nil
+}
