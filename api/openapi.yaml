@@ -128,19 +128,87 @@ paths:
               required: [action]
               properties:
                 action:
-                  enum: [admit, mute, allow_to_speak, reset_permission, stop_audio, stop_video, lower_hand, spotlight, unspotlight, remove, ban, unban,
+                  enum: [admit, mute, allow_to_speak, reset_permission, stop_audio, stop_video, lower_hand, spotlight, unspotlight, move_to_room, remove, ban, unban,
                          admit_all, stop_all_audio, mute_all, unmute_all, lock, unlock, enable_lobby, disable_lobby, enable_chat,
-                         disable_chat, enable_cameras, disable_cameras, enable_screens, disable_screens, set_teacher_absence, end]
+                         disable_chat, enable_cameras, disable_cameras, enable_screens, disable_screens, set_teacher_absence,
+                         open_rooms, close_rooms, set_room_timer, open_poll, close_poll, end]
                 participant_id:
                   $ref: "#/components/schemas/ID"
                   description: Required for the actions from admit to unban, and refused for the others.
                 policy: {enum: [continue, mute, end], description: Required for set_teacher_absence.}
+                room: {$ref: "#/components/schemas/Room", description: For move_to_room.}
+                duration_s: {type: integer, minimum: 0, maximum: 14400, description: "For open_rooms and set_room_timer. The rooms close after this time, or with 0 never."}
+                rooms:
+                  type: object
+                  description: Required for open_rooms. At most 1,000 participants are in breakout rooms.
+                  additionalProperties: false
+                  required: [count]
+                  properties:
+                    count: {type: integer, minimum: 1, maximum: 100}
+                    groups: {type: array, items: {type: array, items: {$ref: "#/components/schemas/ID"}}, description: "The participants of room 1, room 2 and so on. They may join later."}
+                    random: {type: boolean, description: Distribute the other present students evenly.}
+                    self_select: {type: boolean, description: Everybody may change rooms.}
+                poll: {$ref: "#/components/schemas/PollDefinition", description: Required for open_poll. A lesson has at most 50 polls and 50000 votes.}
       responses:
         "200":
           description: The action is durable.
           content:
             application/json:
               schema: {type: object, properties: {roster_version: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/meetings/{meeting_id}/chat:
+    parameters: [{$ref: "#/components/parameters/MeetingID"}]
+    post:
+      operationId: sendChat
+      tags: [meetings]
+      parameters: [{$ref: "#/components/parameters/RunningLessonID"}]
+      summary: Write to a running lesson's chat, with the caller's ID as the name. The response follows the commit.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: At most one of to, room and all_rooms. The default is all rooms.
+              additionalProperties: false
+              required: [text]
+              properties:
+                text: {type: string, description: 1 to 1000 bytes.}
+                to: {$ref: "#/components/schemas/ID", description: The member who gets a private message.}
+                room: {$ref: "#/components/schemas/Room"}
+                all_rooms: {type: boolean}
+      responses:
+        "200":
+          description: The message is durable.
+          content:
+            application/json:
+              schema: {type: object, properties: {roster_version: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/meetings/{meeting_id}/polls:
+    parameters: [{$ref: "#/components/parameters/MeetingID"}, {$ref: "#/components/parameters/RunningLessonID"}]
+    get:
+      operationId: listPolls
+      tags: [meetings]
+      summary: List the polls of a running lesson. They are deleted when it ends.
+      responses:
+        "200":
+          description: The polls in order of opening.
+          content:
+            application/json:
+              schema: {type: object, required: [polls], properties: {polls: {type: array, items: {$ref: "#/components/schemas/Poll"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/meetings/{meeting_id}/polls.csv:
+    parameters: [{$ref: "#/components/parameters/MeetingID"}, {$ref: "#/components/parameters/RunningLessonID"}]
+    get:
+      operationId: exportPolls
+      tags: [meetings]
+      summary: The polls as CSV, with one row per named vote and one per option without any.
+      responses:
+        "200":
+          description: "Columns: poll_number, question, option, vote_count, participant_id, name."
+          content:
+            text/csv:
+              schema: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /v1/meetings/{meeting_id}/attendance:
     parameters: [{$ref: "#/components/parameters/MeetingID"}, {$ref: "#/components/parameters/LessonID"}]
@@ -676,6 +744,26 @@ components:
           properties:
             banned_ids: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/ID"}}
             open_without_teacher: {type: boolean, description: Let students and viewers join while no teacher is present.}
+    Room: {type: integer, minimum: 0, maximum: 100, description: "A breakout room's number, or 0 for the main room."}
+    PollDefinition:
+      type: object
+      required: [question, options]
+      properties:
+        question: {type: string, description: 1 to 500 bytes.}
+        options: {type: array, minItems: 2, maxItems: 10, uniqueItems: true, items: {type: string, description: 1 to 200 bytes.}}
+        anonymous: {type: boolean}
+    Poll:
+      $ref: "#/components/schemas/PollDefinition"
+      required: [id]
+      properties:
+        id: {type: integer}
+        closed: {type: boolean}
+        vote_count: {type: integer, default: 0}
+        counts: {type: array, items: {type: integer}, description: The votes for each option. Absent while an anonymous poll is open.}
+        votes:
+          type: array
+          description: Absent in an anonymous poll.
+          items: {type: object, properties: {participant_id: {$ref: "#/components/schemas/ID"}, name: {type: string}, option: {type: integer, description: An index of options.}}}
     Member:
       type: object
       required: [id, index, role]
@@ -691,6 +779,7 @@ components:
         hand_order: {type: integer, description: Present while the hand is raised. The lowest was raised first.}
         asked_to_speak: {type: boolean, description: Set by `allow_to_speak` until the member answers.}
         spotlighted: {type: boolean, description: Every page shows the member large. The action `spotlight` sets it for at most 4 members.}
+        room: {$ref: "#/components/schemas/Room"}
     Meeting:
       type: object
       properties:
@@ -710,6 +799,10 @@ components:
             version: {type: integer}
             members: {type: array, items: {$ref: "#/components/schemas/Member"}}
             settings: {$ref: "#/components/schemas/Settings"}
+            rooms:
+              type: object
+              description: Present while breakout rooms are open.
+              properties: {count: {type: integer}, self_select: {type: boolean}, end_unix_ms: {type: integer}}
         lesson_id: {$ref: "#/components/schemas/LessonID"}
         bans:
           type: object
@@ -821,5 +914,5 @@ components:
               joined_at: {type: string, format: date-time}
               end_reason: {$ref: "#/components/schemas/EndReason"}
               action: {type: string}
-              actor_id: {type: string, description: "A teacher's participant ID, api/CALLER_ID, policy/schedule or policy/teacher_absence."}
+              actor_id: {type: string, description: "A teacher's participant ID, api/CALLER_ID, policy/schedule, policy/room_timer or policy/teacher_absence."}
               token_id: {type: string, description: The API token of a changed event.}

@@ -75,12 +75,22 @@ func (c *Client) Moderate(ctx context.Context, moderate signaling.Moderate) erro
 	return c.awaitRequest(ctx, func(now time.Duration) uint64 { return c.host.engine.Moderate(now, moderate) })
 }
 
-// SendChat returns once the gateway has relayed text.
+// SendChat writes text to the member's room, and returns once it is durable.
 func (c *Client) SendChat(ctx context.Context, text string) error {
-	if !utf8.ValidString(text) {
+	return c.SendAddressedChat(ctx, signaling.Chat{Text: text})
+}
+
+// SendAddressedChat is SendChat for any audience, such as one member or all rooms.
+func (c *Client) SendAddressedChat(ctx context.Context, chat signaling.Chat) error {
+	if !utf8.ValidString(chat.Text) {
 		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: "chat.text is not valid UTF-8"}
 	}
-	return c.awaitRequest(ctx, func(now time.Duration) uint64 { return c.host.engine.SendChat(now, text) })
+	return c.awaitRequest(ctx, func(now time.Duration) uint64 { return c.host.engine.SendAddressedChat(now, chat) })
+}
+
+// Vote answers the poll of a PollEvent, and returns once the vote is durable.
+func (c *Client) Vote(ctx context.Context, vote signaling.Vote) error {
+	return c.awaitRequest(ctx, func(now time.Duration) uint64 { return c.host.engine.Vote(now, vote) })
 }
 
 // Leave removes the member from the roster and closes the client, also after an error.
@@ -155,7 +165,7 @@ func (c *Client) PublishAudio(frame AudioFrame) error {
 func (c *Client) GetRoster() signaling.RosterSnapshot {
 	return callEngine(c, func(_ time.Duration, e *Engine) signaling.RosterSnapshot {
 		version, members := e.GetRoster()
-		return signaling.RosterSnapshot{Version: version, Members: slices.Clone(members), Settings: e.GetSettings()}
+		return signaling.RosterSnapshot{Version: version, Members: slices.Clone(members), Settings: e.GetSettings(), Rooms: e.GetRooms()}
 	})
 }
 

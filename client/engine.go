@@ -152,6 +152,9 @@ func (e *Engine) applyNotifications(now time.Duration, message *signaling.Server
 	if message.Lobby != nil {
 		e.environment.emitEvent(now, LobbyEvent{message.Lobby})
 	}
+	if message.Poll != nil {
+		e.environment.emitEvent(now, PollEvent{message.Poll})
+	}
 	e.meeting.applyChat(now, message)
 	if message.Rehome != nil {
 		e.environment.emitEvent(now, RehomeEvent{*message.Rehome})

@@ -22,7 +22,7 @@ var (
 // Event is one of the types in this file whose names end in Event.
 type Event interface{ isEvent() }
 
-// AttemptStartedEvent reports one transmission of a request: a join, resume, offer, change, leave, moderation or chat.
+// AttemptStartedEvent reports one transmission of a request: a join, resume, offer, change, leave, moderation, chat or vote.
 type AttemptStartedEvent struct {
 	Request *signaling.ClientMessage
 	// Attempt counts the request's transmissions from 1.
@@ -58,6 +58,9 @@ type LobbyEvent struct{ *signaling.Lobby }
 
 // ChatEvent reports a chat message, also the member's own.
 type ChatEvent struct{ signaling.ChatMessage }
+
+// PollEvent reports the lesson's latest poll, after each join and each change.
+type PollEvent struct{ *signaling.Poll }
 
 // ReservationEvent tells a member without media that its reservation has moved.
 type ReservationEvent struct{ signaling.Reservation }
@@ -132,6 +135,7 @@ func (JoinedEvent) isEvent()         {}
 func (WaitingEvent) isEvent()        {}
 func (TimetableEvent) isEvent()      {}
 func (LobbyEvent) isEvent()          {}
+func (PollEvent) isEvent()           {}
 func (ChatEvent) isEvent()           {}
 func (ReservationEvent) isEvent()    {}
 func (PictureEvent) isEvent()        {}

@@ -22,6 +22,7 @@ type meetingReplica struct {
 	rosterVersion uint64
 	lobbyVersion  uint64
 	settings      signaling.Settings
+	rooms         signaling.Rooms
 	assignment    *signaling.Assignment
 	speaker       signaling.Speaker
 	chat          chatState
@@ -40,6 +41,17 @@ func (e *Engine) GetRoster() (version uint64, members []signaling.Member) {
 
 // GetSettings returns the teacher-controlled settings at the roster's version.
 func (e *Engine) GetSettings() signaling.Settings { return e.meeting.settings }
+
+// GetRooms returns the breakout rooms at the roster's version.
+func (e *Engine) GetRooms() signaling.Rooms { return e.meeting.rooms }
+
+// GetRoom returns the session's own Member.Room.
+func (e *Engine) GetRoom() uint8 {
+	if index, isPresent := e.meeting.findMember(signaling.Member{Index: e.meeting.memberIndex}); isPresent {
+		return e.meeting.members[index].Room
+	}
+	return signaling.MainRoom
+}
 
 // GetSpeaker returns the dominant speaker and the one before it.
 func (e *Engine) GetSpeaker() signaling.Speaker { return e.meeting.speaker }
@@ -71,7 +83,7 @@ func (m *meetingReplica) applySnapshot(now time.Duration, snapshot *signaling.Ro
 		return
 	}
 	m.rosterVersion, m.members = snapshot.Version, append(m.members[:0], snapshot.Members...)
-	m.settings = snapshot.Settings
+	m.settings, m.rooms = snapshot.Settings, snapshot.Rooms
 	slices.SortFunc(m.members, compareMembers)
 	m.idHashes = m.idHashes[:0]
 	for index := range m.members {
@@ -101,7 +113,7 @@ func (m *meetingReplica) applyDelta(now time.Duration, delta *signaling.RosterDe
 		m.updateMember(member)
 	}
 	if delta.Settings != nil {
-		m.settings = *delta.Settings
+		m.settings, m.rooms = *delta.Settings, delta.Rooms
 	}
 	m.rosterVersion = delta.Version
 	m.emitEvent(now, RosterEvent{Version: delta.Version, Delta: delta})

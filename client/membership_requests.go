@@ -29,7 +29,20 @@ func (e *Engine) Moderate(now time.Duration, moderate signaling.Moderate) uint64
 
 // SendChat submits a chat message and returns the request's ID. Messages keep their order, but other requests do not wait for them.
 func (e *Engine) SendChat(now time.Duration, text string) uint64 {
-	return e.membership.submitRosterRequest(now, &signaling.ClientMessage{Chat: &signaling.Chat{Text: text}})
+	return e.SendAddressedChat(now, signaling.Chat{Text: text})
+}
+
+// SendAddressedChat is SendChat for any audience. A message to the member's room is refused if the member has moved before its commit.
+func (e *Engine) SendAddressedChat(now time.Duration, chat signaling.Chat) uint64 {
+	if chat.To == "" && !chat.AllRooms && chat.Room == nil && e.meeting.memberIndex != 0 {
+		chat.Room = new(e.GetRoom())
+	}
+	return e.membership.submitRosterRequest(now, &signaling.ClientMessage{Chat: &chat})
+}
+
+// Vote submits a vote and returns the request's ID.
+func (e *Engine) Vote(now time.Duration, vote signaling.Vote) uint64 {
+	return e.membership.submitRosterRequest(now, &signaling.ClientMessage{Vote: &vote})
 }
 
 func (m *membership) sendMessage(message *signaling.ClientMessage) { m.connection.sendMessage(message) }
@@ -165,14 +178,14 @@ func (m *membership) handleRefusal(now time.Duration, r *request, refusal *signa
 		return
 	}
 	isSessionOver := refusal.Code == signaling.CodeSessionEnded || refusal.Code == signaling.CodeSessionReplaced
-	if sent.Chat != nil && r.isUncertain && refusal.LastRequest != nil {
+	if isChatOrVote(sent) && r.isUncertain && refusal.LastRequest != nil {
 		// The session has ended, which says nothing about the earlier attempt.
 		isSessionOver = true
 	} else {
 		m.requests.finishRequest(now, r, 0, refusal)
 	}
 	isLeaving := sent.Leave != nil || len(m.requests.roster) > 0 && m.requests.roster[0].message.Leave != nil
-	if sent.Join != nil || sent.Chat != nil && isSessionOver {
+	if sent.Join != nil || isChatOrVote(sent) && isSessionOver {
 		m.requests.applyLastRequest(now, refusal)
 	}
 	switch {

@@ -50,8 +50,13 @@ type requestTracker struct {
 	uncertainIDs []uint64
 }
 
+// isChatOrVote selects the requests that signaling.Error.LastRequest does not cover.
+func isChatOrVote(message *signaling.ClientMessage) bool {
+	return message.Chat != nil || message.Vote != nil
+}
+
 func (q *requestTracker) selectQueue(r *request) *[]*request {
-	if r.message.Chat != nil {
+	if isChatOrVote(r.message) {
 		return &q.chat
 	}
 	return &q.roster

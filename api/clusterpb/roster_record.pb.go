@@ -47,6 +47,9 @@ type RosterHeadRecord struct {
 	UnusedSinceUnixMs int64               `protobuf:"varint,46,opt,name=unused_since_unix_ms,json=unusedSinceUnixMs,proto3" json:"unused_since_unix_ms,omitempty"`
 	Continuation      uint32              `protobuf:"varint,50,opt,name=continuation,proto3" json:"continuation,omitempty"`
 	AdmitAllVersion   uint64              `protobuf:"varint,51,opt,name=admit_all_version,json=admitAllVersion,proto3" json:"admit_all_version,omitempty"`
+	RoomCount         uint32              `protobuf:"varint,60,opt,name=room_count,json=roomCount,proto3" json:"room_count,omitempty"`
+	RoomsSelfSelect   bool                `protobuf:"varint,61,opt,name=rooms_self_select,json=roomsSelfSelect,proto3" json:"rooms_self_select,omitempty"`
+	RoomsEndUnixMs    int64               `protobuf:"varint,62,opt,name=rooms_end_unix_ms,json=roomsEndUnixMs,proto3" json:"rooms_end_unix_ms,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -242,6 +245,27 @@ func (x *RosterHeadRecord) GetAdmitAllVersion() uint64 {
 	return 0
 }
 
+func (x *RosterHeadRecord) GetRoomCount() uint32 {
+	if x != nil {
+		return x.RoomCount
+	}
+	return 0
+}
+
+func (x *RosterHeadRecord) GetRoomsSelfSelect() bool {
+	if x != nil {
+		return x.RoomsSelfSelect
+	}
+	return false
+}
+
+func (x *RosterHeadRecord) GetRoomsEndUnixMs() int64 {
+	if x != nil {
+		return x.RoomsEndUnixMs
+	}
+	return 0
+}
+
 type StopVersionsRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Microphone    uint64                 `protobuf:"varint,1,opt,name=microphone,proto3" json:"microphone,omitempty"`
@@ -379,6 +403,135 @@ func (x *ChatRecord) GetFollowsGap() bool {
 	return false
 }
 
+type PollRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Question      string                 `protobuf:"bytes,2,opt,name=question,proto3" json:"question,omitempty"`
+	Options       []string               `protobuf:"bytes,3,rep,name=options,proto3" json:"options,omitempty"`
+	Anonymous     bool                   `protobuf:"varint,4,opt,name=anonymous,proto3" json:"anonymous,omitempty"`
+	Closed        bool                   `protobuf:"varint,5,opt,name=closed,proto3" json:"closed,omitempty"`
+	Counts        []uint32               `protobuf:"varint,6,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PollRecord) Reset() {
+	*x = PollRecord{}
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollRecord) ProtoMessage() {}
+
+func (x *PollRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollRecord.ProtoReflect.Descriptor instead.
+func (*PollRecord) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PollRecord) GetId() int64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *PollRecord) GetQuestion() string {
+	if x != nil {
+		return x.Question
+	}
+	return ""
+}
+
+func (x *PollRecord) GetOptions() []string {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+func (x *PollRecord) GetAnonymous() bool {
+	if x != nil {
+		return x.Anonymous
+	}
+	return false
+}
+
+func (x *PollRecord) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *PollRecord) GetCounts() []uint32 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+// The ballots of one commit.
+type BallotsRecord struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Ballots       []*BallotsRecord_Ballot `protobuf:"bytes,1,rep,name=ballots,proto3" json:"ballots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BallotsRecord) Reset() {
+	*x = BallotsRecord{}
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BallotsRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BallotsRecord) ProtoMessage() {}
+
+func (x *BallotsRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BallotsRecord.ProtoReflect.Descriptor instead.
+func (*BallotsRecord) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BallotsRecord) GetBallots() []*BallotsRecord_Ballot {
+	if x != nil {
+		return x.Ballots
+	}
+	return nil
+}
+
 // The participant ID is part of the key.
 type ParticipantRecord struct {
 	state          protoimpl.MessageState           `protogen:"open.v1"`
@@ -402,13 +555,15 @@ type ParticipantRecord struct {
 	Restrictions   []*ParticipantRecord_Restriction `protobuf:"bytes,27,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
 	AskedToSpeak   bool                             `protobuf:"varint,28,opt,name=asked_to_speak,json=askedToSpeak,proto3" json:"asked_to_speak,omitempty"`
 	Spotlighted    bool                             `protobuf:"varint,29,opt,name=spotlighted,proto3" json:"spotlighted,omitempty"`
+	Room           uint32                           `protobuf:"varint,60,opt,name=room,proto3" json:"room,omitempty"`
+	RoomMoves      []*ParticipantRecord_RoomMove    `protobuf:"bytes,61,rep,name=room_moves,json=roomMoves,proto3" json:"room_moves,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ParticipantRecord) Reset() {
 	*x = ParticipantRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +575,7 @@ func (x *ParticipantRecord) String() string {
 func (*ParticipantRecord) ProtoMessage() {}
 
 func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +588,7 @@ func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{3}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ParticipantRecord) GetIndex() uint32 {
@@ -576,6 +731,20 @@ func (x *ParticipantRecord) GetSpotlighted() bool {
 	return false
 }
 
+func (x *ParticipantRecord) GetRoom() uint32 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
+func (x *ParticipantRecord) GetRoomMoves() []*ParticipantRecord_RoomMove {
+	if x != nil {
+		return x.RoomMoves
+	}
+	return nil
+}
+
 type ChatRecord_Message struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -583,13 +752,17 @@ type ChatRecord_Message struct {
 	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Text          string                 `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
 	UnixMs        int64                  `protobuf:"varint,5,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	To            string                 `protobuf:"bytes,6,opt,name=to,proto3" json:"to,omitempty"`
+	ToName        string                 `protobuf:"bytes,7,opt,name=to_name,json=toName,proto3" json:"to_name,omitempty"`
+	AllRooms      bool                   `protobuf:"varint,8,opt,name=all_rooms,json=allRooms,proto3" json:"all_rooms,omitempty"`
+	Room          uint32                 `protobuf:"varint,9,opt,name=room,proto3" json:"room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChatRecord_Message) Reset() {
 	*x = ChatRecord_Message{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +774,7 @@ func (x *ChatRecord_Message) String() string {
 func (*ChatRecord_Message) ProtoMessage() {}
 
 func (x *ChatRecord_Message) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,6 +825,110 @@ func (x *ChatRecord_Message) GetUnixMs() int64 {
 	return 0
 }
 
+func (x *ChatRecord_Message) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *ChatRecord_Message) GetToName() string {
+	if x != nil {
+		return x.ToName
+	}
+	return ""
+}
+
+func (x *ChatRecord_Message) GetAllRooms() bool {
+	if x != nil {
+		return x.AllRooms
+	}
+	return false
+}
+
+func (x *ChatRecord_Message) GetRoom() uint32 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
+type BallotsRecord_Ballot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PollId        int64                  `protobuf:"varint,1,opt,name=poll_id,json=pollId,proto3" json:"poll_id,omitempty"`
+	ParticipantId string                 `protobuf:"bytes,2,opt,name=participant_id,json=participantId,proto3" json:"participant_id,omitempty"`
+	RequestKey    string                 `protobuf:"bytes,3,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	Name          string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	Option        uint32                 `protobuf:"varint,5,opt,name=option,proto3" json:"option,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BallotsRecord_Ballot) Reset() {
+	*x = BallotsRecord_Ballot{}
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BallotsRecord_Ballot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BallotsRecord_Ballot) ProtoMessage() {}
+
+func (x *BallotsRecord_Ballot) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BallotsRecord_Ballot.ProtoReflect.Descriptor instead.
+func (*BallotsRecord_Ballot) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *BallotsRecord_Ballot) GetPollId() int64 {
+	if x != nil {
+		return x.PollId
+	}
+	return 0
+}
+
+func (x *BallotsRecord_Ballot) GetParticipantId() string {
+	if x != nil {
+		return x.ParticipantId
+	}
+	return ""
+}
+
+func (x *BallotsRecord_Ballot) GetRequestKey() string {
+	if x != nil {
+		return x.RequestKey
+	}
+	return ""
+}
+
+func (x *BallotsRecord_Ballot) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *BallotsRecord_Ballot) GetOption() uint32 {
+	if x != nil {
+		return x.Option
+	}
+	return 0
+}
+
 type ParticipantRecord_Session struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Id                   string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -668,13 +945,14 @@ type ParticipantRecord_Session struct {
 	RefusalMessage       string                 `protobuf:"bytes,12,opt,name=refusal_message,json=refusalMessage,proto3" json:"refusal_message,omitempty"`
 	RefusedChatRequestId uint64                 `protobuf:"varint,13,opt,name=refused_chat_request_id,json=refusedChatRequestId,proto3" json:"refused_chat_request_id,omitempty"`
 	DeletedChatRequestId uint64                 `protobuf:"varint,14,opt,name=deleted_chat_request_id,json=deletedChatRequestId,proto3" json:"deleted_chat_request_id,omitempty"`
+	ChatRefusal          uint32                 `protobuf:"varint,60,opt,name=chat_refusal,json=chatRefusal,proto3" json:"chat_refusal,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ParticipantRecord_Session) Reset() {
 	*x = ParticipantRecord_Session{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +964,7 @@ func (x *ParticipantRecord_Session) String() string {
 func (*ParticipantRecord_Session) ProtoMessage() {}
 
 func (x *ParticipantRecord_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +977,7 @@ func (x *ParticipantRecord_Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord_Session.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord_Session) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{3, 0}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *ParticipantRecord_Session) GetId() string {
@@ -800,6 +1078,13 @@ func (x *ParticipantRecord_Session) GetDeletedChatRequestId() uint64 {
 	return 0
 }
 
+func (x *ParticipantRecord_Session) GetChatRefusal() uint32 {
+	if x != nil {
+		return x.ChatRefusal
+	}
+	return 0
+}
+
 type ParticipantRecord_Wait struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	StartVersion uint64                 `protobuf:"varint,1,opt,name=start_version,json=startVersion,proto3" json:"start_version,omitempty"`
@@ -811,7 +1096,7 @@ type ParticipantRecord_Wait struct {
 
 func (x *ParticipantRecord_Wait) Reset() {
 	*x = ParticipantRecord_Wait{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +1108,7 @@ func (x *ParticipantRecord_Wait) String() string {
 func (*ParticipantRecord_Wait) ProtoMessage() {}
 
 func (x *ParticipantRecord_Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +1121,7 @@ func (x *ParticipantRecord_Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord_Wait.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord_Wait) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{3, 1}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{5, 1}
 }
 
 func (x *ParticipantRecord_Wait) GetStartVersion() uint64 {
@@ -853,6 +1138,58 @@ func (x *ParticipantRecord_Wait) GetEndVersion() uint64 {
 	return 0
 }
 
+type ParticipantRecord_RoomMove struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Room          uint32                 `protobuf:"varint,2,opt,name=room,proto3" json:"room,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParticipantRecord_RoomMove) Reset() {
+	*x = ParticipantRecord_RoomMove{}
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParticipantRecord_RoomMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParticipantRecord_RoomMove) ProtoMessage() {}
+
+func (x *ParticipantRecord_RoomMove) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParticipantRecord_RoomMove.ProtoReflect.Descriptor instead.
+func (*ParticipantRecord_RoomMove) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{5, 2}
+}
+
+func (x *ParticipantRecord_RoomMove) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ParticipantRecord_RoomMove) GetRoom() uint32 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
 type ParticipantRecord_Restriction struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Kind            uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
@@ -864,7 +1201,7 @@ type ParticipantRecord_Restriction struct {
 
 func (x *ParticipantRecord_Restriction) Reset() {
 	*x = ParticipantRecord_Restriction{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +1213,7 @@ func (x *ParticipantRecord_Restriction) String() string {
 func (*ParticipantRecord_Restriction) ProtoMessage() {}
 
 func (x *ParticipantRecord_Restriction) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +1226,7 @@ func (x *ParticipantRecord_Restriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord_Restriction.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord_Restriction) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{3, 2}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{5, 3}
 }
 
 func (x *ParticipantRecord_Restriction) GetKind() uint32 {
@@ -917,7 +1254,7 @@ var File_galemeet_cluster_v1_roster_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
-	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\x8b\a\n" +
+	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\x81\b\n" +
 	"\x10RosterHeadRecord\x12\x1f\n" +
 	"\vindex_limit\x18\x01 \x01(\rR\n" +
 	"indexLimit\x12&\n" +
@@ -945,7 +1282,11 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x13empty_since_unix_ms\x18& \x01(\x03R\x10emptySinceUnixMs\x12/\n" +
 	"\x14unused_since_unix_ms\x18. \x01(\x03R\x11unusedSinceUnixMs\x12\"\n" +
 	"\fcontinuation\x182 \x01(\rR\fcontinuation\x12*\n" +
-	"\x11admit_all_version\x183 \x01(\x04R\x0fadmitAllVersionJ\x04\b\x0f\x10\x12J\x04\b\x1f\x10 J\x04\b!\x10$J\x04\b'\x10.\"\x92\x01\n" +
+	"\x11admit_all_version\x183 \x01(\x04R\x0fadmitAllVersion\x12\x1d\n" +
+	"\n" +
+	"room_count\x18< \x01(\rR\troomCount\x12*\n" +
+	"\x11rooms_self_select\x18= \x01(\bR\x0froomsSelfSelect\x12)\n" +
+	"\x11rooms_end_unix_ms\x18> \x01(\x03R\x0eroomsEndUnixMsJ\x04\b\x0f\x10\x12J\x04\b\x1f\x10 J\x04\b!\x10$J\x04\b'\x10.\"\x92\x01\n" +
 	"\x12StopVersionsRecord\x12\x1e\n" +
 	"\n" +
 	"microphone\x18\x01 \x01(\x04R\n" +
@@ -953,19 +1294,40 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x06camera\x18\x02 \x01(\x04R\x06camera\x12\x16\n" +
 	"\x06screen\x18\x03 \x01(\x04R\x06screen\x12\x12\n" +
 	"\x04hand\x18\x04 \x01(\x04R\x04hand\x12\x18\n" +
-	"\asession\x18\x05 \x01(\x04R\asession\"\xa1\x02\n" +
+	"\asession\x18\x05 \x01(\x04R\asession\"\xfb\x02\n" +
 	"\n" +
 	"ChatRecord\x12C\n" +
 	"\bmessages\x18\x01 \x03(\v2'.galemeet.cluster.v1.ChatRecord.MessageR\bmessages\x12)\n" +
 	"\x10previous_version\x18\x02 \x01(\x04R\x0fpreviousVersion\x12\x1f\n" +
 	"\vfollows_gap\x18\x03 \x01(\bR\n" +
-	"followsGap\x1a\x81\x01\n" +
+	"followsGap\x1a\xdb\x01\n" +
 	"\aMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x0eparticipant_id\x18\x02 \x01(\tR\rparticipantId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
 	"\x04text\x18\x04 \x01(\tR\x04text\x12\x17\n" +
-	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xcf\f\n" +
+	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\x12\x0e\n" +
+	"\x02to\x18\x06 \x01(\tR\x02to\x12\x17\n" +
+	"\ato_name\x18\a \x01(\tR\x06toName\x12\x1b\n" +
+	"\tall_rooms\x18\b \x01(\bR\ballRooms\x12\x12\n" +
+	"\x04room\x18\t \x01(\rR\x04room\"\xa0\x01\n" +
+	"\n" +
+	"PollRecord\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x1a\n" +
+	"\bquestion\x18\x02 \x01(\tR\bquestion\x12\x18\n" +
+	"\aoptions\x18\x03 \x03(\tR\aoptions\x12\x1c\n" +
+	"\tanonymous\x18\x04 \x01(\bR\tanonymous\x12\x16\n" +
+	"\x06closed\x18\x05 \x01(\bR\x06closed\x12\x16\n" +
+	"\x06counts\x18\x06 \x03(\rR\x06counts\"\xec\x01\n" +
+	"\rBallotsRecord\x12C\n" +
+	"\aballots\x18\x01 \x03(\v2).galemeet.cluster.v1.BallotsRecord.BallotR\aballots\x1a\x95\x01\n" +
+	"\x06Ballot\x12\x17\n" +
+	"\apoll_id\x18\x01 \x01(\x03R\x06pollId\x12%\n" +
+	"\x0eparticipant_id\x18\x02 \x01(\tR\rparticipantId\x12\x1f\n" +
+	"\vrequest_key\x18\x03 \x01(\tR\n" +
+	"requestKey\x12\x12\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x12\x16\n" +
+	"\x06option\x18\x05 \x01(\rR\x06option\"\x90\x0e\n" +
 	"\x11ParticipantRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -991,7 +1353,10 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x05waits\x18\x1a \x03(\v2+.galemeet.cluster.v1.ParticipantRecord.WaitR\x05waits\x12V\n" +
 	"\frestrictions\x18\x1b \x03(\v22.galemeet.cluster.v1.ParticipantRecord.RestrictionR\frestrictions\x12$\n" +
 	"\x0easked_to_speak\x18\x1c \x01(\bR\faskedToSpeak\x12 \n" +
-	"\vspotlighted\x18\x1d \x01(\bR\vspotlighted\x1a\xae\x04\n" +
+	"\vspotlighted\x18\x1d \x01(\bR\vspotlighted\x12\x12\n" +
+	"\x04room\x18< \x01(\rR\x04room\x12N\n" +
+	"\n" +
+	"room_moves\x18= \x03(\v2/.galemeet.cluster.v1.ParticipantRecord.RoomMoveR\troomMoves\x1a\xd1\x04\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x13connection_sequence\x18\x02 \x01(\rR\x12connectionSequence\x12!\n" +
@@ -1010,11 +1375,15 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\frefusal_code\x18\v \x01(\tR\vrefusalCode\x12'\n" +
 	"\x0frefusal_message\x18\f \x01(\tR\x0erefusalMessage\x125\n" +
 	"\x17refused_chat_request_id\x18\r \x01(\x04R\x14refusedChatRequestId\x125\n" +
-	"\x17deleted_chat_request_id\x18\x0e \x01(\x04R\x14deletedChatRequestId\x1aL\n" +
+	"\x17deleted_chat_request_id\x18\x0e \x01(\x04R\x14deletedChatRequestId\x12!\n" +
+	"\fchat_refusal\x18< \x01(\rR\vchatRefusal\x1aL\n" +
 	"\x04Wait\x12#\n" +
 	"\rstart_version\x18\x01 \x01(\x04R\fstartVersion\x12\x1f\n" +
 	"\vend_version\x18\x02 \x01(\x04R\n" +
-	"endVersion\x1al\n" +
+	"endVersion\x1a8\n" +
+	"\bRoomMove\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04room\x18\x02 \x01(\rR\x04room\x1al\n" +
 	"\vRestriction\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -1034,30 +1403,36 @@ func file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_roster_record_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_roster_record_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_galemeet_cluster_v1_roster_record_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_galemeet_cluster_v1_roster_record_proto_goTypes = []any{
 	(*RosterHeadRecord)(nil),              // 0: galemeet.cluster.v1.RosterHeadRecord
 	(*StopVersionsRecord)(nil),            // 1: galemeet.cluster.v1.StopVersionsRecord
 	(*ChatRecord)(nil),                    // 2: galemeet.cluster.v1.ChatRecord
-	(*ParticipantRecord)(nil),             // 3: galemeet.cluster.v1.ParticipantRecord
-	(*ChatRecord_Message)(nil),            // 4: galemeet.cluster.v1.ChatRecord.Message
-	(*ParticipantRecord_Session)(nil),     // 5: galemeet.cluster.v1.ParticipantRecord.Session
-	(*ParticipantRecord_Wait)(nil),        // 6: galemeet.cluster.v1.ParticipantRecord.Wait
-	(*ParticipantRecord_Restriction)(nil), // 7: galemeet.cluster.v1.ParticipantRecord.Restriction
+	(*PollRecord)(nil),                    // 3: galemeet.cluster.v1.PollRecord
+	(*BallotsRecord)(nil),                 // 4: galemeet.cluster.v1.BallotsRecord
+	(*ParticipantRecord)(nil),             // 5: galemeet.cluster.v1.ParticipantRecord
+	(*ChatRecord_Message)(nil),            // 6: galemeet.cluster.v1.ChatRecord.Message
+	(*BallotsRecord_Ballot)(nil),          // 7: galemeet.cluster.v1.BallotsRecord.Ballot
+	(*ParticipantRecord_Session)(nil),     // 8: galemeet.cluster.v1.ParticipantRecord.Session
+	(*ParticipantRecord_Wait)(nil),        // 9: galemeet.cluster.v1.ParticipantRecord.Wait
+	(*ParticipantRecord_RoomMove)(nil),    // 10: galemeet.cluster.v1.ParticipantRecord.RoomMove
+	(*ParticipantRecord_Restriction)(nil), // 11: galemeet.cluster.v1.ParticipantRecord.Restriction
 }
 var file_galemeet_cluster_v1_roster_record_proto_depIdxs = []int32{
-	1, // 0: galemeet.cluster.v1.RosterHeadRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
-	4, // 1: galemeet.cluster.v1.ChatRecord.messages:type_name -> galemeet.cluster.v1.ChatRecord.Message
-	5, // 2: galemeet.cluster.v1.ParticipantRecord.session:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
-	5, // 3: galemeet.cluster.v1.ParticipantRecord.ended_sessions:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
-	1, // 4: galemeet.cluster.v1.ParticipantRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
-	6, // 5: galemeet.cluster.v1.ParticipantRecord.waits:type_name -> galemeet.cluster.v1.ParticipantRecord.Wait
-	7, // 6: galemeet.cluster.v1.ParticipantRecord.restrictions:type_name -> galemeet.cluster.v1.ParticipantRecord.Restriction
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	1,  // 0: galemeet.cluster.v1.RosterHeadRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
+	6,  // 1: galemeet.cluster.v1.ChatRecord.messages:type_name -> galemeet.cluster.v1.ChatRecord.Message
+	7,  // 2: galemeet.cluster.v1.BallotsRecord.ballots:type_name -> galemeet.cluster.v1.BallotsRecord.Ballot
+	8,  // 3: galemeet.cluster.v1.ParticipantRecord.session:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
+	8,  // 4: galemeet.cluster.v1.ParticipantRecord.ended_sessions:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
+	1,  // 5: galemeet.cluster.v1.ParticipantRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
+	9,  // 6: galemeet.cluster.v1.ParticipantRecord.waits:type_name -> galemeet.cluster.v1.ParticipantRecord.Wait
+	11, // 7: galemeet.cluster.v1.ParticipantRecord.restrictions:type_name -> galemeet.cluster.v1.ParticipantRecord.Restriction
+	10, // 8: galemeet.cluster.v1.ParticipantRecord.room_moves:type_name -> galemeet.cluster.v1.ParticipantRecord.RoomMove
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_roster_record_proto_init() }
@@ -1071,7 +1446,7 @@ func file_galemeet_cluster_v1_roster_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_roster_record_proto_rawDesc), len(file_galemeet_cluster_v1_roster_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

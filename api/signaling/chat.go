@@ -3,9 +3,15 @@ package signaling
 // MaxChatBytes limits the text of one chat message.
 const MaxChatBytes = 1000
 
-// Chat sends a text to the members. The store keeps it until the lesson ends.
+// Chat sends a text to the members of the sender's room. The store keeps it until the lesson ends.
 type Chat struct {
 	Text string `json:"text"`
+	// To makes the message private, for the member with this participant ID. It or the sender must be a teacher.
+	To string `json:"to,omitempty"`
+	// AllRooms sends a teacher's message to everybody.
+	AllRooms bool `json:"all_rooms,omitempty"`
+	// Room, if set, refuses the message unless the sender is still in that room. For the HTTP API it selects the room.
+	Room *uint8 `json:"room,omitempty"`
 }
 
 // ChatMessage is a relayed Chat.
@@ -17,6 +23,12 @@ type ChatMessage struct {
 	Text          string `json:"text"`
 	// UnixMs is the gateway's time of receipt.
 	UnixMs int64 `json:"unix_ms"`
+	// To and ToName describe the recipient of a private message.
+	To       string `json:"to,omitempty"`
+	ToName   string `json:"to_name,omitempty"`
+	AllRooms bool   `json:"all_rooms,omitempty"`
+	// Room applies without To and AllRooms. The message is for those who were in that room at its commit.
+	Room uint8 `json:"room,omitempty"`
 }
 
 // ChatPosition names the last chat message that a client has received.

@@ -32,7 +32,7 @@ const (
 // ClientMessage has exactly one field set besides RequestID. Receivers ignore unknown fields.
 type ClientMessage struct {
 	// RequestID increases within a session. A retry repeats it and is applied at most once.
-	// Join, Leave, Change, Moderate, Chat and Offer are answered; the other messages have no RequestID.
+	// Join, Leave, Change, Moderate, Chat, Vote and Offer are answered; the other messages have no RequestID.
 	RequestID uint64 `json:"request_id,omitempty"`
 
 	Join      *Join      `json:"join,omitempty"`
@@ -40,6 +40,7 @@ type ClientMessage struct {
 	Change    *Change    `json:"change,omitempty"`
 	Moderate  *Moderate  `json:"moderate,omitempty"`
 	Chat      *Chat      `json:"chat,omitempty"`
+	Vote      *Vote      `json:"vote,omitempty"`
 	Offer     *Offer     `json:"offer,omitempty"`
 	Subscribe *Subscribe `json:"subscribe,omitempty"`
 	// Resync asks for a roster snapshot after a gap between deltas.
@@ -82,6 +83,10 @@ type ServerMessage struct {
 	Bans *Bans `json:"bans,omitempty"`
 	// Enforcement is sent to teachers after each change, and with Joined while it is pending.
 	Enforcement *Enforcement `json:"enforcement,omitempty"`
+	// UnixMs comes with Joined. From this time of the owner gateway, a client with a wrong clock computes the time until Rooms.EndUnixMs.
+	UnixMs int64 `json:"unix_ms,omitempty"`
+	// Poll is the lesson's latest one. It is sent with Joined and after each change that the receiver may see.
+	Poll *Poll `json:"poll,omitempty"`
 	// ChatGap says that messages before those of Chat may be missing.
 	ChatGap bool `json:"chat_gap,omitempty"`
 	// Chat has chat messages in order, the receiver's own included.
@@ -173,12 +178,14 @@ type Change struct {
 	Screen     *bool `json:"screen,omitempty"`
 	// Hand raises or lowers the member's hand. See Member.HandOrder.
 	Hand *bool `json:"hand,omitempty"`
+	// Room moves the member. See Rooms.SelfSelect.
+	Room *uint8 `json:"room,omitempty"`
 	// RosterVersion, unless it is zero, is the version that the client had when the participant chose this state.
 	// The change is refused with CodeForbidden if it would undo a later action of a teacher.
 	RosterVersion uint64 `json:"roster_version,omitempty"`
 }
 
-// Acknowledgement says that a Leave, Change, Moderate or Chat is durable.
+// Acknowledgement says that a Leave, Change, Moderate, Chat or Vote is durable.
 type Acknowledgement struct {
 	RosterVersion uint64 `json:"roster_version"`
 }

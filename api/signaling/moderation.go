@@ -127,9 +127,13 @@ const (
 
 // Moderate is a teacher's request. It is a roster request: durable, idempotent and acknowledged.
 type Moderate struct {
-	Action        Action        `json:"action"`
-	ParticipantID string        `json:"participant_id,omitempty"`
-	Policy        AbsencePolicy `json:"policy,omitempty"`
+	Action          Action          `json:"action"`
+	ParticipantID   string          `json:"participant_id,omitempty"`
+	Policy          AbsencePolicy   `json:"policy,omitempty"`
+	Rooms           *RoomPlan       `json:"rooms,omitempty"`
+	Room            int             `json:"room,omitempty"`
+	DurationSeconds int             `json:"duration_s,omitempty"`
+	Poll            *PollDefinition `json:"poll,omitempty"`
 }
 
 // MaxSpotlightCount is the most members with Member.Spotlighted.

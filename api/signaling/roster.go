@@ -27,6 +27,8 @@ type Member struct {
 	AskedToSpeak bool `json:"asked_to_speak,omitempty"`
 	// Spotlighted asks every client to show the member's camera large. See ActionSpotlight.
 	Spotlighted bool `json:"spotlighted,omitempty"`
+	// Room is the member's breakout room, or MainRoom. Media and chat stay within a room.
+	Room uint8 `json:"room,omitempty"`
 }
 
 // MemberState is the part of a roster entry that the member changes.
@@ -42,6 +44,7 @@ type RosterSnapshot struct {
 	Version  uint64   `json:"version"`
 	Members  []Member `json:"members"`
 	Settings Settings `json:"settings,omitzero"`
+	Rooms    Rooms    `json:"rooms,omitzero"`
 }
 
 // RosterDelta turns the roster at FromVersion into the roster at Version. It may span
@@ -57,4 +60,6 @@ type RosterDelta struct {
 	Hands [][2]uint32 `json:"hands,omitempty"`
 	// Settings, if present, replaces all settings.
 	Settings *Settings `json:"settings,omitempty"`
+	// Rooms is valid if Settings is present.
+	Rooms Rooms `json:"rooms,omitzero"`
 }

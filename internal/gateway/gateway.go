@@ -240,7 +240,9 @@ func (g *gateway) newHandler(providers *providerexchange.Monitor) http.Handler {
 		Cluster: g.environment.Config, Keyring: g.router.keyring, CheckRevocation: g.checkRevocation, PublicURL: g.options.PublicURL,
 		Admin: g.admin, Providers: providers, Logger: g.environment.Logger,
 	}))
-	mux.Handle(httpapi.TeacherAttendancePattern, httpapi.NewTeacherAttendanceHandler(g.admin, g.router.verifyToken))
+	downloads := httpapi.NewTeacherDownloadHandler(g.admin, g.router.verifyToken)
+	mux.Handle(httpapi.TeacherAttendancePattern, downloads)
+	mux.Handle(httpapi.TeacherPollsPattern, downloads)
 	mux.HandleFunc("POST /check-token", g.router.checkToken)
 	mux.Handle("/", web.NewHandler())
 	return mux

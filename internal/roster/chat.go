@@ -13,11 +13,9 @@ const (
 	MaxChatHistoryBytes = 256 << 10
 	// chatOverheadBytes is about the encoded size of a message without its participant ID, name and text.
 	chatOverheadBytes = 80
-	// chatMessageIDFormat takes the sender's member index and the request ID.
-	chatMessageIDFormat = "%d.%d"
+	// requestKeyFormat takes a member index and a request ID. The result is also the ID of a chat message.
+	requestKeyFormat = "%d.%d"
 )
-
-var errChatDisabled = &signaling.Error{Code: signaling.CodeForbidden, Message: "a teacher has turned the chat off"}
 
 // ChatBatch is the chat messages of one commit. A committed batch is immutable.
 type ChatBatch struct {
@@ -76,29 +74,60 @@ func (r *Roster) ListChat(afterVersion uint64) (batches []*ChatBatch, hasGap boo
 	return batches, len(batches) == len(all) && len(all) > 0 && all[0].PreviousVersion > afterVersion
 }
 
-func formatChatMessageID(memberIndex uint32, requestID uint64) string {
-	return fmt.Sprintf(chatMessageIDFormat, memberIndex, requestID)
+func formatRequestKey(memberIndex uint32, requestID uint64) string {
+	return fmt.Sprintf(requestKeyFormat, memberIndex, requestID)
 }
 
 // hasChatMessage recognizes a retry by its own ID, because a rate-limited message may be retried after a later one.
 func (d *draft) hasChatMessage(sender *Participant, requestID uint64) bool {
-	messageID := formatChatMessageID(sender.Index, requestID)
+	messageID := formatRequestKey(sender.Index, requestID)
 	return requestID == sender.Session.DeletedChatRequestID || d.roster.chat.messageIDs[messageID] ||
 		slices.ContainsFunc(d.chat.Messages, func(message signaling.ChatMessage) bool { return message.ID == messageID })
 }
 
 func (d *draft) applyChat(sender *Participant, request *Request) *signaling.Error {
-	switch {
-	case request.ID < sender.Session.DeletedChatRequestID:
+	if request.ID < sender.Session.DeletedChatRequestID {
 		return errOlderRequest
-	case d.head.Settings.ChatDisabled && !sender.isTeacher():
-		d.editRecord(sender.ID).Session.RefusedChatRequestID = request.ID
-		return errChatDisabled
 	}
-	d.chat.Messages = append(d.chat.Messages, signaling.ChatMessage{
-		ID: formatChatMessageID(sender.Index, request.ID), ParticipantID: sender.ID, Name: sender.Name, Text: request.Chat.Text, UnixMs: d.unixMs,
-	})
+	// The messages of a batch precede its changes of room.
+	room := sender.findRoomAt(d.roster.version)
+	if refusal, isRefused := d.checkChat(request.Chat, sender, room); isRefused {
+		session := &d.editRecord(sender.ID).Session
+		session.RefusedChatRequestID, session.ChatRefusal = request.ID, refusal
+		return refusal.toError()
+	}
+	d.addChatMessage(signaling.ChatMessage{ID: formatRequestKey(sender.Index, request.ID), ParticipantID: sender.ID, Name: sender.Name}, request.Chat, room)
 	return nil
+}
+
+// applyOperatorChat sends a message without a recipient or a room to all rooms.
+func (d *draft) applyOperatorChat(request *Request) *signaling.Error {
+	chat, room := *request.Chat, uint8(signaling.MainRoom)
+	if chat.AllRooms = chat.To == "" && chat.Room == nil; chat.Room != nil {
+		room = *chat.Room
+	}
+	switch recipient := d.findRecord(chat.To); {
+	case d.roster.head.Lesson.ID == 0:
+		return rejectRequest("a chat message requires a running lesson")
+	case chat.To != "" && !recipient.isTeacher() && !recipient.isStudentOrViewer():
+		return refusalNoRecipient.toError()
+	case room > d.roster.head.Rooms.Count:
+		return rejectRequest("room is %d; expected 0 to %d", room, d.roster.head.Rooms.Count)
+	}
+	messageID := fmt.Sprintf("api.%d.%d", d.roster.version, len(d.chat.Messages))
+	d.addChatMessage(signaling.ChatMessage{ID: messageID, ParticipantID: "api/" + request.OperatorID, Name: request.OperatorID}, &chat, room)
+	return nil
+}
+
+// addChatMessage completes message, which describes a sender in room.
+func (d *draft) addChatMessage(message signaling.ChatMessage, chat *signaling.Chat, room uint8) {
+	message.Text, message.UnixMs, message.AllRooms = chat.Text, d.unixMs, chat.AllRooms
+	if chat.To != "" {
+		message.To, message.ToName = chat.To, d.findRecord(chat.To).Name
+	} else if !chat.AllRooms {
+		message.Room = room
+	}
+	d.chat.Messages = append(d.chat.Messages, message)
 }
 
 // recordDeletedChat sets Session.DeletedChatRequestID for the batches below firstChatID.
@@ -110,7 +139,7 @@ func (d *draft) recordDeletedChat(firstChatID uint64) {
 		for _, message := range batch.Messages {
 			var memberIndex uint32
 			var requestID uint64
-			_, err := fmt.Sscanf(message.ID, chatMessageIDFormat, &memberIndex, &requestID)
+			_, err := fmt.Sscanf(message.ID, requestKeyFormat, &memberIndex, &requestID)
 			sender := d.findRecord(message.ParticipantID)
 			if err == nil && sender.IsMember() && sender.Index == memberIndex && requestID > sender.Session.DeletedChatRequestID {
 				d.editRecord(sender.ID).Session.DeletedChatRequestID = requestID
@@ -145,7 +174,7 @@ func (d *draft) addChatWrites(commit *Commit) {
 
 // CountChatBytes returns about the encoded size of message.
 func CountChatBytes(message *signaling.ChatMessage) int {
-	return chatOverheadBytes + len(message.ParticipantID) + len(message.Name) + len(message.Text)
+	return chatOverheadBytes + len(message.ParticipantID) + len(message.Name) + len(message.Text) + len(message.To) + len(message.ToName)
 }
 
 func (b *ChatBatch) countBytes() (byteCount int) {

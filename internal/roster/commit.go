@@ -36,11 +36,17 @@ type Commit struct {
 	// Chat is nil without new messages. The batches with an ID below FirstChatID are deleted.
 	Chat        *ChatBatch
 	FirstChatID uint64
+	// Polls has the new and changed polls, and Ballots the new ballots. DeletesPolls deletes all of both instead.
+	Polls        []*Poll
+	Ballots      []Ballot
+	DeletesPolls bool
 }
 
 // IsReadOnly reports whether the commit only checks its guards. Its refusals depend on
 // the roster's content, which the writer knows only while it is the owner.
-func (c *Commit) IsReadOnly() bool { return c.Head == nil && len(c.Participants) == 0 && c.Chat == nil }
+func (c *Commit) IsReadOnly() bool {
+	return c.Head == nil && len(c.Participants) == 0 && c.Chat == nil && len(c.Polls) == 0
+}
 
 // CommitStatus is the result of one attempt of a Commit.
 type CommitStatus int
@@ -60,7 +66,7 @@ const (
 type Update struct {
 	Outcomes []Outcome
 	Changes  []RecordChange
-	// HasModeration is set if the commit applied a moderation, whether or not its request still has an Outcome.
+	// HasModeration is set if the commit applied a moderation or a change of room, whether or not its request still has an Outcome.
 	HasModeration bool
 	// MayRestrictMedia is set if that moderation can end a source or a session.
 	MayRestrictMedia bool
@@ -71,6 +77,11 @@ type Update struct {
 // RecordChange is one participant's record before and after a commit. Previous may be nil.
 type RecordChange struct {
 	Previous, Current *Participant
+}
+
+// IsRoomChange reports whether a member has moved to another room.
+func (c RecordChange) IsRoomChange() bool {
+	return c.Previous.IsMember() && c.Current.IsMember() && c.Previous.Room != c.Current.Room
 }
 
 type pendingCommit struct {
@@ -91,7 +102,8 @@ type pendingCommit struct {
 // do. After StatusUnknown it returns the same write again: once that has applied or its
 // version guard has failed, no earlier attempt can apply. The caller paces such retries.
 func (r *Roster) BeginCommit(wallTime time.Time) *Commit {
-	if r.pending == nil && (len(r.queue) > 0 || len(r.presence.expiredIDs) > 0 || len(r.lobby.expiredIDs) > 0 || r.chat.isGapUnwritten || r.hasLessonChange() || r.hasUnfinishedAction()) {
+	if r.pending == nil && (len(r.queue) > 0 || len(r.presence.expiredIDs) > 0 || len(r.lobby.expiredIDs) > 0 || r.chat.isGapUnwritten || r.hasLessonChange() || r.hasUnfinishedAction() ||
+		r.head.isRoomTimerDue(wallTime.UnixMilli())) {
 		r.pending = r.buildCommit(wallTime)
 	}
 	if r.pending == nil || r.pending.isInFlight {
@@ -105,9 +117,13 @@ func (r *Roster) BeginCommit(wallTime time.Time) *Commit {
 func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 	pending := &pendingCommit{isContinuation: r.hasUnfinishedAction()}
 	d := newDraft(r, wallTime)
-	if pending.isContinuation {
+	switch {
+	case pending.isContinuation:
 		d.continueAction()
-	} else {
+	case d.head.isRoomTimerDue(d.unixMs):
+		// A meeting action without parameters cannot be refused.
+		_ = d.applyModeration(&Request{Moderate: &signaling.Moderate{Action: signaling.ActionCloseRooms}}, roomTimerActorID)
+	default:
 		d.expireMembers(pending)
 		d.expireWaits()
 		d.applyLessonChange()
@@ -115,6 +131,9 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 	// The end of a lesson ends the batch, because only its commit makes the lesson's decisions void.
 	for !pending.isContinuation && len(r.queue) > 0 && !d.isFull() && len(d.edited) < maxBatchRecordCount && d.head.LessonNumber == r.head.LessonNumber {
 		queued := r.queue[0]
+		if queued.request.movesEverybody() && d.byteCount > 0 {
+			break
+		}
 		version, err := d.applyRequest(queued.request)
 		r.queue = r.queue[1:]
 		pending.outcomes = append(pending.outcomes, Outcome{Request: queued.request, Version: version, Err: err})
@@ -131,6 +150,11 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 	d.addChatWrites(&pending.commit)
 	d.recordDeletedChat(pending.commit.FirstChatID)
 	pending.commit.Participants = d.edited
+	if d.head.LessonNumber == r.head.LessonNumber {
+		pending.commit.Polls, pending.commit.Ballots = d.polls.polls, d.polls.ballots
+	} else {
+		pending.commit.DeletesPolls = len(r.polls.polls) > 0
+	}
 	if len(d.edited) > 0 {
 		pending.commit.DeletedIDs = d.pruneRecords()
 	}
@@ -176,6 +200,7 @@ var unrestrictiveActions = []signaling.Action{
 	signaling.ActionAdmit, signaling.ActionAdmitAll, signaling.ActionAllowToSpeak, signaling.ActionLowerHand, signaling.ActionUnban, signaling.ActionUnmuteAll,
 	signaling.ActionLock, signaling.ActionUnlock, signaling.ActionEnableLobby, signaling.ActionDisableLobby, signaling.ActionEnableChat, signaling.ActionDisableChat,
 	signaling.ActionEnableCameras, signaling.ActionEnableScreens, signaling.ActionSpotlight, signaling.ActionUnspotlight,
+	signaling.ActionSetRoomTimer, signaling.ActionOpenPoll, signaling.ActionClosePoll,
 }
 
 func mayRestrictMedia(event Event) bool {
@@ -208,6 +233,10 @@ func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version 
 		}
 	}
 	r.chat.applyCommit(commit, version)
+	r.polls.applyCommit(commit)
+	if slices.ContainsFunc(update.Changes, RecordChange.IsRoomChange) {
+		update.HasModeration, update.MayRestrictMedia = true, true
+	}
 	for _, participantID := range commit.DeletedIDs {
 		r.deleteRecord(participantID)
 	}
@@ -234,7 +263,8 @@ func (d *draft) pruneRecords() []string {
 	for element := r.history.Front(); element != nil && len(deletedIDs) < excessCount; element = element.Next() {
 		participant := element.Value.(*Participant)
 		if !participant.IsMember() && !participant.IsBanned() && participant.Permission != signaling.PermissionMuted && !r.head.isWaiting(participant) && d.editedByID[participant.ID] == nil {
-			hasDecision := participant.IsAdmitted || participant.Permission != "" || participant.hasRestriction() || participant.LobbyEntry.Version > d.head.Stops.Session
+			hasDecision := participant.IsAdmitted || participant.Permission != "" || participant.hasRestriction() || participant.Room != signaling.MainRoom ||
+				participant.LobbyEntry.Version > d.head.Stops.Session
 			if hasDecision && formerCount-len(deletedIDs) <= maxAdmissionRecordCount {
 				break
 			}

@@ -3,7 +3,7 @@ package roster
 const (
 	// maxDraftBytes ends a commit. With its deletions and chat, it stays below the store's limit of 4 MiB.
 	maxDraftBytes = 5 << 19
-	// These bound what the store adds to the texts of a record, whose key has the meeting ID, of a session, of a wait and of an event.
+	// These bound what the store adds to the texts of a record, whose key has the meeting ID, of a session, of a wait or a move, and of an event.
 	recordOverheadBytes, sessionOverheadBytes, waitBytes, eventOverheadBytes = 320, 80, 20, 70
 )
 
@@ -21,7 +21,7 @@ const (
 )
 
 func (p *Participant) estimateRecordBytes() int {
-	byteCount := recordOverheadBytes + len(p.ID) + len(p.Name) + len(p.LobbyEntry.SessionID) + waitBytes*len(p.LobbyEntry.Waits) + p.Session.estimateBytes()
+	byteCount := recordOverheadBytes + len(p.ID) + len(p.Name) + len(p.LobbyEntry.SessionID) + waitBytes*(len(p.LobbyEntry.Waits)+len(p.RoomMoves)) + p.Session.estimateBytes()
 	for index := range p.EndedSessions {
 		byteCount += p.EndedSessions[index].estimateBytes()
 	}

@@ -25,6 +25,8 @@ type draft struct {
 	chat                      ChatBatch
 	memberCount, teacherCount int
 	waitingCount              int
+	roomParticipantCount      int
+	polls                     pollLog
 	// hasTeacherLeft is set if the batch has ended a teacher's session.
 	hasTeacherLeft bool
 }
@@ -38,6 +40,8 @@ func newDraft(r *Roster, wallTime time.Time) *draft {
 		memberCount:  r.memberCount,
 		teacherCount: r.teacherCount,
 		waitingCount: r.GetWaitingCount(),
+
+		roomParticipantCount: r.roomParticipantCount,
 	}
 }
 
@@ -96,6 +100,9 @@ func (d *draft) applyRequest(request *Request) (uint64, *signaling.Error) {
 		if request.OperatorLessonID != 0 && request.OperatorLessonID != d.getLessonID() {
 			return 0, ErrOtherLesson
 		}
+		if request.Chat != nil {
+			return 0, d.applyOperatorChat(request)
+		}
 		if request.Moderate == nil {
 			return 0, nil
 		}
@@ -125,18 +132,20 @@ func (d *draft) applyRequest(request *Request) (uint64, *signaling.Error) {
 	case request.IsRevoked:
 		d.endSession(d.editRecord(participant.ID), ReasonRemoved)
 		return 0, nil
-	case request.Join != nil || (!request.Leave && request.Change == nil && request.Moderate == nil && request.Chat == nil):
+	case request.Join != nil || (!request.Leave && request.Change == nil && request.Moderate == nil && request.Chat == nil && request.Vote == nil):
 		return session.JoinVersion, nil
 	case request.ID == session.LastRequestID:
 		return session.LastRequestVersion, nil
 	case request.ID == session.Refusal.RequestID:
 		return 0, &signaling.Error{Code: session.Refusal.Code, Message: session.Refusal.Message}
 	case request.ID == session.RefusedChatRequestID:
-		return 0, errChatDisabled
+		return 0, session.ChatRefusal.toError()
 	case d.hasChatMessage(participant, request.ID):
 		return 0, nil
 	case request.Chat != nil:
 		return 0, d.applyChat(participant, request)
+	case request.Vote != nil:
+		return 0, d.applyVote(participant, request)
 	case request.ID < max(session.LastRequestID, session.Refusal.RequestID):
 		return 0, errOlderRequest
 	}
@@ -205,6 +214,7 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 		Permission:  participant.Permission,
 		HandOrder:   replaced.HandOrder,
 		Spotlighted: replaced.Spotlighted,
+		Room:        replaced.Room,
 	}
 	participant.MemberState = restrictState(&participant.Member, d.head.Settings)
 	participant.IsAdmitted = true
@@ -230,6 +240,9 @@ func (d *draft) applyChange(participant *Participant, change *signaling.Change) 
 	if d.isStaleChange(participant, change) {
 		return errStaleChange
 	}
+	if err := d.checkRoomChange(participant, change.Room); err != nil {
+		return err
+	}
 	member := participant.Member
 	assignIfSet(&member.Microphone, change.Microphone)
 	assignIfSet(&member.Camera, change.Camera)
@@ -247,6 +260,9 @@ func (d *draft) applyChange(participant *Participant, change *signaling.Change) 
 	}
 	member.AskedToSpeak = member.AskedToSpeak && member.Microphone == participant.Microphone && change.Hand == nil
 	d.editRecord(participant.ID).Member = member
+	if change.Room != nil {
+		d.moveParticipant(d.editRecord(participant.ID), *change.Room)
+	}
 	return nil
 }
 
@@ -272,7 +288,7 @@ func (d *draft) endSession(participant *Participant, reason EndReason) {
 	sessions := append(participant.EndedSessions, ended)
 	participant.EndedSessions = sessions[max(0, len(sessions)-maxEndedSessionCount):]
 	participant.Session = Session{}
-	participant.Member = signaling.Member{ID: participant.ID, Name: participant.Name, Role: participant.Role, Permission: participant.Permission}
+	participant.Member = signaling.Member{ID: participant.ID, Name: participant.Name, Role: participant.Role, Permission: participant.Permission, Room: participant.Room}
 }
 
 func (d *draft) logSessionEvent(kind EventKind, participant *Participant, reason EndReason) {

@@ -26,7 +26,8 @@ func (r *Roster) GetLesson() Lesson { return r.head.Lesson }
 // HasLessonState reports whether a member could tell this roster from that of a new meeting.
 func (r *Roster) HasLessonState() bool {
 	// A lesson with a policy either has its restrictions, or a teacher has lifted them.
-	if r.head.IsEnded || r.head.Lesson.ActionDigests != "" || r.head.Settings != (signaling.Settings{}) || len(r.chat.batches) > 0 {
+	if r.head.IsEnded || r.head.Lesson.ActionDigests != "" || r.head.Settings != (signaling.Settings{}) || len(r.chat.batches) > 0 ||
+		len(r.polls.polls) > 0 || r.head.Rooms.Count > 0 {
 		return true
 	}
 	for participant := range r.listRecords() {
@@ -104,6 +105,7 @@ func (d *draft) closeLesson() {
 // endLesson writes no record of a former member: the higher LessonNumber makes its decisions void.
 func (d *draft) endLesson() {
 	d.head.Lesson, d.head.Settings = Lesson{}, signaling.Settings{}
+	d.head.Rooms = signaling.Rooms{}
 	d.head.LessonNumber++
 }
 

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -11,27 +12,30 @@ import (
 const absenceActorID = "policy/teacher_absence"
 
 // participantActions edit the record of Moderate.ParticipantID, who need not be a member.
-var participantActions = map[signaling.Action]func(*draft, *Participant, Authority){
-	signaling.ActionAdmit: func(d *draft, p *Participant, _ Authority) { d.admitParticipant(p.ID) },
-	signaling.ActionMute:  func(_ *draft, p *Participant, actor Authority) { p.setPermission(signaling.PermissionMuted, actor) },
-	signaling.ActionAllowToSpeak: func(_ *draft, p *Participant, actor Authority) {
-		p.setPermission(signaling.PermissionSpeak, actor)
+var participantActions = map[signaling.Action]func(*draft, *Participant, *Request){
+	signaling.ActionAdmit: func(d *draft, p *Participant, _ *Request) { d.admitParticipant(p.ID) },
+	signaling.ActionMute: func(_ *draft, p *Participant, r *Request) {
+		p.setPermission(signaling.PermissionMuted, r.getAuthority())
+	},
+	signaling.ActionAllowToSpeak: func(_ *draft, p *Participant, r *Request) {
+		p.setPermission(signaling.PermissionSpeak, r.getAuthority())
 		p.HandOrder = 0
 	},
-	signaling.ActionResetPermission: func(_ *draft, p *Participant, actor Authority) { p.setPermission("", actor) },
-	signaling.ActionStopAudio:       func(_ *draft, p *Participant, _ Authority) { revokeSpeakPermission(&p.Member); p.Microphone = false },
-	signaling.ActionStopVideo:       func(_ *draft, p *Participant, _ Authority) { p.Camera, p.Screen = false, false },
-	signaling.ActionLowerHand:       func(_ *draft, p *Participant, _ Authority) { p.HandOrder = 0 },
-	signaling.ActionSpotlight:       func(_ *draft, p *Participant, _ Authority) { p.Spotlighted = true },
-	signaling.ActionUnspotlight:     func(_ *draft, p *Participant, _ Authority) { p.Spotlighted = false },
-	signaling.ActionRemove:          func(d *draft, p *Participant, _ Authority) { d.evictParticipant(p, ReasonRemoved) },
-	signaling.ActionBan: func(d *draft, p *Participant, actor Authority) {
+	signaling.ActionResetPermission: func(_ *draft, p *Participant, r *Request) { p.setPermission("", r.getAuthority()) },
+	signaling.ActionStopAudio:       func(_ *draft, p *Participant, _ *Request) { revokeSpeakPermission(&p.Member); p.Microphone = false },
+	signaling.ActionStopVideo:       func(_ *draft, p *Participant, _ *Request) { p.Camera, p.Screen = false, false },
+	signaling.ActionLowerHand:       func(_ *draft, p *Participant, _ *Request) { p.HandOrder = 0 },
+	signaling.ActionSpotlight:       func(_ *draft, p *Participant, _ *Request) { p.Spotlighted = true },
+	signaling.ActionUnspotlight:     func(_ *draft, p *Participant, _ *Request) { p.Spotlighted = false },
+	signaling.ActionRemove:          func(d *draft, p *Participant, _ *Request) { d.evictParticipant(p, ReasonRemoved) },
+	signaling.ActionMoveToRoom:      func(d *draft, p *Participant, r *Request) { d.moveByAction(p, uint8(r.Moderate.Room)) },
+	signaling.ActionBan: func(d *draft, p *Participant, r *Request) {
 		d.evictParticipant(p, ReasonBanned)
-		p.imposeRestriction(RestrictionBan, actor)
+		p.imposeRestriction(RestrictionBan, r.getAuthority())
 	},
-	signaling.ActionUnban: func(_ *draft, p *Participant, actor Authority) {
-		p.liftRestriction(RestrictionBan, actor)
-		p.liftRestriction(RestrictionEarlyJoin, actor)
+	signaling.ActionUnban: func(_ *draft, p *Participant, r *Request) {
+		p.liftRestriction(RestrictionBan, r.getAuthority())
+		p.liftRestriction(RestrictionEarlyJoin, r.getAuthority())
 	},
 }
 
@@ -55,6 +59,11 @@ var meetingActions = map[signaling.Action]func(*draft, *Request){
 	signaling.ActionEnableChat:        func(d *draft, _ *Request) { d.head.Settings.ChatDisabled = false },
 	signaling.ActionDisableChat:       func(d *draft, _ *Request) { d.head.Settings.ChatDisabled = true },
 	signaling.ActionSetTeacherAbsence: func(d *draft, r *Request) { d.head.Settings.TeacherAbsence = r.Moderate.Policy },
+	signaling.ActionOpenRooms:         (*draft).openRooms,
+	signaling.ActionCloseRooms:        (*draft).closeRooms,
+	signaling.ActionSetRoomTimer:      (*draft).setRoomTimer,
+	signaling.ActionOpenPoll:          (*draft).openPoll,
+	signaling.ActionClosePoll:         (*draft).closePoll,
 }
 
 // ValidateModeration checks what does not depend on the roster's content.
@@ -67,8 +76,9 @@ func ValidateModeration(moderate *signaling.Moderate) error {
 		return fmt.Errorf("action %q requires participant_id", moderate.Action)
 	case !isParticipantAction && moderate.ParticipantID != "":
 		return fmt.Errorf("action %q takes no participant_id", moderate.Action)
-	case moderate.Action != signaling.ActionSetTeacherAbsence:
-		return nil
+	}
+	if err := cmp.Or(validateRoomParameters(moderate), validatePollParameters(moderate)); err != nil || moderate.Action != signaling.ActionSetTeacherAbsence {
+		return err
 	}
 	switch moderate.Policy {
 	case signaling.AbsenceContinue, signaling.AbsenceMute, signaling.AbsenceEnd:
@@ -95,7 +105,10 @@ func (d *draft) checkModeration(request *Request) *signaling.Error {
 	if moderate.Action == signaling.ActionSpotlight {
 		return d.checkSpotlight(target)
 	}
-	return nil
+	if moderate.Action == signaling.ActionOpenPoll {
+		return d.checkOpenPoll()
+	}
+	return d.checkRoomAction(request, target)
 }
 
 func (d *draft) checkSpotlight(target *Participant) *signaling.Error {
@@ -121,7 +134,7 @@ func (d *draft) applyModeration(request *Request, actorID string) *signaling.Err
 	d.events = append(d.events, event)
 	if applyAction := participantActions[moderate.Action]; applyAction != nil {
 		participant := d.editRecord(moderate.ParticipantID)
-		applyAction(d, participant, request.getAuthority())
+		applyAction(d, participant, request)
 		participant.MemberState = restrictState(&participant.Member, d.head.Settings)
 	} else {
 		meetingActions[moderate.Action](d, request)

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -13,7 +14,7 @@ type Origin struct {
 	ConnectionSequence uint32
 }
 
-// Request is one roster operation. At most one of Join, Leave, Change, Moderate and Chat is
+// Request is one roster operation. At most one of Join, Leave, Change, Moderate, Chat and Vote is
 // set. A request with none changes nothing, and succeeds if the session is in the roster.
 type Request struct {
 	Origin
@@ -24,6 +25,7 @@ type Request struct {
 	Change   *signaling.Change
 	Moderate *signaling.Moderate
 	Chat     *signaling.Chat
+	Vote     *signaling.Vote
 	// LeavesLobby is a Leave that has no effect on a member.
 	LeavesLobby bool
 	// LobbyVersion is the roster version whose lobby signaling.ActionAdmitAll admits.
@@ -101,6 +103,10 @@ var (
 	errFull            = &signaling.Error{Code: signaling.CodeMeetingFull, Message: "the meeting has reached its size limit"}
 )
 
+func rejectRequest(format string, arguments ...any) *signaling.Error {
+	return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: fmt.Sprintf(format, arguments...)}
+}
+
 // EventKind is the type of an Event.
 type EventKind string
 
@@ -125,6 +131,6 @@ type Event struct {
 	JoinUnixMs int64
 	// Detail is the EndReason of EventLeft, or the signaling.Action of EventModerated.
 	Detail string
-	// ActorID is the teacher's participant ID, "api/" and the caller's ID, "policy/teacher_absence" or "policy/schedule".
+	// ActorID is the teacher's participant ID, "api/" and the caller's ID, "policy/teacher_absence", "policy/room_timer" or "policy/schedule".
 	ActorID string
 }

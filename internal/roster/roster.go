@@ -47,6 +47,9 @@ type Roster struct {
 	// isEndRequested holds for one commit.
 	isEndRequested bool
 	chat           chatLog
+	polls          pollLog
+	// roomParticipantCount is the number of records in breakout rooms.
+	roomParticipantCount int
 
 	presence presence
 	lobby    lobbyIndex
@@ -79,6 +82,7 @@ func New(state State, options Options, now time.Duration) *Roster {
 		lobby:     lobbyIndex{waitingIDs: map[string]uint64{}, disconnectTimes: map[string]time.Duration{}},
 	}
 	r.chat = newChatLog(state.Chat, state.MayLackChat && r.head.Lesson.ID != 0)
+	r.polls.applyCommit(&Commit{Polls: state.Polls, Ballots: state.Ballots})
 	byVersion := slices.SortedStableFunc(slices.Values(state.Participants), func(a, b *Participant) int { return cmp.Compare(a.Version, b.Version) })
 	for _, participant := range byVersion {
 		r.putRecord(now, participant)
@@ -236,6 +240,9 @@ func (r *Roster) countRecord(participant *Participant, increment int) {
 	}
 	if participant.isTeacher() {
 		r.teacherCount += increment
+	}
+	if participant.Room != signaling.MainRoom {
+		r.roomParticipantCount += increment
 	}
 	if participant.IsBanned() {
 		r.banCount += increment

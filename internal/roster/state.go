@@ -24,6 +24,9 @@ type State struct {
 	Participants []*Participant
 	// Chat has the running lesson's batches, in the order of their commits.
 	Chat []*ChatBatch
+	// Polls and Ballots are those of the running lesson, in the order of their commits.
+	Polls   []*Poll
+	Ballots []Ballot
 	// MayLackChat is set if the head was written before a restore of the store, or by a version that stored no chat.
 	MayLackChat bool
 }
@@ -32,6 +35,7 @@ type State struct {
 type Head struct {
 	Settings signaling.Settings
 	Lesson   Lesson
+	Rooms    signaling.Rooms
 	// LessonNumber counts the ends of lessons. Decisions in a record with a lower one are void.
 	LessonNumber uint32
 	// ClosedLessonID is the last lesson that signaling.ActionEnd has ended.
@@ -70,9 +74,11 @@ type Participant struct {
 	// Restrictions is indexed by RestrictionKind.
 	Restrictions [RestrictionKindCount]Restriction
 	LobbyEntry   LobbyEntry
+	// RoomMoves has the latest changes of Room, oldest first. Records share the array, so a change copies it.
+	RoomMoves []RoomMove
 	// Stops has the actions on this participant.
 	Stops StopVersions
-	// LessonNumber is the Head.LessonNumber to which IsAdmitted, Restrictions and Permission belong.
+	// LessonNumber is the Head.LessonNumber to which IsAdmitted, Restrictions, Permission and the rooms belong.
 	LessonNumber uint32
 	// Version is the version of the commit that last wrote the record.
 	Version uint64
@@ -94,6 +100,7 @@ type Session struct {
 	// RefusedChatRequestID is that of the last refused Chat, and DeletedChatRequestID the highest one
 	// of a message that the lesson's history no longer has.
 	RefusedChatRequestID, DeletedChatRequestID uint64
+	ChatRefusal                                ChatRefusal
 	// SlotLayers and HasMedia let a new owner restore the member's reservation.
 	SlotLayers []uint32
 	HasMedia   bool
@@ -188,6 +195,7 @@ func (s *Session) setVersion(version uint64) {
 func (p *Participant) moveToLesson(lessonNumber uint32) {
 	if p.LessonNumber < lessonNumber {
 		p.IsAdmitted, p.Permission, p.LessonNumber = false, "", lessonNumber
+		p.Room, p.RoomMoves = signaling.MainRoom, nil
 		clear(p.Restrictions[:])
 		if !p.IsMember() {
 			p.Role = ""
@@ -196,6 +204,10 @@ func (p *Participant) moveToLesson(lessonNumber uint32) {
 }
 
 func (p *Participant) isTeacher() bool { return p.IsMember() && p.Role == signaling.RoleTeacher }
+
+func (p *Participant) isStudentOrViewer() bool {
+	return p.IsMember() && (p.Role == signaling.RoleStudent || p.Role == signaling.RoleViewer)
+}
 
 // restrictState turns off the sources that the member may not use.
 func restrictState(member *signaling.Member, settings signaling.Settings) signaling.MemberState {

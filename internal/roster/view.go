@@ -14,7 +14,7 @@ func getRevision(version uint64) uint64 { return version & (1<<generationShift -
 
 // GetSnapshot returns the committed roster.
 func (r *Roster) GetSnapshot() *signaling.RosterSnapshot {
-	snapshot := &signaling.RosterSnapshot{Version: r.version, Members: make([]signaling.Member, 0, r.memberCount), Settings: r.head.Settings}
+	snapshot := &signaling.RosterSnapshot{Version: r.version, Members: make([]signaling.Member, 0, r.memberCount), Settings: r.head.Settings, Rooms: r.head.Rooms}
 	for participant := range r.ListMembers() {
 		snapshot.Members = append(snapshot.Members, participant.Member)
 	}
@@ -46,7 +46,7 @@ func (r *Roster) GetDelta(fromVersion uint64, hasCompactHands bool) *signaling.R
 	slices.Reverse(delta.Updated)
 	if r.head.Version > fromVersion {
 		settings := r.head.Settings
-		delta.Settings = &settings
+		delta.Settings, delta.Rooms = &settings, r.head.Rooms
 	}
 	return delta
 }

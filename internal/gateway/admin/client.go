@@ -121,6 +121,15 @@ func (c *Client) Moderate(ctx context.Context, callerID, meetingID string, lesso
 	return reply.Acknowledgement, err
 }
 
+// SendChat adds a message to the chat of a running meeting, and returns after its commit.
+func (c *Client) SendChat(ctx context.Context, callerID, meetingID string, lessonID int64, chat *signaling.Chat) (*signaling.Acknowledgement, error) {
+	if err := meeting.ValidateChat(chat); err != nil {
+		return nil, RejectInput(err)
+	}
+	reply, err := c.callOwner(ctx, meetingID, lessonID, &meeting.Call{CallerID: callerID, Chat: chat})
+	return reply.Acknowledgement, err
+}
+
 func (c *Client) callOwner(ctx context.Context, meetingID string, lessonID int64, call *meeting.Call) (meeting.Reply, error) {
 	call.LessonID = lessonID
 	encodedCall, err := json.Marshal(call)
@@ -131,7 +140,7 @@ func (c *Client) callOwner(ctx context.Context, meetingID string, lessonID int64
 	defer cancel()
 	lookup := &clusterpb.ResolveMeetingRequest{MeetingId: meetingID, ResolveLesson: true, LessonId: lessonID, LookupOnly: true}
 	for {
-		reply, err := c.attemptCall(ctx, lookup, encodedCall, call.Moderate != nil)
+		reply, err := c.attemptCall(ctx, lookup, encodedCall, call.IsWrite())
 		if !errors.Is(err, errRetry) {
 			return reply, err
 		}

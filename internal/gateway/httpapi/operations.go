@@ -3,6 +3,8 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"encoding/json"
+	"errors"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
@@ -23,6 +25,9 @@ func (h *handler) listOperations() map[string]operation {
 		"GET /v1/meetings/{meeting_id}": {meetings, h.describeMeeting},
 		"GET /v1/meetings/{meeting_id}/participants/{participant_id}": {meetings, h.describeParticipant},
 		"POST /v1/meetings/{meeting_id}/moderation":                   {meetings, h.moderateMeeting},
+		"POST /v1/meetings/{meeting_id}/chat":                         {meetings, h.sendChat},
+		"GET /v1/meetings/{meeting_id}/polls":                         {meetings, h.listPolls},
+		"GET /v1/meetings/{meeting_id}/polls.csv":                     {meetings, h.exportPolls},
 		"GET /v1/meetings/{meeting_id}/attendance":                    {meetings, h.listAttendance},
 		"GET /v1/meetings/{meeting_id}/attendance.csv":                {meetings, h.exportAttendance},
 		"GET /v1/meetings/{meeting_id}/quality":                       {meetings, h.readQuality},
@@ -85,10 +90,26 @@ func (h *handler) describeParticipant(request *apiRequest) (any, error) {
 func (h *handler) moderateMeeting(request *apiRequest) (any, error) {
 	var moderate signaling.Moderate
 	lessonID, err := request.parseLessonID()
-	if err = cmp.Or(err, request.decodeBody(&moderate, maxBodyBytes)); err != nil {
+	if err = cmp.Or(err, request.decodeBody(&moderate, signaling.MaxClientMessageBytes)); err != nil {
 		return nil, err
 	}
 	return h.Admin.Moderate(request.Context(), request.caller.ID, request.meetingID, lessonID, &moderate)
+}
+
+func (h *handler) sendChat(request *apiRequest) (any, error) {
+	var body struct {
+		signaling.Chat
+		// A variable that the caller left empty must not make a private message public.
+		To json.RawMessage `json:"to"`
+	}
+	lessonID, err := request.parseLessonID()
+	if err = cmp.Or(err, request.decodeBody(&body, maxBodyBytes)); err != nil {
+		return nil, err
+	}
+	if body.To != nil && (json.Unmarshal(body.To, &body.Chat.To) != nil || body.Chat.To == "") {
+		return nil, admin.RejectInput(errors.New("to is empty or no string; expected a participant ID"))
+	}
+	return h.Admin.SendChat(request.Context(), request.caller.ID, request.meetingID, lessonID, &body.Chat)
 }
 
 func (h *handler) readAudit(request *apiRequest) (any, error) {

@@ -43,7 +43,9 @@ type broadcaster struct {
 	pendingStripeCount, nextStripe int
 	// nextTime is the earliest time of the next broadcast, and deferredTime the latest.
 	nextTime, deferredTime time.Duration
-	speakers               speakerHistory
+	// speakers has the history of each room in which somebody has spoken.
+	speakers map[uint8]speakerHistory
+	polls    pollState
 	// receivers is empty except during a broadcast, and keeps its capacity.
 	receivers []*Client
 }
@@ -68,6 +70,7 @@ func isUrgentChange(change roster.RecordChange) bool {
 }
 
 func (b *broadcaster) flush() {
+	b.flushPoll()
 	memberCount := b.roster.GetMemberCount()
 	switch {
 	case !b.isPending && b.pendingStripeCount == 0:
@@ -77,13 +80,8 @@ func (b *broadcaster) flush() {
 		b.requestWake(b.nextTime)
 	case b.isPending || b.services.PromptMessages.AllowN(b.services.System.ReadWallClock(), memberCount):
 		b.isPending, b.nextTime = false, b.now+time.Duration(memberCount)*intervalPerMember
-		messages := b.chat.takeUnsent()
-		if len(messages) == 0 {
-			b.sendToMembers(nil)
-		}
-		for _, message := range messages {
-			b.sendToMembers(message)
-		}
+		b.sendChat(b.chat.takeUnsent())
+		b.sendToMembers(nil)
 		b.chat.sendAcknowledgements()
 	}
 	if b.pendingStripeCount > 0 && !b.isPending {
@@ -93,6 +91,16 @@ func (b *broadcaster) flush() {
 
 func (b *broadcaster) countStripesPerStep() int {
 	return min(max(stripeCount*stepMemberCount/max(b.roster.GetMemberCount(), 1), 1), stripeCount)
+}
+
+// sendToSelected sends message and the missing roster changes to the joined clients whose participants match isSelected.
+func (b *broadcaster) sendToSelected(message *signaling.ServerMessage, isSelected func(*roster.Participant) bool) {
+	for client := range b.clients {
+		if client.isJoined && isSelected(b.roster.FindParticipant(client.origin.ParticipantID)) {
+			b.receivers = append(b.receivers, client)
+		}
+	}
+	b.sendToReceivers(message)
 }
 
 // sendToMembers sends message, which may be nil, and the missing roster changes to every joined client.

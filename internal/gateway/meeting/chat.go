@@ -1,65 +1,30 @@
 package meeting
 
 import (
-	"sync/atomic"
+	"sort"
+	"strings"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/ordered"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
-
-const (
-	// maxPendingChatCount bounds one commit and one broadcast of students' messages.
-	maxPendingChatCount = 100
-	// maxChatCommitCount bounds a gateway's meetings whose chat waits for the store. It is far below
-	// the limit of joins, so a saturated store slows the chat and not the joins.
-	maxChatCommitCount = 64
-
-	// The store keeps every write for up to 2 minutes, also of chat that a lesson's history has dropped, so students' chat
-	// has a byte budget. Each meeting has its own part, which no other one can use up. The gateway's meetings share the rest.
-	meetingChatBytesPerSecond, meetingChatBurstBytes = 100, 16 << 10
-	gatewayChatBytesPerSecond, gatewayChatBurstBytes = 128 << 10, 2 << 20
-	// chatWriteOverheadBytes is about what a message adds to the store besides its text.
-	chatWriteOverheadBytes = 256
-
-	// Every member receives every message beside its video, so a meeting's students send at most a
-	// fifth of one base layer's rate. The owner of the largest meeting then sends 160 Mbit/s of chat.
-	deliveredChatBytesPerSecond, deliveredChatBurstBytes = 4000, 32_000
-)
-
-var errChatBusy = &signaling.Error{Code: signaling.CodeRateLimited, Message: "the meeting cannot take more chat messages now"}
-
-// ChatBudget limits the chat of all meetings of a gateway.
-type ChatBudget struct {
-	// commitCount is the number of meetings whose chat waits for the store.
-	commitCount atomic.Int32
-	byteLimiter *rate.Limiter
-}
-
-// NewChatBudget returns the value of Services.ChatBudget.
-func NewChatBudget() *ChatBudget {
-	return &ChatBudget{byteLimiter: rate.NewLimiter(gatewayChatBytesPerSecond, gatewayChatBurstBytes)}
-}
 
 // chatRelay passes chat messages to the roster, and the committed ones to the clients.
 type chatRelay struct {
 	services *Services
 	roster   *roster.Roster
-	// byteLimiter is the meeting's own part of the chat budget.
-	byteLimiter *rate.Limiter
-	// deliveryLimiter bounds what each member receives.
-	deliveryLimiter *rate.Limiter
+	limiter  chatLimiter
 	// sentVersion is the roster version up to which the chat was broadcast.
 	sentVersion uint64
 	// commitCount is the number of requests that wait for the store.
 	commitCount int
 	// committed waits for its acknowledgement, which follows the broadcast so that the sender has its own message.
 	committed []chatRequest
-	// replayPayloads, unless it is nil, is the last replay, which started after replayVersion.
+	// replayPayloads, unless it is nil, is the last replay, which started after replayVersion and had replayMask.
 	replayPayloads [][]byte
 	replayVersion  uint64
+	replayMask     readMask
 }
 
 // chatRequest is also the tag of the roster request.
@@ -71,10 +36,7 @@ type chatRequest struct {
 }
 
 func newChatRelay(services *Services, stored *roster.Roster) *chatRelay {
-	return &chatRelay{
-		services: services, roster: stored, sentVersion: stored.GetVersion(), byteLimiter: rate.NewLimiter(meetingChatBytesPerSecond, meetingChatBurstBytes),
-		deliveryLimiter: rate.NewLimiter(deliveredChatBytesPerSecond, deliveredChatBurstBytes),
-	}
+	return &chatRelay{services: services, roster: stored, sentVersion: stored.GetVersion(), limiter: newChatLimiter(services.ChatBudget)}
 }
 
 // submit returns an error, or else the request gets an outcome for finishRequest.
@@ -89,16 +51,14 @@ func (c *chatRelay) submit(now time.Duration, client *Client, message *Message) 
 	return err
 }
 
-// allowMessage charges a student's message to deliveryLimiter, and to the meeting's store budget or else the gateway's.
+// allowMessage charges a student's message to the budgets.
 func (c *chatRelay) allowMessage(sender *Client, chat *signaling.Chat) bool {
 	shared := c.services.ChatBudget
 	if c.commitCount == 0 && shared.commitCount.Load() >= maxChatCommitCount || c.commitCount+len(c.committed) >= maxPendingChatCount {
 		return false
 	}
-	now, byteCount := c.services.System.ReadWallClock(), chatWriteOverheadBytes+len(chat.Text)
-	deliveredByteCount := roster.CountChatBytes(&signaling.ChatMessage{ParticipantID: sender.claims.ParticipantID, Name: sender.claims.Name, Text: chat.Text})
-	return c.deliveryLimiter.TokensAt(now) >= float64(deliveredByteCount) &&
-		(c.byteLimiter.AllowN(now, byteCount) || shared.byteLimiter.AllowN(now, byteCount)) && c.deliveryLimiter.AllowN(now, deliveredByteCount)
+	message := signaling.ChatMessage{ParticipantID: sender.claims.ParticipantID, Name: sender.claims.Name, Text: chat.Text, To: chat.To}
+	return c.limiter.chargeMessage(c.services.System.ReadWallClock(), &message, c.roster.GetMemberCount())
 }
 
 func (c *chatRelay) finishRequest(request chatRequest, outcome roster.Outcome) {
@@ -119,12 +79,12 @@ func (c *chatRelay) hasUnsent() bool {
 }
 
 // takeUnsent returns what the caller must broadcast before it calls sendAcknowledgements.
-func (c *chatRelay) takeUnsent() []*signaling.ServerMessage {
-	messages := c.buildMessages(c.sentVersion, c.roster.GetVersion())
-	if c.sentVersion = c.roster.GetVersion(); len(messages) > 0 {
+func (c *chatRelay) takeUnsent() chatRange {
+	unsent := c.selectRange(c.sentVersion, c.roster.GetVersion())
+	if c.sentVersion = c.roster.GetVersion(); len(unsent.batches) > 0 {
 		c.clearReplay()
 	}
-	return messages
+	return unsent
 }
 
 func (c *chatRelay) sendAcknowledgements() {
@@ -141,9 +101,11 @@ func (c *chatRelay) replay(client *Client, position *signaling.ChatPosition) {
 	if position == nil {
 		return
 	}
-	if c.replayPayloads == nil || c.replayVersion != position.Version {
-		c.replayPayloads, c.replayVersion = nil, position.Version
-		for _, message := range c.buildMessages(position.Version, c.sentVersion) {
+	missed := c.selectRange(position.Version, c.sentVersion)
+	mask := missed.computeMask(c.roster.FindParticipant(client.origin.ParticipantID))
+	if c.replayPayloads == nil || c.replayVersion != position.Version || c.replayMask != mask {
+		c.replayPayloads, c.replayVersion, c.replayMask = nil, position.Version, mask
+		for _, message := range missed.buildMessages(mask) {
 			c.replayPayloads = append(c.replayPayloads, Encode(message))
 		}
 	}
@@ -152,21 +114,78 @@ func (c *chatRelay) replay(client *Client, position *signaling.ChatPosition) {
 	}
 }
 
-// buildMessages returns the chat after afterVersion up to lastVersion. Each gap starts a message.
-func (c *chatRelay) buildMessages(afterVersion, lastVersion uint64) (messages []*signaling.ServerMessage) {
+// chatRange is consecutive batches of the chat.
+type chatRange struct {
+	batches []*roster.ChatBatch
+	// trimmedVersion, unless it is zero, is that of the last batch of the range that the history has dropped.
+	trimmedVersion uint64
+}
+
+// readMask has one byte per message of a chatRange, which is 1 if a participant may read it.
+type readMask string
+
+// selectRange returns the chat after afterVersion up to lastVersion.
+func (c *chatRelay) selectRange(afterVersion, lastVersion uint64) (selected chatRange) {
 	batches, isTrimmed := c.roster.ListChat(afterVersion)
 	if isTrimmed {
-		messages = append(messages, &signaling.ServerMessage{ChatGap: true, ChatPosition: &signaling.ChatPosition{Version: batches[0].PreviousVersion}})
+		selected.trimmedVersion = batches[0].PreviousVersion
 	}
-	for _, batch := range batches {
-		if batch.Version > lastVersion {
-			break
+	selected.batches = batches[:sort.Search(len(batches), func(index int) bool { return batches[index].Version > lastVersion })]
+	return selected
+}
+
+func (r chatRange) computeMask(reader *roster.Participant) readMask {
+	var mask []byte
+	for _, batch := range r.batches {
+		for index := range batch.Messages {
+			if mask = append(mask, 0); reader.CanRead(batch, &batch.Messages[index]) {
+				mask[len(mask)-1] = 1
+			}
+		}
+	}
+	return readMask(mask)
+}
+
+// buildMessages returns the messages that mask selects. Each gap starts a ServerMessage.
+func (r chatRange) buildMessages(mask readMask) (messages []*signaling.ServerMessage) {
+	if r.trimmedVersion != 0 {
+		messages = append(messages, &signaling.ServerMessage{ChatGap: true, ChatPosition: &signaling.ChatPosition{Version: r.trimmedVersion}})
+	}
+	for _, batch := range r.batches {
+		batchMask := mask[:len(batch.Messages)]
+		if mask = mask[len(batchMask):]; !batch.FollowsGap && !strings.ContainsRune(string(batchMask), 1) {
+			continue
 		}
 		if len(messages) == 0 || batch.FollowsGap {
 			messages = append(messages, &signaling.ServerMessage{ChatGap: batch.FollowsGap})
 		}
 		last := messages[len(messages)-1]
-		last.Chat, last.ChatPosition = append(last.Chat, batch.Messages...), &signaling.ChatPosition{Version: batch.Version}
+		last.ChatPosition = &signaling.ChatPosition{Version: batch.Version}
+		for index, message := range batch.Messages {
+			if batchMask[index] == 1 {
+				last.Chat = append(last.Chat, message)
+			}
+		}
 	}
 	return messages
+}
+
+// sendChat sends each joined client its part of unsent, and the missing roster changes.
+func (b *broadcaster) sendChat(unsent chatRange) {
+	if len(unsent.batches) == 0 {
+		return
+	}
+	audiences := map[readMask][]*Client{}
+	for client := range b.clients {
+		if client.isJoined {
+			mask := unsent.computeMask(b.roster.FindParticipant(client.origin.ParticipantID))
+			audiences[mask] = append(audiences[mask], client)
+		}
+	}
+	for mask, audience := range ordered.Entries(audiences) {
+		for _, message := range unsent.buildMessages(mask) {
+			b.receivers = append(b.receivers, audience...)
+			b.sendToReceivers(message)
+		}
+	}
 }

@@ -229,3 +229,27 @@ func TestChatOfManyStudentsStaysBelowQuarterOfBaseLayer(t *testing.T) {
 		teacher.sendChat(strings.Repeat("x", textBytes))
 	})
 }
+
+func TestFewStudentsCannotUseUpChatBudget(t *testing.T) {
+	for _, character := range []string{"x", "\x01"} {
+		runMeeting(t, func(t *testing.T, c *fakeCluster) {
+			teacher, student, flooders := c.addTeacher(), c.addStudent("a"), []*participant{c.addStudent("b"), c.addStudent("c"), c.addStudent("d")}
+			startTime := time.Now()
+			for range 30 {
+				for _, flooder := range flooders {
+					for _, length := range []int{signaling.MaxChatBytes, signaling.MaxChatBytes, 100} {
+						flooder.lastRequestID++
+						flooder.notify(signaling.ClientMessage{RequestID: flooder.lastRequestID, Chat: &signaling.Chat{Text: strings.Repeat(character, length)}})
+					}
+				}
+				student.sendChat(strings.Repeat("x", 500))
+				c.advance(time.Second)
+			}
+			var byteCount int
+			for _, message := range teacher.receive().messages {
+				byteCount += len(Encode(&signaling.ServerMessage{Chat: message.Chat}))
+			}
+			require.LessOrEqual(t, float64(byteCount), deliveredChatBurstBytes+deliveredChatBytesPerSecond*time.Since(startTime).Seconds())
+		})
+	}
+}

@@ -175,6 +175,8 @@ func (m *Meeting) handleMessage(client *Client, message *Message) {
 		if err := m.chat.submit(m.now, client, message); err != nil {
 			m.sendError(client, message.RequestID, err)
 		}
+	case message.Vote != nil:
+		m.submitRequest(client, message)
 	case message.Subscribe != nil:
 		m.media.Subscribe(client.session.index, message.Subscribe)
 	case message.CloseTransport != nil:

@@ -2,6 +2,7 @@ package meeting
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/roster"
@@ -9,7 +10,7 @@ import (
 
 // The tag of a roster request says who gets its outcome. A join's tag is its *session.
 type (
-	// clientRequest tags a leave, a change or a teacher's moderation.
+	// clientRequest tags a leave, a change, a vote or a teacher's moderation.
 	clientRequest struct{ client *Client }
 	// resumeCheck tags the confirmation that a resumed session is not in the roster.
 	resumeCheck struct{ client *Client }
@@ -27,6 +28,7 @@ func (m *Meeting) submitRequest(client *Client, message *Message) {
 		Leave:        message.Leave != nil,
 		Change:       message.Change,
 		Moderate:     message.Moderate,
+		Vote:         message.Vote,
 		LobbyVersion: cmp.Or(message.LobbyVersion, m.roster.GetVersion()),
 		Tag:          clientRequest{client},
 	})
@@ -39,7 +41,11 @@ func (m *Meeting) beginCommit() {
 	if priority, isRaised := m.roster.TakeRaisedPriority(); isRaised {
 		m.services.Rosters.RaisePriority(m.id, priority)
 	}
-	commit := m.roster.BeginCommit(m.services.System.ReadWallClock())
+	wallTime := m.services.System.ReadWallClock()
+	if remaining := time.UnixMilli(m.roster.GetRooms().EndUnixMs).Sub(wallTime); remaining > 0 && remaining <= tickInterval {
+		m.requestWake(m.now + remaining)
+	}
+	commit := m.roster.BeginCommit(wallTime)
 	if commit == nil {
 		return
 	}
@@ -70,7 +76,7 @@ func (m *Meeting) finishCommit(status roster.CommitStatus, version uint64) {
 	if isLessonChanged {
 		m.runningID.Store(m.roster.GetLesson().ID)
 		m.chat.clearReplay()
-		m.broadcast.speakers = speakerHistory{}
+		clear(m.broadcast.speakers)
 	}
 	m.services.Observer.AddMembers(m.roster.GetMemberCount() - previousCount)
 
@@ -87,6 +93,8 @@ func (m *Meeting) finishCommit(status roster.CommitStatus, version uint64) {
 	if update.HasModeration && previousCount > 0 {
 		m.beginEnforcement(update.MayRestrictMedia)
 	}
+	m.broadcast.moveSpeakers(update.Changes)
+	m.broadcast.flushPoll()
 	// A teacher who ends the meeting gets the acknowledgement before the connection closes.
 	m.deliverOutcomes(update.Outcomes)
 	for client, reason := range sortClients(expelled) {
@@ -134,7 +142,7 @@ func (m *Meeting) deliverOutcomes(outcomes []roster.Outcome) {
 			if outcome.Err != nil {
 				m.sendError(tag.client, request.ID, outcome.Err)
 			} else {
-				tag.client.send(&signaling.ServerMessage{RequestID: request.ID, Acknowledgement: &signaling.Acknowledgement{RosterVersion: outcome.Version}})
+				m.sendAcknowledgement(tag.client, outcome)
 			}
 		case chatRequest:
 			if m.chat.finishRequest(tag, outcome); outcome.Err != nil {
@@ -146,6 +154,14 @@ func (m *Meeting) deliverOutcomes(outcomes []roster.Outcome) {
 			tag.replies <- m.buildReply(tag.call, outcome)
 		}
 	}
+}
+
+func (m *Meeting) sendAcknowledgement(client *Client, outcome roster.Outcome) {
+	message := &signaling.ServerMessage{RequestID: outcome.Request.ID, Acknowledgement: &signaling.Acknowledgement{RosterVersion: outcome.Version}}
+	if outcome.Request.Vote != nil && client.isJoined {
+		message.Poll = m.broadcast.describePoll(m.roster.FindParticipant(client.origin.ParticipantID))
+	}
+	client.send(message)
 }
 
 func (m *Meeting) finishResumeCheck(client *Client, err *signaling.Error) {

@@ -77,6 +77,7 @@ type fakeForwarder struct {
 	tiles      map[transportKey][]*clusterpb.Tile
 	publishers []*clusterpb.Publisher
 	lastAdmit  *clusterpb.Admit
+	rooms      map[uint32]uint32
 	// lowestPublisherCount is the shortest list since the test last set it.
 	lowestPublisherCount int
 }
@@ -306,6 +307,11 @@ func (f *fakeForwarder) applyCommand(command *clusterpb.Command) *clusterpb.Even
 		if !slices.ContainsFunc(state.Participants, func(p *roster.Participant) bool { return p.Index == kind.Commit.MemberIndex }) {
 			f.cluster.t.Error("media was started for a participant who is not in the stored roster")
 		}
+		if slices.ContainsFunc(state.Participants, func(p *roster.Participant) bool {
+			return p.Index == kind.Commit.MemberIndex && uint32(p.Room) != f.rooms[p.Index]
+		}) {
+			f.cluster.t.Error("media was started in another room than the stored one")
+		}
 		f.transports[convertKey(kind.Commit)] = true
 	case *clusterpb.Command_Release:
 		delete(f.transports, convertKey(kind.Release))
@@ -319,7 +325,7 @@ func (f *fakeForwarder) applyCommand(command *clusterpb.Command) *clusterpb.Even
 }
 
 func (f *fakeForwarder) applySync(sync *clusterpb.SyncMeeting) *clusterpb.Event {
-	f.isClosed = false
+	f.isClosed, f.rooms = false, sync.Rooms
 	if !sync.KeepPublishers {
 		f.publishers, f.lowestPublisherCount = sync.Publishers, min(f.lowestPublisherCount, len(sync.Publishers))
 	}

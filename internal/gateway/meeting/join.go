@@ -61,7 +61,7 @@ func (m *Meeting) startJoin(client *Client) {
 	}
 	if join.Resume {
 		m.media.Resume(s.index, join.Transports)
-		m.broadcast.recoverSpeakers(join.Speaker)
+		m.broadcast.recoverSpeakers(m.roster.FindParticipant(key.participantID).Room, join.Speaker)
 	}
 	m.advanceJoin(s)
 }
@@ -210,8 +210,10 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 	reply := &signaling.ServerMessage{
 		RequestID:  request.RequestID,
 		Assignment: describeAssignment(m.assignment),
-		Speaker:    m.broadcast.getSpeaker(),
+		Speaker:    m.broadcast.getSpeaker(participant.Room),
+		Poll:       m.broadcast.describePoll(participant),
 		Timetable:  m.findFirstTimetable(client),
+		UnixMs:     m.services.System.ReadWallClock().UnixMilli(),
 		Joined: &signaling.Joined{
 			RosterVersion: participant.Session.JoinVersion,
 			ParticipantID: participant.ID,

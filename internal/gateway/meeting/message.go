@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
@@ -73,7 +72,7 @@ func countTrue(conditions ...bool) int {
 }
 
 func (m *Message) validate() error {
-	requestCount := countTrue(m.Join != nil, m.Leave != nil, m.Change != nil, m.Moderate != nil, m.Chat != nil, m.Offer != nil)
+	requestCount := countTrue(m.Join != nil, m.Leave != nil, m.Change != nil, m.Moderate != nil, m.Chat != nil, m.Vote != nil, m.Offer != nil)
 	notificationCount := countTrue(m.Subscribe != nil, m.Resync != nil, m.CloseTransport != nil, m.ReportSilence != nil, m.Quality != nil)
 	switch {
 	case requestCount+notificationCount > 1:
@@ -92,18 +91,37 @@ func (m *Message) validate() error {
 		return fmt.Errorf("quality has %d periods; the limit is %d", len(m.Quality.Periods), signaling.MaxQualityPeriodCount)
 	case m.Moderate != nil:
 		return ValidateModeration(m.Moderate)
-	case m.Chat != nil && (strings.TrimSpace(m.Chat.Text) == "" || len(m.Chat.Text) > signaling.MaxChatBytes):
-		return fmt.Errorf("chat.text has %d bytes; expected 1 to %d, not all white space", len(m.Chat.Text), signaling.MaxChatBytes)
+	case m.Chat != nil:
+		return ValidateChat(m.Chat)
 	}
 	return nil
 }
 
-// ValidateModeration checks the parameters of a moderation request.
-func ValidateModeration(moderate *signaling.Moderate) error {
-	if err := roster.ValidateModeration(moderate); err != nil || moderate.ParticipantID == "" {
+// ValidateChat checks what does not depend on the roster's content.
+func ValidateChat(chat *signaling.Chat) error {
+	if countTrue(chat.To != "", chat.AllRooms, chat.Room != nil) > 1 {
+		return errors.New("chat has several of to, all_rooms and room; expected at most one")
+	}
+	if err := roster.ValidateText("chat.text", chat.Text, signaling.MaxChatBytes); err != nil || chat.To == "" {
 		return err
 	}
-	return auth.ValidateID("participant_id", moderate.ParticipantID)
+	return auth.ValidateID("chat.to", chat.To)
+}
+
+// ValidateModeration checks the parameters of a moderation request.
+func ValidateModeration(moderate *signaling.Moderate) error {
+	err := roster.ValidateModeration(moderate)
+	if moderate.ParticipantID != "" {
+		err = cmp.Or(err, auth.ValidateID("participant_id", moderate.ParticipantID))
+	}
+	if moderate.Rooms != nil {
+		for _, participantID := range slices.Concat(moderate.Rooms.Groups...) {
+			if err == nil {
+				err = auth.ValidateID("an entry of rooms.groups", participantID)
+			}
+		}
+	}
+	return err
 }
 
 func (m *Message) validateJoin(join *signaling.Join) error {

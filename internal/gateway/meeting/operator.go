@@ -10,16 +10,27 @@ import (
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
-// Call is an operator's request. With neither Moderate nor ParticipantID it describes the meeting.
+// ErrNotPresentTeacher refuses a Call.TeacherID.
+var ErrNotPresentTeacher = &signaling.Error{Code: signaling.CodeForbidden, Message: "only a teacher who is in the lesson can read its polls"}
+
+// Call is an operator's request. With none of Moderate, Chat, ListsPolls and ParticipantID it describes the meeting.
 type Call struct {
 	// CallerID is recorded in the audit log. It must not be empty.
-	CallerID string              `json:"caller_id"`
-	Moderate *signaling.Moderate `json:"moderate,omitempty"`
+	CallerID   string              `json:"caller_id"`
+	Moderate   *signaling.Moderate `json:"moderate,omitempty"`
+	Chat       *signaling.Chat     `json:"chat,omitempty"`
+	ListsPolls bool                `json:"lists_polls,omitempty"`
+	// TeacherID, if set, restricts ListsPolls to a lesson that has this teacher as a member since LatestJoinUnixMs or earlier.
+	TeacherID        string `json:"teacher_id,omitempty"`
+	LatestJoinUnixMs int64  `json:"latest_join_unix_ms,omitempty"`
 	// LessonID, unless it is zero, makes the call fail with roster.ErrOtherLesson in any other lesson.
 	LessonID int64 `json:"lesson_id,omitempty"`
 	// ParticipantID asks for that member's downlink.
 	ParticipantID string `json:"participant_id,omitempty"`
 }
+
+// IsWrite reports whether a repetition of the call could have a second effect.
+func (c *Call) IsWrite() bool { return c.Moderate != nil || c.Chat != nil }
 
 // Reply has Error, or the field that the Call asks for. Participant is nil if there is no such member.
 type Reply struct {
@@ -27,6 +38,7 @@ type Reply struct {
 	Acknowledgement *signaling.Acknowledgement `json:"acknowledgement,omitempty"`
 	Meeting         *Description               `json:"meeting,omitempty"`
 	Participant     *ParticipantDescription    `json:"participant,omitempty"`
+	Polls           []*signaling.Poll          `json:"polls,omitzero"`
 }
 
 // Description is the state of a running meeting.
@@ -81,6 +93,7 @@ func (m *Meeting) RunCall(call *Call) *Reply {
 			OperatorID:       call.CallerID,
 			OperatorLessonID: call.LessonID,
 			Moderate:         call.Moderate,
+			Chat:             call.Chat,
 			LobbyVersion:     m.roster.GetVersion(),
 			Tag:              operatorRequest{call, replies},
 		}
@@ -100,8 +113,14 @@ func (m *Meeting) buildReply(call *Call, outcome roster.Outcome) *Reply {
 	switch {
 	case outcome.Err != nil:
 		return &Reply{Error: AddRetryInterval(outcome.Err)}
-	case call.Moderate != nil:
+	case call.IsWrite():
 		return &Reply{Acknowledgement: &signaling.Acknowledgement{RosterVersion: outcome.Version}}
+	case call.ListsPolls:
+		teacher := m.roster.FindParticipant(call.TeacherID)
+		if call.TeacherID != "" && (!teacher.IsMember() || teacher.Role != signaling.RoleTeacher || teacher.Session.JoinUnixMs > call.LatestJoinUnixMs) {
+			return &Reply{Error: ErrNotPresentTeacher}
+		}
+		return &Reply{Polls: m.roster.ListPolls()}
 	case call.ParticipantID != "":
 		return &Reply{Participant: m.describeParticipant(call.ParticipantID)}
 	default:

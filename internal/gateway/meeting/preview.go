@@ -21,17 +21,17 @@ func (b *broadcaster) addFirstRoster(client *Client, answer *signaling.ServerMes
 	if client.sentVersion != 0 || b.roster.GetMemberCount() <= maxInlineMemberCount {
 		return b.addRosterUpdate(client, answer)
 	}
-	answer.Roster, b.pendingStripeCount = b.buildPreview(client.session.index), stripeCount
+	answer.Roster, b.pendingStripeCount = b.buildPreview(b.roster.FindParticipant(client.origin.ParticipantID).Member), stripeCount
 	return answer
 }
 
-func (b *broadcaster) buildPreview(receiverIndex uint32) *signaling.RosterSnapshot {
-	preview, speaker := &signaling.RosterSnapshot{Settings: b.roster.GetSettings()}, b.describeSpeakers()
+func (b *broadcaster) buildPreview(receiver signaling.Member) *signaling.RosterSnapshot {
+	preview, speaker := &signaling.RosterSnapshot{Settings: b.roster.GetSettings(), Rooms: b.roster.GetRooms()}, b.describeSpeakers(receiver.Room)
 	var candidates []*signaling.Member
 	for participant := range b.roster.ListMembers() {
-		if index := participant.Index; index == receiverIndex || index == speaker.Current || index == speaker.Previous {
+		if index := participant.Index; index == receiver.Index || index == speaker.Current || index == speaker.Previous {
 			preview.Members = append(preview.Members, participant.Member)
-		} else if isProminent(&participant.Member) {
+		} else if participant.Room == receiver.Room && isProminent(&participant.Member) {
 			candidates = append(candidates, &participant.Member)
 		}
 	}

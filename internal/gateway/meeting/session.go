@@ -63,6 +63,7 @@ func describeMember(participant *roster.Participant) forwarding.Member {
 		HasMedia:   participant.Session.HasMedia,
 		IsTeacher:  participant.Role == signaling.RoleTeacher,
 		Sources:    participant.MemberState,
+		Room:       participant.Room,
 	}
 }
 

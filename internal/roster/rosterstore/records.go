@@ -37,6 +37,9 @@ func convertHead(head *roster.Head, generation uint64) *clusterpb.RosterHeadReco
 		AdmitAllVersion:   head.AdmitAllVersion,
 		NeedsTeacher:      head.Lesson.NeedsTeacher,
 		ActionDigests:     []byte(head.Lesson.ActionDigests),
+		RoomCount:         uint32(head.Rooms.Count),
+		RoomsSelfSelect:   head.Rooms.SelfSelect,
+		RoomsEndUnixMs:    head.Rooms.EndUnixMs,
 	}
 }
 
@@ -57,6 +60,7 @@ func decodeHead(value []byte, version uint64) (roster.Head, uint64, error) {
 		EmptySinceUnixMs:  record.EmptySinceUnixMs,
 		UnusedSinceUnixMs: record.UnusedSinceUnixMs,
 		AdmitAllVersion:   record.AdmitAllVersion,
+		Rooms:             signaling.Rooms{Count: uint8(record.RoomCount), SelfSelect: record.RoomsSelfSelect, EndUnixMs: record.RoomsEndUnixMs},
 		Lesson: roster.Lesson{
 			ID:              record.LessonId,
 			IsTeacherAbsent: record.TeacherAbsent,
@@ -80,6 +84,7 @@ func convertChat(batch *roster.ChatBatch) *clusterpb.ChatRecord {
 	for _, message := range batch.Messages {
 		record.Messages = append(record.Messages, &clusterpb.ChatRecord_Message{
 			Id: message.ID, ParticipantId: message.ParticipantID, Name: message.Name, Text: message.Text, UnixMs: message.UnixMs,
+			To: message.To, ToName: message.ToName, AllRooms: message.AllRooms, Room: uint32(message.Room),
 		})
 	}
 	return record
@@ -95,6 +100,7 @@ func decodeChat(encodedID string, value []byte, version uint64) (*roster.ChatBat
 	for _, message := range record.Messages {
 		batch.Messages = append(batch.Messages, signaling.ChatMessage{
 			ID: message.Id, ParticipantID: message.ParticipantId, Name: message.Name, Text: message.Text, UnixMs: message.UnixMs,
+			To: message.To, ToName: message.ToName, AllRooms: message.AllRooms, Room: uint8(message.Room),
 		})
 	}
 	return batch, nil
@@ -112,6 +118,7 @@ func convertParticipant(participant *roster.Participant) *clusterpb.ParticipantR
 		HandOrder:    participant.HandOrder,
 		AskedToSpeak: participant.AskedToSpeak,
 		Spotlighted:  participant.Spotlighted,
+		Room:         uint32(participant.Room),
 		Admitted:     participant.IsAdmitted,
 		LessonNumber: participant.LessonNumber,
 		Stops:        convertStops(participant.Stops),
@@ -122,6 +129,9 @@ func convertParticipant(participant *roster.Participant) *clusterpb.ParticipantR
 	}
 	for _, wait := range participant.LobbyEntry.Waits {
 		record.Waits = append(record.Waits, &clusterpb.ParticipantRecord_Wait{StartVersion: wait.StartVersion, EndVersion: wait.EndVersion})
+	}
+	for _, move := range participant.RoomMoves {
+		record.RoomMoves = append(record.RoomMoves, &clusterpb.ParticipantRecord_RoomMove{Version: move.Version, Room: uint32(move.Room)})
 	}
 	for kind, restriction := range participant.Restrictions {
 		if restriction.ImposedBy != 0 {
@@ -155,6 +165,7 @@ func decodeParticipant(participantID string, value []byte, version uint64) (*ros
 			HandOrder:    record.HandOrder,
 			AskedToSpeak: record.AskedToSpeak,
 			Spotlighted:  record.Spotlighted,
+			Room:         uint8(record.Room),
 		},
 		Session:      restoreSession(record.Session),
 		IsAdmitted:   record.Admitted,
@@ -165,6 +176,9 @@ func decodeParticipant(participantID string, value []byte, version uint64) (*ros
 	}
 	for _, wait := range record.Waits {
 		participant.LobbyEntry.Waits = append(participant.LobbyEntry.Waits, roster.Wait{StartVersion: wait.StartVersion, EndVersion: wait.EndVersion})
+	}
+	for _, move := range record.RoomMoves {
+		participant.RoomMoves = append(participant.RoomMoves, roster.RoomMove{Version: move.Version, Room: uint8(move.Room)})
 	}
 	for _, restriction := range record.Restrictions {
 		if restriction.Kind >= uint32(roster.RestrictionKindCount) {
@@ -207,6 +221,7 @@ func convertSession(session *roster.Session) *clusterpb.ParticipantRecord_Sessio
 		RefusalMessage:       session.Refusal.Message,
 		RefusedChatRequestId: session.RefusedChatRequestID,
 		DeletedChatRequestId: session.DeletedChatRequestID,
+		ChatRefusal:          uint32(session.ChatRefusal),
 	}
 }
 
@@ -225,5 +240,6 @@ func restoreSession(record *clusterpb.ParticipantRecord_Session) roster.Session 
 		Refusal:              roster.Refusal{RequestID: record.GetRefusedRequestId(), Code: signaling.ErrorCode(record.GetRefusalCode()), Message: record.GetRefusalMessage()},
 		RefusedChatRequestID: record.GetRefusedChatRequestId(),
 		DeletedChatRequestID: record.GetDeletedChatRequestId(),
+		ChatRefusal:          roster.ChatRefusal(record.GetChatRefusal()),
 	}
 }

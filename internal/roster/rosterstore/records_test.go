@@ -39,6 +39,7 @@ func TestRecordsKeepEveryField(t *testing.T) {
 	var expected struct {
 		Head        roster.Head
 		Participant roster.Participant
+		Chat        roster.ChatBatch
 	}
 	populateFields(reflect.ValueOf(&expected).Elem(), new(int))
 
@@ -53,4 +54,10 @@ func TestRecordsKeepEveryField(t *testing.T) {
 	participant, err := decodeParticipant(expected.Participant.ID, []byte(value), expected.Participant.Version)
 	require.NoError(t, err)
 	require.Equal(t, &expected.Participant, participant)
+
+	value, err = store.EncodeRecord(convertChat(&expected.Chat))
+	require.NoError(t, err)
+	chat, err := decodeChat(fmt.Sprintf("%x", expected.Chat.ID), []byte(value), expected.Chat.Version)
+	require.NoError(t, err)
+	require.Equal(t, &expected.Chat, chat)
 }

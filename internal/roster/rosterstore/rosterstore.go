@@ -1,6 +1,6 @@
 // Package rosterstore keeps rosters in the store, and writes their events (package events) with them.
 //
-// A roster is a head record, one record per participant and one per commit with chat. Every commit
+// A roster is a head record, one record per participant, one per commit with chat, and its polls. Every commit
 // also writes the meeting's member count key, whose store version is therefore the roster version.
 //
 // A commit is guarded by the owner epoch and the roster version. The store omits both
@@ -113,6 +113,8 @@ func (s *Store) readRecords(ctx context.Context, meetingID string, result store.
 			var batch *roster.ChatBatch
 			batch, err = decodeChat(encodedID, entry.Value, version)
 			state.Chat = append(state.Chat, batch)
+		} else if strings.HasPrefix(suffix, votingPrefix) {
+			err = decodeVotingRecord(&state, suffix, entry.Value)
 		} else if suffix == headSuffix {
 			var headGeneration uint64
 			state.Head, headGeneration, err = decodeHead(entry.Value, version)
@@ -221,6 +223,7 @@ func (s *Store) buildOperations(meetingID string, ownerEpoch uint64, commit *ros
 	if commit.FirstChatID != 0 {
 		batch.operations = append(batch.operations, clientv3.OpDelete(prefix+chatPrefix, clientv3.WithRange(prefix+formatChatSuffix(commit.FirstChatID))))
 	}
+	batch.addPolls(prefix, commit)
 	for _, participant := range commit.Participants {
 		batch.addRecord(prefix+participantPrefix+participant.ID, convertParticipant(participant))
 	}

@@ -11,11 +11,12 @@ type Replica struct {
 	Version  uint64
 	Members  map[string]signaling.Member
 	Settings signaling.Settings
+	Rooms    signaling.Rooms
 }
 
 // NewReplica returns the roster of snapshot.
 func NewReplica(snapshot *signaling.RosterSnapshot) Replica {
-	replica := Replica{Version: snapshot.Version, Members: map[string]signaling.Member{}, Settings: snapshot.Settings}
+	replica := Replica{Version: snapshot.Version, Members: map[string]signaling.Member{}, Settings: snapshot.Settings, Rooms: snapshot.Rooms}
 	for _, member := range snapshot.Members {
 		replica.Members[member.ID] = member
 	}
@@ -45,7 +46,7 @@ func (r *Replica) ApplyDelta(delta *signaling.RosterDelta) error {
 		}
 	}
 	if delta.Settings != nil {
-		r.Settings = *delta.Settings
+		r.Settings, r.Rooms = *delta.Settings, delta.Rooms
 	}
 	return nil
 }

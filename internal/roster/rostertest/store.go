@@ -19,6 +19,8 @@ type Store struct {
 	participants map[string]*roster.Participant
 	chat         []*roster.ChatBatch
 	events       []roster.Event
+	polls        []*roster.Poll
+	ballots      []roster.Ballot
 }
 
 // NewStore returns a store with an empty roster and no owner.
@@ -48,7 +50,7 @@ func (s *Store) SetVersion(version uint64) {
 func (s *Store) ReadState() (roster.State, uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	state := roster.State{Version: s.version, Head: s.head, Chat: slices.Clone(s.chat)}
+	state := roster.State{Version: s.version, Head: s.head, Chat: slices.Clone(s.chat), Polls: slices.Clone(s.polls), Ballots: slices.Clone(s.ballots)}
 	for _, participant := range ordered.Entries(s.participants) {
 		state.Participants = append(state.Participants, participant)
 	}
@@ -109,6 +111,7 @@ func (s *Store) Apply(ownerEpoch uint64, commit *roster.Commit) (roster.CommitSt
 		delete(s.participants, participantID)
 	}
 	s.chat = commit.ApplyChat(s.chat, s.version)
+	s.polls, s.ballots = commit.ApplyPolls(s.polls, s.ballots)
 	s.events = append(s.events, commit.Events...)
 	return roster.StatusApplied, s.version
 }

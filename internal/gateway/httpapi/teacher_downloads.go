@@ -1,0 +1,56 @@
+package httpapi
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/gateway/admin"
+	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
+)
+
+// The meeting page's downloads. Unlike the operations below PathPrefix, they take a meeting token.
+const (
+	TeacherAttendancePattern = "GET /lesson-attendance.csv"
+	TeacherPollsPattern      = "GET /lesson-polls.csv"
+)
+
+type teacherDownloadHandler struct {
+	admin *admin.Client
+	// verifyToken also returns the claims of a token that has expired and is not revoked.
+	verifyToken func(token string) (auth.Claims, *signaling.Error)
+	slots       requestSlots
+}
+
+// NewTeacherDownloadHandler has its own request slots, so that teachers cannot take those of the portal.
+func NewTeacherDownloadHandler(client *admin.Client, verifyToken func(string) (auth.Claims, *signaling.Error)) http.Handler {
+	return &teacherDownloadHandler{client, verifyToken, requestSlots{callerCounts: map[callerKey]int{}}}
+}
+
+func (h *teacherDownloadHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	result, err := h.readDocument(request)
+	writeResponse(writer, request, result, err)
+}
+
+func (h *teacherDownloadHandler) readDocument(request *http.Request) (any, error) {
+	claims, refusal := h.verifyToken(strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer "))
+	if refusal != nil && refusal != meeting.ErrTokenExpired {
+		return nil, refusal
+	}
+	lessonID, err := (&apiRequest{Request: request}).parseLessonID()
+	if err != nil {
+		return nil, err
+	}
+	releaseSlot, err := h.slots.acquireSlot(&auth.Caller{ID: claims.ParticipantID, MeetingIDPrefix: claims.MeetingID})
+	if err != nil {
+		return nil, err
+	}
+	defer releaseSlot()
+	if request.Pattern == TeacherPollsPattern {
+		polls, err := h.admin.ListTeacherPolls(request.Context(), &claims, lessonID)
+		return encodePollsCSV(polls), err
+	}
+	sessions, err := h.admin.ReadTeacherAttendance(request.Context(), &claims, lessonID)
+	return encodeAttendanceCSV(admin.Page[admin.Attendance]{Items: sessions}, true), err
+}

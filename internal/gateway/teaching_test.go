@@ -1,0 +1,75 @@
+package gateway_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/client"
+	"github.com/galewood-learning/galemeet/internal/auth"
+)
+
+func readNextEvent[E client.Event](t *testing.T, member *client.Client) E {
+	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
+	defer cancel()
+	for {
+		event, err := member.ReadEvent(ctx)
+		require.NoError(t, err)
+		if typed, isMatch := event.(E); isMatch {
+			return typed
+		}
+	}
+}
+
+func TestPortalRunsRoomsChatAndPolls(t *testing.T) {
+	c, issueToken := startPlainCluster(t)
+	teacher := auth.Claims{MeetingID: "math", ParticipantID: "teacher", Role: signaling.RoleTeacher}
+	_, lessonID := joinWithSocket(t, c.GetGatewayURLs("")[0], issueToken(teacher))
+	studentToken := issueToken(auth.Claims{MeetingID: "math", ParticipantID: "student", Name: "=Zoë", Role: signaling.RoleStudent})
+	student, err := client.Join(t.Context(), client.Config{GatewayURLs: c.GetGatewayURLs(""), Token: studentToken, DisableMedia: true}, nil)
+	require.NoError(t, err)
+	defer student.Close()
+	postBody := func(expectedStatus int, operation, body string) {
+		c.callAPI(t, expectedStatus, http.MethodPost, "/v1/meetings/math/"+operation, body)
+	}
+
+	postBody(http.StatusOK, "moderation", `{"action": "open_rooms", "rooms": {"count": 2, "groups": [[], ["student"]]}}`)
+	postBody(http.StatusOK, "chat", `{"text": "first room", "room": 1}`)
+	postBody(http.StatusOK, "chat", `{"text": "private", "to": "teacher"}`)
+	for _, audience := range []string{`"to": ""`, `"to": null`, `"room": 3`} {
+		postBody(http.StatusBadRequest, "chat", `{"text": "refused", `+audience+`}`)
+	}
+	postBody(http.StatusOK, "chat", `{"text": "everybody"}`)
+	require.Equal(t, "everybody", readNextEvent[client.ChatEvent](t, student).Text)
+	require.Equal(t, signaling.Rooms{Count: 2}, student.GetRoster().Rooms)
+	require.NoError(t, student.SendChat(t.Context(), "group"))
+	require.EqualValues(t, 2, readNextEvent[client.ChatEvent](t, student).Room)
+	require.NoError(t, student.SendAddressedChat(t.Context(), signaling.Chat{Text: "question", To: "teacher"}))
+	require.Equal(t, "teacher", readNextEvent[client.ChatEvent](t, student).To)
+
+	require.JSONEq(t, `{"polls": []}`, c.callAPI(t, http.StatusOK, http.MethodGet, "/v1/meetings/math/polls", ""))
+	for _, isAnonymous := range []bool{true, false} {
+		postBody(http.StatusOK, "moderation", fmt.Sprintf(`{"action": "open_poll", "poll": {"question": "1, or -1?", "options": ["1", "-1"], "anonymous": %t}}`, isAnonymous))
+		poll := readNextEvent[client.PollEvent](t, student)
+		for poll.Voted {
+			poll = readNextEvent[client.PollEvent](t, student)
+		}
+		require.NoError(t, student.Vote(t.Context(), signaling.Vote{PollID: poll.ID, Option: 1}))
+	}
+	expected := "\ufeffpoll_number,question,option,vote_count,participant_id,name\r\n" +
+		"1,\"1, or -1?\",1,0,,\r\n1,\"1, or -1?\",'-1,1,,\r\n2,\"1, or -1?\",'-1,1,student,'=Zoë\r\n2,\"1, or -1?\",1,0,,\r\n"
+	require.Equal(t, expected, c.callAPI(t, http.StatusOK, http.MethodGet, "/v1/meetings/math/polls.csv", ""))
+	downloadPolls := func(token string, expectedStatus int) string {
+		caller := *c
+		caller.apiToken = token
+		return caller.callAPI(t, expectedStatus, http.MethodGet, fmt.Sprint("/lesson-polls.csv?lesson_id=", lessonID), "")
+	}
+	require.Equal(t, expected, downloadPolls(issueToken(teacher), http.StatusOK))
+	downloadPolls(studentToken, http.StatusForbidden)
+	teacher.ParticipantID = "absent-teacher"
+	downloadPolls(issueToken(teacher), http.StatusForbidden)
+}
