@@ -57,8 +57,8 @@ test('a class of different devices sees and hears each other at every layer, thr
       context.diagnostic(`${phase}: layer ${layer} took ${Math.round(performance.now() - startTime)} ms`);
     }
     for (const { id, page, scalabilityMode } of members) {
-      const modes = (await callFixture(page, 'listStatistics', id, 'outbound-rtp', 'video')).map((video) => video.scalabilityMode);
-      if (scalabilityMode) assert.ok(modes.includes(scalabilityMode), `${id} sends ${modes}`);
+      const hasMode = async () => (await callFixture(page, 'listStatistics', id, 'outbound-rtp', 'video')).some((video) => video.scalabilityMode === scalabilityMode);
+      if (scalabilityMode) await waitUntil(`${id} sends ${scalabilityMode}`, hasMode);
       assert.equal(await getConnectionCount(page), 1, `${id} has kept its connection`);
     }
   };
