@@ -120,6 +120,87 @@ func (x *ShardOrigin) GetSourceVersions() []uint64 {
 	return nil
 }
 
+type CountReachableShardsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountReachableShardsRequest) Reset() {
+	*x = CountReachableShardsRequest{}
+	mi := &file_galemeet_cluster_v1_store_shard_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountReachableShardsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountReachableShardsRequest) ProtoMessage() {}
+
+func (x *CountReachableShardsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_store_shard_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountReachableShardsRequest.ProtoReflect.Descriptor instead.
+func (*CountReachableShardsRequest) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_store_shard_proto_rawDescGZIP(), []int{2}
+}
+
+type CountReachableShardsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shards of which most members answer the callee.
+	ShardCount    uint32 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountReachableShardsResponse) Reset() {
+	*x = CountReachableShardsResponse{}
+	mi := &file_galemeet_cluster_v1_store_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountReachableShardsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountReachableShardsResponse) ProtoMessage() {}
+
+func (x *CountReachableShardsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_store_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountReachableShardsResponse.ProtoReflect.Descriptor instead.
+func (*CountReachableShardsResponse) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_store_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CountReachableShardsResponse) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
 var File_galemeet_cluster_v1_store_shard_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_store_shard_proto_rawDesc = "" +
@@ -129,7 +210,13 @@ const file_galemeet_cluster_v1_store_shard_proto_rawDesc = "" +
 	"\x10client_addresses\x18\x01 \x03(\tR\x0fclientAddresses\"N\n" +
 	"\vShardOrigin\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12'\n" +
-	"\x0fsource_versions\x18\x02 \x03(\x04R\x0esourceVersionsB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
+	"\x0fsource_versions\x18\x02 \x03(\x04R\x0esourceVersions\"\x1d\n" +
+	"\x1bCountReachableShardsRequest\"?\n" +
+	"\x1cCountReachableShardsResponse\x12\x1f\n" +
+	"\vshard_count\x18\x01 \x01(\rR\n" +
+	"shardCount2\x90\x01\n" +
+	"\x11ShardReachability\x12{\n" +
+	"\x14CountReachableShards\x120.galemeet.cluster.v1.CountReachableShardsRequest\x1a1.galemeet.cluster.v1.CountReachableShardsResponseB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
 
 var (
 	file_galemeet_cluster_v1_store_shard_proto_rawDescOnce sync.Once
@@ -143,14 +230,18 @@ func file_galemeet_cluster_v1_store_shard_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_store_shard_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_store_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_galemeet_cluster_v1_store_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_galemeet_cluster_v1_store_shard_proto_goTypes = []any{
-	(*ShardRecord)(nil), // 0: galemeet.cluster.v1.ShardRecord
-	(*ShardOrigin)(nil), // 1: galemeet.cluster.v1.ShardOrigin
+	(*ShardRecord)(nil),                  // 0: galemeet.cluster.v1.ShardRecord
+	(*ShardOrigin)(nil),                  // 1: galemeet.cluster.v1.ShardOrigin
+	(*CountReachableShardsRequest)(nil),  // 2: galemeet.cluster.v1.CountReachableShardsRequest
+	(*CountReachableShardsResponse)(nil), // 3: galemeet.cluster.v1.CountReachableShardsResponse
 }
 var file_galemeet_cluster_v1_store_shard_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
+	2, // 0: galemeet.cluster.v1.ShardReachability.CountReachableShards:input_type -> galemeet.cluster.v1.CountReachableShardsRequest
+	3, // 1: galemeet.cluster.v1.ShardReachability.CountReachableShards:output_type -> galemeet.cluster.v1.CountReachableShardsResponse
+	1, // [1:2] is the sub-list for method output_type
+	0, // [0:1] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -167,9 +258,9 @@ func file_galemeet_cluster_v1_store_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_store_shard_proto_rawDesc), len(file_galemeet_cluster_v1_store_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
-			NumServices:   0,
+			NumServices:   1,
 		},
 		GoTypes:           file_galemeet_cluster_v1_store_shard_proto_goTypes,
 		DependencyIndexes: file_galemeet_cluster_v1_store_shard_proto_depIdxs,

@@ -10,6 +10,14 @@ groups:
           summary: No global controller leads. Joins and failovers have stopped; running media continues.
           action: Start the global controllers. Restarted ones wait for all 3, or for 4 of 5.
 
+      - alert: GalemeetShardUnavailable
+        expr: max by (shard) (galemeet_global_shard_available) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Shard {{ $labels.shard }} is down or its addition has stalled. Its meetings take no joins; their media continues.
+          action: Start its members, and read their logs. Restarted ones wait for all 3, or for 4 of 5.
+
       - alert: GalemeetZoneWithoutQuorum
         expr: >-
           sum by (zone) (up{job="galemeet", role="zone-controller"}) < 2
@@ -185,7 +193,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Roster commits need over 250 ms at p99.
-          action: Check the global controllers' disks and the network between them.
+          action: Check the store members' disks and the network between them.
 
       - alert: GalemeetForwarderShedding
         expr: galemeet_forwarder_shedding_loops > 0

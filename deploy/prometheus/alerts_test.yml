@@ -20,6 +20,7 @@ tests:
       - {series: 'galemeet_forwarder_handshakes_total{zone="north"}', values: 0+600x40}
       - {series: 'galemeet_forwarder_failed_handshakes_total{zone="north"}', values: 0+6x40}
       - {series: 'galemeet_global_gateways', values: 2x40}
+      - {series: 'galemeet_global_shard_available{shard="1"}', values: 1x40}
       - {series: 'galemeet_global_zone_forwarders{zone="north"}', values: 2x40}
       - {series: 'galemeet_global_zone_running{zone="north"}', values: 1x40}
       - {series: 'galemeet_global_zone_forwarders{zone="stopped"}', values: 0x40}
@@ -60,6 +61,7 @@ tests:
       - {series: 'galemeet_public_certificate_expiry_timestamp_seconds', values: 86400x40}
       - {series: 'galemeet_certificate_expiry_timestamp_seconds{role="gateway"}', values: 86400x40}
       - {series: 'galemeet_global_gateways', values: 0x40}
+      - {series: 'galemeet_global_shard_available{shard="1"}', values: 0x40}
       - {series: 'galemeet_global_zone_forwarders{zone="north"}', values: 0x40}
       - {series: 'galemeet_global_zone_running{zone="north"}', values: 1x40}
       - {series: 'galemeet_global_forwarder_unreachable{forwarder="f1", forwarder_zone="north"}', values: 1x40}
@@ -76,7 +78,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 35m
-        exp_samples: [{labels: '{}', value: 28}]
+        exp_samples: [{labels: '{}', value: 29}]
       - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical", alertname=~"GalemeetNoGateway|GalemeetZoneWithoutForwarder|GalemeetStoreDiskNearlyFull"})
         eval_time: 3m
         exp_samples:

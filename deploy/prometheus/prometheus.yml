@@ -12,7 +12,7 @@ scrape_configs:
       # The output of galemeet token --metrics.
       credentials: METRICS_TOKEN
     static_configs:
-      - labels: {role: global-controller}
+      - labels: {role: global-controller}  # also the members of shards
         targets: ['192.0.2.1:9900', '192.0.2.2:9900', '192.0.2.3:9900']
       - labels: {role: zone-controller, zone: north}
         targets: ['192.0.2.4:9900', '192.0.2.5:9900', '192.0.2.6:9900']

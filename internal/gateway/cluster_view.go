@@ -11,6 +11,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
 	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/membership"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -39,6 +40,9 @@ type clusterView struct {
 	lastContactTime, availableSince time.Duration
 	gateways                        []*clusterpb.Node
 	gatewayURLs, gatewayZones       []string
+	// shardAvailability is that of the leader's last message. shardOutageTimes has, by shard number, when each was last unavailable.
+	shardAvailability []bool
+	shardOutageTimes  [sharding.MaxShardCount + 1]time.Duration
 }
 
 func (v *clusterView) holdsLease() bool       { return v.membership.HoldsLease() }
@@ -51,21 +55,45 @@ func (v *clusterView) ReportSuspicion(suspect uint64) {
 	}
 }
 
-func (v *clusterView) GetAvailableSince(now time.Duration) time.Duration {
+func (v *clusterView) GetAvailableSince(now time.Duration, lessonKey string) time.Duration {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	v.recordOutages(now)
+	return max(v.availableSince, v.refusals.getAvailableSince(), v.shardOutageTimes[sharding.SelectShard(lessonKey, len(v.shardAvailability))])
+}
+
+// recordOutages requires v.mutex.
+func (v *clusterView) recordOutages(now time.Duration) {
 	if now-v.lastContactTime > leaderSilenceTimeout || !v.membership.HoldsLeaseAt(now) {
 		v.availableSince = now
 	}
-	return max(v.availableSince, v.refusals.getAvailableSince())
+	for index, isAvailable := range v.shardAvailability {
+		if !isAvailable {
+			v.shardOutageTimes[index+1] = now
+		}
+	}
 }
 
-func (v *clusterView) noteLeaderContact() {
+func (v *clusterView) noteLeaderContact(shardAvailability []bool) {
 	now := clock.ReadBootTime()
-	v.GetAvailableSince(now)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.lastContactTime = now
+	v.recordOutages(now)
+	v.lastContactTime, v.shardAvailability = now, shardAvailability
+}
+
+// listFailingShards returns the shards that have served the leader, and have failed this gateway's requests, for storeSilenceTimeout.
+func (v *clusterView) listFailingShards() (clients []*store.Client) {
+	now := clock.ReadBootTime()
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.recordOutages(now)
+	for number := 1; number <= min(v.shards.GetCount(), len(v.shardAvailability)); number++ {
+		if client := v.shards.GetClient(number); min(client.GetFailureDuration(), now-v.shardOutageTimes[number], now-v.availableSince) > storeSilenceTimeout {
+			clients = append(clients, client)
+		}
+	}
+	return clients
 }
 
 func (v *clusterView) getLeaderSilence() time.Duration {

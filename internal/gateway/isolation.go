@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/lease"
+	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 const (
@@ -40,12 +42,13 @@ func (g *gateway) probeStore(ctx context.Context) {
 	}
 }
 
-// reportStoreIsolation complains for as long as checkStoreReads fails and most store members do not answer, until
+// reportStoreIsolation complains for as long as checkStoreReads or a shard fails and most members of that group do not answer, until
 // ctx ends. A slow store also fails checkStoreReads, on whichever gateways have had an attempt time out.
 func (g *gateway) reportStoreIsolation(ctx context.Context) {
 	for ctx.Err() == nil {
 		intervalContext, cancel := context.WithTimeout(ctx, storeProbeInterval)
-		isIsolated := g.checkStoreReads() != nil && !g.store.ReachesQuorum(intervalContext)
+		isIsolated := g.checkStoreReads() != nil && !g.store.ReachesQuorum(intervalContext) ||
+			slices.ContainsFunc(g.cluster.listFailingShards(), func(shard *store.Client) bool { return !shard.ReachesQuorum(intervalContext) })
 		if g.isIsolatedFromStore.Store(isIsolated); isIsolated {
 			g.cluster.ReportSuspicion(lease.StoreSuspect)
 		}

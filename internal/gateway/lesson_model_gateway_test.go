@@ -135,19 +135,19 @@ func (g *virtualGateway) Open(ctx context.Context, owner *clusterpb.Node, assign
 	return nil, proxy.ErrRejected
 }
 
-func (g *virtualGateway) getIncarnation() uint64                         { return g.incarnation }
-func (*virtualGateway) holdsLease() bool                                 { return true }
-func (*virtualGateway) RetainLinks([]*clusterpb.Node)                    {}
-func (*virtualGateway) GetAvailableSince(time.Duration) time.Duration    { return 0 }
-func (*virtualGateway) GetGatewayURLs() (urls, zones []string)           { return nil, nil }
-func (*virtualGateway) ReportSuspicion(uint64)                           {}
-func (*virtualGateway) BeginJoin(bool) bool                              { return true }
-func (*virtualGateway) EndJoin()                                         {}
-func (*virtualGateway) ObserveJoin(time.Duration, bool)                  {}
-func (*virtualGateway) ObserveRefusal(signaling.ErrorCode)               {}
-func (*virtualGateway) ObserveCommit(time.Duration, roster.CommitStatus) {}
-func (*virtualGateway) ObserveRehome(bool)                               {}
-func (*virtualGateway) AddMembers(int)                                   {}
+func (g *virtualGateway) getIncarnation() uint64                              { return g.incarnation }
+func (*virtualGateway) holdsLease() bool                                      { return true }
+func (*virtualGateway) RetainLinks([]*clusterpb.Node)                         {}
+func (*virtualGateway) GetAvailableSince(time.Duration, string) time.Duration { return 0 }
+func (*virtualGateway) GetGatewayURLs() (urls, zones []string)                { return nil, nil }
+func (*virtualGateway) ReportSuspicion(uint64)                                {}
+func (*virtualGateway) BeginJoin(bool) bool                                   { return true }
+func (*virtualGateway) EndJoin()                                              {}
+func (*virtualGateway) ObserveJoin(time.Duration, bool)                       {}
+func (*virtualGateway) ObserveRefusal(signaling.ErrorCode)                    {}
+func (*virtualGateway) ObserveCommit(time.Duration, roster.CommitStatus)      {}
+func (*virtualGateway) ObserveRehome(bool)                                    {}
+func (*virtualGateway) AddMembers(int)                                        {}
 
 func (*virtualGateway) OpenChannel(node *clusterpb.Node, _ string, handler forwarderlink.Handler) forwarderlink.Channel {
 	return &virtualForwarder{node.Incarnation, handler}

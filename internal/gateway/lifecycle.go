@@ -79,7 +79,7 @@ func (g *gateway) receiveAssignments(ctx context.Context, incarnation uint64) er
 }
 
 func (g *gateway) applyUpdate(update *clusterpb.AssignmentUpdate) {
-	g.cluster.noteLeaderContact()
+	g.cluster.noteLeaderContact(update.ShardAvailability)
 	g.forwarders.SetProbeTargets(update.ProbeTargets, g.cluster.ReportSuspicion)
 	if update.Snapshot {
 		g.registry.verifyUnlisted(update.Assignments)

@@ -1,6 +1,8 @@
 package globalcontroller
 
 import (
+	"fmt"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -60,6 +62,7 @@ var (
 	zoneLoadDescription    = prometheus.NewDesc(metricPrefix+"zone_kbps", "Capacity, present load and reserved load of a zone.", []string{"zone", "kind"}, nil)
 	zoneRunningDescription = prometheus.NewDesc(metricPrefix+"zone_running", "1 for a zone that should take meetings: it is not drained, stopped or starting.", []string{"zone"}, nil)
 	gatewaysDescription    = prometheus.NewDesc(metricPrefix+"gateways", "Gateways that take meetings.", nil, nil)
+	shardDescription       = prometheus.NewDesc(metricPrefix+"shard_available", "1 for a shard that takes the leader's writes and is not being added.", []string{"shard"}, nil)
 	unreachableDescription = prometheus.NewDesc(metricPrefix+"forwarder_unreachable", "1 for a forwarder that its clients do not reach.", []string{"forwarder", "forwarder_zone"}, nil)
 )
 
@@ -70,7 +73,7 @@ type fleetCollector struct {
 
 func (c fleetCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
-		leaderDescription, meetingsDescription, membersDescription, forwardersDescription, zoneLoadDescription, zoneRunningDescription, gatewaysDescription, unreachableDescription,
+		leaderDescription, meetingsDescription, membersDescription, forwardersDescription, zoneLoadDescription, zoneRunningDescription, gatewaysDescription, unreachableDescription, shardDescription,
 	} {
 		descriptions <- description
 	}
@@ -97,6 +100,9 @@ func (c fleetCollector) Collect(samples chan<- prometheus.Metric) {
 		addGauge(zoneLoadDescription, zone.PresentKbps, zone.Name, "present")
 		addGauge(zoneLoadDescription, zone.ReservedKbps, zone.Name, "reserved")
 		addGauge(zoneRunningDescription, convertToGauge(zone.State == string(provision.StateRunning)), zone.Name)
+	}
+	for _, shard := range status.Shards {
+		addGauge(shardDescription, convertToGauge(shard.State == core.ShardStateAvailable), fmt.Sprint(shard.Number))
 	}
 	var gatewayCount uint64
 	// A restarted forwarder briefly has two incarnations, and the newer one is listed last.

@@ -107,6 +107,7 @@ func (r *replica) run(ctx context.Context, address string, options Options) erro
 	server := r.environment.Network.NewServer(pki.RoleGlobalController, pki.RoleGateway, pki.RoleForwarder, pki.RoleOperator)
 	clusterpb.RegisterGlobalControllerServer(server, r)
 	clusterpb.RegisterWitnessDirectoryServer(server, witnessDirectory{replica: r})
+	clusterpb.RegisterShardReachabilityServer(server, shardReachability{replica: r})
 	disk := &diskMonitor{environment: group, prober: diskprobe.Prober{Directory: options.DataDirectory}}
 	clusterpb.RegisterStoreDiskServer(server, disk)
 	storeManager.Register(server)

@@ -55,6 +55,9 @@ func (t *term) startShards() {
 		attempts = append(attempts, attempt)
 		t.tasks.Go(func() { t.serveShard(index+1, reportAttempt) })
 	}
+	if len(t.shardRecords) > 0 {
+		t.tasks.Go(t.monitorShardReachability)
+	}
 	if t.isAddingShard.Load() {
 		t.tasks.Go(func() {
 			for t.completeShardAddition() != nil && clock.Sleep(t.ctx, termRetryInterval) {

@@ -10,11 +10,17 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 )
 
 type requestKey struct {
 	sessionID string
 	requestID uint64
+}
+
+type versionKey struct {
+	meetingID string
+	version   uint64
 }
 
 // checker compares what processes do and see with the store's history.
@@ -23,9 +29,10 @@ type checker struct {
 	// violation is the first one.
 	violation error
 
-	// assignments and rosters are indexed by version.
-	assignments map[uint64]*clusterpb.Assignment
-	rosters     map[uint64]map[string]signaling.Member
+	assignments map[versionKey]*clusterpb.Assignment
+	rosters     map[versionKey]map[string]signaling.Member
+	// fencingEpochs has, by shard number, the highest epoch of a leader that has read the shard.
+	fencingEpochs [maxShardCount + 1]uint64
 	// appliedVersions has the commit of each applied request.
 	appliedVersions map[requestKey]uint64
 	refusedRequests map[requestKey]bool
@@ -35,7 +42,7 @@ type checker struct {
 
 func newChecker(c *cluster) *checker {
 	return &checker{
-		cluster: c, assignments: map[uint64]*clusterpb.Assignment{}, rosters: map[uint64]map[string]signaling.Member{},
+		cluster: c, assignments: map[versionKey]*clusterpb.Assignment{}, rosters: map[versionKey]map[string]signaling.Member{},
 		appliedVersions: map[requestKey]uint64{}, refusedRequests: map[requestKey]bool{}, expiredIncarnations: map[uint64]bool{},
 	}
 }
@@ -75,8 +82,29 @@ func (k *checker) recordExpired(incarnations []uint64) {
 	k.checkAllNodes()
 }
 
+func (k *checker) recordFence(target *group, leaderEpoch uint64) {
+	k.fencingEpochs[target.number] = max(k.fencingEpochs[target.number], leaderEpoch)
+}
+
+func (k *checker) checkWriter(target *group, leaderEpoch uint64) {
+	if highest := k.fencingEpochs[target.number]; leaderEpoch < highest {
+		k.reportViolation("the leader of epoch %d wrote to shard %d after that of epoch %d had read it", leaderEpoch, target.number, highest)
+	}
+}
+
+// checkMeetingWrite precedes the change of the meeting's records at the current version of target.
+func (k *checker) checkMeetingWrite(target *group, meetingID string) {
+	s := k.cluster.store
+	if expected := sharding.SelectShard(meetingID, k.cluster.result.ShardCount); target.number != expected {
+		k.reportViolation("shard %d wrote %s, which shard %d has", target.number, meetingID, expected)
+	}
+	if previous := max(s.assignments[meetingID].GetEpoch(), s.rosters[meetingID].Version); target.version <= previous {
+		k.reportViolation("%s got version %d after %d", meetingID, target.version, previous)
+	}
+}
+
 func (k *checker) recordAssignment(previous, assignment *clusterpb.Assignment) {
-	k.assignments[assignment.Epoch] = assignment
+	k.assignments[versionKey{assignment.MeetingId, assignment.Epoch}] = assignment
 	if owner := previous.GetOwner(); owner != nil && owner.Incarnation != assignment.Owner.GetIncarnation() {
 		if gateway := k.cluster.findNode(owner); gateway.hasCrashed(owner.Incarnation) {
 			k.cluster.result.TakeoverTimes = append(k.cluster.result.TakeoverTimes, k.cluster.GetTime()-gateway.crashedAt)
@@ -103,7 +131,7 @@ func (k *checker) recordAssignment(previous, assignment *clusterpb.Assignment) {
 }
 
 func (k *checker) checkObservedAssignment(observed *clusterpb.Assignment) {
-	if committed := k.assignments[observed.Epoch]; !proto.Equal(committed, observed) {
+	if committed := k.assignments[versionKey{observed.MeetingId, observed.Epoch}]; !proto.Equal(committed, observed) {
 		k.reportViolation("a node saw the assignment %v, and the store committed %v at that epoch", observed, committed)
 	}
 }
@@ -119,8 +147,8 @@ func listMembers(state roster.State) map[string]signaling.Member {
 }
 
 // recordRoster finds the requests that the commit of state applied.
-func (k *checker) recordRoster(state roster.State) {
-	k.rosters[state.Version] = listMembers(state)
+func (k *checker) recordRoster(meetingID string, state roster.State) {
+	k.rosters[versionKey{meetingID, state.Version}] = listMembers(state)
 	for _, participant := range state.Participants {
 		for _, session := range append([]roster.Session{participant.Session}, participant.EndedSessions...) {
 			if session.ID != "" && session.JoinVersion == state.Version {
@@ -161,7 +189,7 @@ func (k *checker) checkAcknowledgement(outcome roster.Outcome) {
 }
 
 func (k *checker) checkRosterView(viewer *client) {
-	if committed, exists := k.rosters[viewer.rosterVersion]; !exists || !maps.Equal(committed, viewer.members) {
+	if committed, exists := k.rosters[versionKey{viewer.meetingID, viewer.rosterVersion}]; !exists || !maps.Equal(committed, viewer.members) {
 		k.reportViolation("%s sees %v at version %d, and the store committed %v", viewer.origin.ParticipantID, viewer.members, viewer.rosterVersion, committed)
 	}
 }

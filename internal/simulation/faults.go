@@ -45,6 +45,8 @@ const (
 	FaultsMixedMassPause
 	// FaultsGatewayCrash kills one gateway that owns a meeting.
 	FaultsGatewayCrash
+	// FaultsShards is FaultsRandom with shards, their additions and their faults.
+	FaultsShards
 )
 
 // fault starts when it is called, and returns the function that ends it.
@@ -56,6 +58,9 @@ func (c *cluster) scheduleFaults(plan FaultPlan) {
 	switch plan {
 	case FaultsRandom:
 		c.scheduleRandomFaults()
+	case FaultsShards:
+		c.scheduleShardAdditions()
+		c.scheduleRandomFaults(c.stopShard, c.cutTargetsFromShard, c.deposeLeaderWithShard, c.deposeLeaderWithShard)
 	case FaultsRolePartition:
 		c.scheduleRolePartitions(1)
 	case FaultsTwoRolePartitions:
@@ -124,8 +129,9 @@ func (c *cluster) scheduleFault(start, duration time.Duration, inject fault) {
 
 // scheduleRandomFaults draws a subset of the kinds for each seed, so that rare
 // combinations of a few kinds occur more often than under one uniform mix.
-func (c *cluster) scheduleRandomFaults() {
+func (c *cluster) scheduleRandomFaults(furtherKinds ...fault) {
 	kinds := []fault{c.crashTargets, c.crashTargets, c.pauseTargets, c.isolateTargets, c.isolateTargets, c.degradeNetwork, c.stopStore, c.cutZoneFromStore, c.replaceLeader, c.drainNode, c.partitionFromRole}
+	kinds = append(kinds, furtherKinds...)
 	c.random.Shuffle(len(kinds), func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
 	kinds = kinds[:2+c.random.IntN(len(kinds)-1)]
 	// The scales are below a node lease, around it, below a zone lease and beyond it.

@@ -111,7 +111,7 @@ func (m *ownedMeeting) confirmStopped(incarnation, epoch uint64) {
 func (m *ownedMeeting) loadRoster() {
 	gateway := m.session.node
 	store := gateway.cluster.store
-	gateway.cluster.network.call(gateway.process, store.process, func(reply replyFunc) {
+	m.session.callShard(m.id, func(_ *group, reply replyFunc) {
 		state := store.rosters[m.id]
 		reply(func() {
 			if m.roster == nil && !m.isDeposed {
@@ -124,7 +124,6 @@ func (m *ownedMeeting) loadRoster() {
 // commitRoster starts the next commit. A timed-out attempt may still apply later.
 func (m *ownedMeeting) commitRoster() {
 	gateway := m.session.node
-	c := gateway.cluster
 	commit := m.roster.BeginCommit(time.UnixMilli(gateway.readClock().Milliseconds()))
 	if commit == nil {
 		return
@@ -142,8 +141,8 @@ func (m *ownedMeeting) commitRoster() {
 			m.commitRoster()
 		}
 	}
-	c.network.call(gateway.process, c.store.process, func(reply replyFunc) {
-		status, version := c.store.commitRoster(m.id, m.ownerEpoch, commit)
+	m.session.callShard(m.id, func(target *group, reply replyFunc) {
+		status, version := gateway.cluster.store.commitRoster(target, m.id, m.ownerEpoch, commit)
 		reply(func() { resolve(status, version) })
 	})
 	gateway.runAfter(storeTimeout, func() { resolve(roster.StatusUnknown, 0) })

@@ -8,6 +8,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/failover"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 )
 
 const (
@@ -35,6 +36,9 @@ type term struct {
 	directory    *failover.Directory
 	waitingPolls []waitingPoll
 	probeTargets []*clusterpb.Node
+	shardCount   int
+	// writers is indexed by shard number.
+	writers [maxShardCount + 1]shardWriter
 }
 
 func newGlobalController(c *cluster, zone string) *globalController {
@@ -80,8 +84,11 @@ func (g *globalController) startTermIfElected() {
 				return
 			}
 			g.term = &term{
-				replica: g, epoch: epoch, failover: failover.NewMachine(g.readClock(), c.leaseConfig),
+				replica: g, epoch: epoch, shardCount: state.ShardCount, failover: failover.NewMachine(g.readClock(), c.leaseConfig),
 				leader: core.NewLeader(g.readClock(), c.config, rand.New(rand.NewPCG(c.random.Uint64(), 0)), state),
+			}
+			for _, shard := range c.store.groups[1 : 1+state.ShardCount] {
+				g.term.fenceShard(shard)
 			}
 		})
 	})
@@ -110,8 +117,12 @@ func (t *term) update(change func(now time.Duration)) {
 	effects := t.leader.TakeEffects()
 	c.result.PlannedMoveCount += len(effects.Moves)
 	for _, write := range effects.Writes {
+		if write.ShardNumber != sharding.GlobalGroup {
+			t.commitToShard(write)
+			continue
+		}
 		var version uint64
-		t.commit(func() { version = c.store.commitChange(write.Change) }, func(now time.Duration) {
+		t.commit(func() { version = c.store.commitChange(c.store.group, write.Change) }, func(now time.Duration) {
 			t.failover.NotifyRegistryChange()
 			t.leader.CompleteWrite(now, write, version)
 		}, t.end)
@@ -130,22 +141,14 @@ func (t *term) end(time.Duration) { t.replica.term = nil }
 // commit runs apply in the store under the leader epoch. Then either handleCommit
 // runs or, with the outcome unknown, handleTimeout. A replaced epoch ends the term.
 func (t *term) commit(apply func(), handleCommit, handleTimeout func(now time.Duration)) {
-	c, isResolved := t.replica.cluster, false
-	resolve := func(handle func(time.Duration)) {
-		if !isResolved {
-			isResolved = true
-			t.update(handle)
-		}
-	}
-	c.network.call(t.replica.process, c.store.process, func(reply replyFunc) {
-		if c.store.leaderEpoch != t.epoch {
-			reply(func() { resolve(t.end) })
-			return
+	global := t.replica.cluster.store.group
+	t.callGroup(global, func() func(time.Duration) {
+		if global.leaderEpoch != t.epoch {
+			return t.end
 		}
 		apply()
-		reply(func() { resolve(handleCommit) })
-	})
-	t.replica.runAfter(storeTimeout, func() { resolve(handleTimeout) })
+		return handleCommit
+	}, handleTimeout)
 }
 
 func (t *term) applyFailoverEffects(now time.Duration, effects failover.Effects) {

@@ -29,6 +29,8 @@ type node struct {
 
 // session is the state of one incarnation.
 type session struct {
+	// shardCount is the one that a gateway knows.
+	shardCount  int
 	node        *node
 	incarnation uint64
 	holder      *lease.WitnessedHolder

@@ -69,6 +69,11 @@ type Result struct {
 	LeaderTermCount          int
 	AcknowledgedRequestCount int
 	PlannedMoveCount         int
+	// ShardCount counts the shards that have copied their meetings.
+	ShardCount           int
+	ShardSuspensionCount int
+	// DeposedWriteCount counts the writes to a shard by a leader whose epoch the global group had replaced.
+	DeposedWriteCount int
 	// FailoverTimes has, for each assignment that dropped a crashed forwarder,
 	// the time from the crash to the commit.
 	FailoverTimes []time.Duration

@@ -52,6 +52,9 @@ func runSeeds(t *testing.T, defaultSeedCount uint64, options Options) Result {
 			total.AcknowledgedRequestCount += result.AcknowledgedRequestCount
 			total.PlannedMoveCount += result.PlannedMoveCount
 			total.AbandonmentCount += result.AbandonmentCount
+			total.ShardCount += result.ShardCount
+			total.ShardSuspensionCount += result.ShardSuspensionCount
+			total.DeposedWriteCount += result.DeposedWriteCount
 			total.LastLapseDelay = max(total.LastLapseDelay, result.LastLapseDelay)
 			total.FailoverTimes = append(total.FailoverTimes, result.FailoverTimes...)
 			total.ReplacementTimes = append(total.ReplacementTimes, result.ReplacementTimes...)
@@ -80,6 +83,13 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	require.Positive(t, total.NodeFenceCount)
 	require.Positive(t, total.AbandonmentCount)
 	require.Positive(t, total.AcknowledgedRequestCount)
+}
+
+func TestPromisesHoldBetweenShards(t *testing.T) {
+	total := runSeeds(t, 8, Options{Faults: FaultsShards})
+	require.Positive(t, total.ShardCount)
+	require.Positive(t, total.ShardSuspensionCount)
+	require.Positive(t, total.DeposedWriteCount)
 }
 
 func TestHealthyClusterFencesNothing(t *testing.T) {

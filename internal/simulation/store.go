@@ -11,8 +11,8 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/failover"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
-	"github.com/galewood-learning/galemeet/internal/placement"
 	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 )
 
 const (
@@ -30,10 +30,10 @@ type nodeRecord struct {
 
 // store models the replicated store as one linearizable process that never loses data.
 type store struct {
-	*process
-	cluster     *cluster
-	version     uint64
-	leaderEpoch uint64
+	// group is the global group, and the first of groups.
+	*group
+	groups  []*group
+	cluster *cluster
 	// nodes is in ascending order of incarnation.
 	nodes       []*nodeRecord
 	zoneFences  map[string]uint64
@@ -47,10 +47,11 @@ type store struct {
 
 func newStore(c *cluster) *store {
 	s := &store{
-		cluster: c, version: firstVersion, zoneFences: map[string]uint64{}, assignments: map[string]*clusterpb.Assignment{},
+		cluster: c, group: &group{version: firstVersion}, zoneFences: map[string]uint64{}, assignments: map[string]*clusterpb.Assignment{},
 		drains: map[core.DrainTarget]bool{}, rosters: map[string]roster.State{},
 	}
 	s.process = c.newProcess("", func() { s.runPeriodically(electionPollInterval, s.electLeader) })
+	s.groups = []*group{s.group}
 	return s
 }
 
@@ -73,11 +74,6 @@ func (s *store) transferLeadership(from *globalController) {
 	}
 }
 
-func (s *store) advanceVersion() uint64 {
-	s.version++
-	return s.version
-}
-
 // startTerm replaces the leader epoch and returns the state that precedes it.
 func (s *store) startTerm() (epoch uint64, state core.State) {
 	s.leaderEpoch = s.advanceVersion()
@@ -85,11 +81,8 @@ func (s *store) startTerm() (epoch uint64, state core.State) {
 	for _, record := range s.nodes {
 		state.Nodes = append(state.Nodes, record.registration)
 	}
-	state.Attendance = map[string]placement.Attendance{}
-	for meetingID, assignment := range s.assignments {
-		state.Assignments = append(state.Assignments, proto.CloneOf(assignment))
-		state.Attendance[meetingID] = placement.Attendance{MemberCount: len(listMembers(s.rosters[meetingID]))}
-	}
+	meetings := s.readShard(sharding.GlobalGroup, s.shardCount)
+	state.LeaderEpoch, state.ShardCount, state.Assignments, state.Attendance = s.leaderEpoch, s.shardCount, meetings.Assignments, meetings.Attendance
 	state.Drains = slices.Collect(maps.Keys(s.drains))
 	return s.leaderEpoch, state
 }
@@ -145,8 +138,8 @@ func (s *store) readSnapshot() failover.Snapshot {
 }
 
 // commitChange applies the change of a core.Write and returns its version.
-func (s *store) commitChange(change any) uint64 {
-	version := s.advanceVersion()
+func (s *store) commitChange(target *group, change any) uint64 {
+	version := target.advanceVersion()
 	switch change := change.(type) {
 	case core.AssignmentChange:
 		assignment := proto.CloneOf(change.Assignment)
@@ -155,6 +148,7 @@ func (s *store) commitChange(change any) uint64 {
 		if change.IsOwnerChanged {
 			assignment.OwnerEpoch = version
 		}
+		s.cluster.checker.checkMeetingWrite(target, assignment.MeetingId)
 		s.assignments[assignment.MeetingId] = assignment
 		s.cluster.checker.recordAssignment(previous, assignment)
 	case core.NodeDeletion:
@@ -171,7 +165,7 @@ func (s *store) commitChange(change any) uint64 {
 }
 
 // commitRoster applies one attempt, and interprets its guards as package rosterstore does.
-func (s *store) commitRoster(meetingID string, ownerEpoch uint64, commit *roster.Commit) (roster.CommitStatus, uint64) {
+func (s *store) commitRoster(target *group, meetingID string, ownerEpoch uint64, commit *roster.Commit) (roster.CommitStatus, uint64) {
 	state := s.rosters[meetingID]
 	switch {
 	case s.assignments[meetingID].GetOwnerEpoch() != ownerEpoch:
@@ -181,9 +175,10 @@ func (s *store) commitRoster(meetingID string, ownerEpoch uint64, commit *roster
 	case state.Version != commit.ExpectedVersion:
 		return roster.StatusOwnerChanged, 0
 	case commit.IsReadOnly():
-		return roster.StatusApplied, s.version
+		return roster.StatusApplied, target.version
 	}
-	state.Version = s.advanceVersion()
+	state.Version = target.advanceVersion()
+	s.cluster.checker.checkMeetingWrite(target, meetingID)
 	if commit.Head != nil {
 		state.Head = *commit.Head
 		state.Head.Version = state.Version
@@ -200,6 +195,6 @@ func (s *store) commitRoster(meetingID string, ownerEpoch uint64, commit *roster
 	}
 	slices.SortFunc(state.Participants, func(a, b *roster.Participant) int { return cmp.Compare(a.ID, b.ID) })
 	s.rosters[meetingID] = state
-	s.cluster.checker.recordRoster(state)
+	s.cluster.checker.recordRoster(meetingID, state)
 	return roster.StatusApplied, state.Version
 }

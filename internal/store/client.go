@@ -51,11 +51,13 @@ type Client struct {
 	shards       *Shards
 	currentIndex atomic.Int32
 	// leader is nil until a probe has found one. The client of an embedded member makes no probes.
-	leader         atomic.Pointer[leaderRecord]
-	requestTimeout time.Duration
-	probeRequests  chan struct{}
-	cancel         context.CancelFunc
-	prober         sync.WaitGroup
+	leader atomic.Pointer[leaderRecord]
+	// failureStartTime is the end of the first failed attempt since the last successful one, or nil.
+	failureStartTime atomic.Pointer[time.Time]
+	requestTimeout   time.Duration
+	probeRequests    chan struct{}
+	cancel           context.CancelFunc
+	prober           sync.WaitGroup
 }
 
 // NewClient returns a client without waiting for a connection.
@@ -143,10 +145,21 @@ func (c *Client) Attempt(ctx context.Context, request func(context.Context, *cli
 	if errors.Is(err, context.Canceled) {
 		err = cmp.Or(context.Cause(attemptContext), err)
 	}
-	if err != nil && ctx.Err() == nil {
+	if err == nil {
+		c.failureStartTime.Store(nil)
+	} else if ctx.Err() == nil {
+		c.failureStartTime.CompareAndSwap(nil, new(time.Now()))
 		c.abandonMember(index)
 	}
 	return err
+}
+
+// GetFailureDuration returns for how long every attempt has failed.
+func (c *Client) GetFailureDuration() time.Duration {
+	if startTime := c.failureStartTime.Load(); startTime != nil {
+		return time.Since(*startTime)
+	}
+	return 0
 }
 
 // Retry repeats Attempt until request succeeds or ctx ends. The request must be

@@ -113,6 +113,12 @@ function convertStatus(status) {
     joinCount: Number(status.join_count),
     zones: Array.from(status.zones, convertZone),
     nodes: Array.from(status.nodes, convertNode),
+    shards: Array.from(status.shards ?? [], (/** @type {Record<string, unknown>} */ shard) => ({
+      number: Number(shard.number),
+      state: String(shard.state),
+      meetingCount: Number(shard.meeting_count),
+      memberCount: Number(shard.member_count),
+    })),
     events: Array.from(status.events, convertEvent),
   };
 }

@@ -28,6 +28,13 @@ export class FleetView {
     this.#renderFigures(status, sumValues(forwarders, (node) => node.measuredKbps));
     this.#zones.render(status);
     this.#renderEvents(status);
+    setVisible('#shards-section', status.shards.length > 0);
+    renderRows('#shards', status.shards.map((shard) => [
+      String(shard.number),
+      formatCount(shard.meetingCount),
+      formatCount(shard.memberCount),
+      { text: shard.state, severity: shard.state === 'available' ? 'good' : 'bad' },
+    ]));
     const busiest = forwarders.sort((a, b) => getLoadShare(b) - getLoadShare(a)).slice(0, MAX_TABLE_ROW_COUNT);
     renderRows('#busiest', busiest.map((node) => [
       node.state === 'active' ? node.name : `${node.name} (${node.state})`,

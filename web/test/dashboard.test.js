@@ -124,13 +124,14 @@ test('the dashboard shows a browser in an assembly of synthetic viewers', async 
 
   await context.test('2,400 forwarders, an overflow zone and provider groups add few elements', async () => {
     const bodies = {
-      '/v1/status': createFleetStatus(),
+      '/v1/status': { ...createFleetStatus(), shards: [{ number: 1, state: 'unavailable', meeting_count: 40, member_count: 1200 }] },
       '/v1/provider-groups': { groups: [{ name: 'AS64500', congested_viewer_count: 120, limited_viewer_count: 9800, fair_share_kbps: 380 }] },
     };
     const page = await openPage(browser, cluster.dashboard_link, (newPage) => mockResponses(newPage, bodies));
     await waitForText(page, '#load', /on 2,400 forwarders/);
     await waitForText(page, '.zone', /overflow-1\s+overflow\s+starting/);
     await waitForText(page, '#providers', /AS64500\s+120\s+9,800\s+380 kbit\/s/);
+    await waitForText(page, '#shards', /1\s+40\s+1,200\s+unavailable/);
     await waitForText(page, '#busiest tr:first-child', /^zone-1-forwarder-7\s.*99%/);
     assert.ok((await page.$$('*')).length < 500);
     await page.hover('.zone svg');

@@ -229,7 +229,7 @@ func (c *fakeCluster) EndMeeting(context.Context, *clusterpb.EndMeetingRequest, 
 	return &clusterpb.EndMeetingResponse{}, nil
 }
 
-func (c *fakeCluster) GetAvailableSince(now time.Duration) time.Duration {
+func (c *fakeCluster) GetAvailableSince(now time.Duration, _ string) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isStoreDown {

@@ -193,7 +193,7 @@ func (m *Meeting) tick() {
 	if m.roster == nil {
 		return
 	}
-	m.deliverOutcomes(m.roster.Tick(m.now, m.services.Cluster.GetAvailableSince(m.now)))
+	m.deliverOutcomes(m.roster.Tick(m.now, m.services.Cluster.GetAvailableSince(m.now, m.id)))
 	m.media.Tick(m.now)
 	m.announceTimetable()
 	m.redirectLobby()

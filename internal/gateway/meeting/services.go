@@ -62,7 +62,7 @@ type ForwarderPool interface {
 type Cluster interface {
 	// GetAvailableSince returns the time since which clients have been able to resume
 	// without interruption, which is now if they cannot.
-	GetAvailableSince(now time.Duration) time.Duration
+	GetAvailableSince(now time.Duration, lessonKey string) time.Duration
 	// GetGatewayURLs returns base URLs for reconnection, and the zone of each. The caller does not modify them.
 	GetGatewayURLs() (urls, zones []string)
 	ReportSuspicion(incarnation uint64)

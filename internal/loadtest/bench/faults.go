@@ -78,6 +78,8 @@ func (i *injection) injectFault(ctx context.Context) error {
 		i.recordFault(i.targets)
 		localcluster.KillAll(i.targets)
 		return i.restartProcesses(ctx, i.targets)
+	case scenario.FaultAddShard:
+		return i.addShard(ctx)
 	case scenario.FaultPowerLoss:
 		return i.cutPower(ctx)
 	case scenario.FaultSlowDisk:
@@ -112,6 +114,15 @@ func applyToAll(processes processList, apply func(*localcluster.Process) error) 
 		errs = append(errs, apply(process))
 	}
 	return errors.Join(errs...)
+}
+
+func (i *injection) addShard(ctx context.Context) error {
+	i.recordFault(i.targets)
+	if err := i.cluster.AddShards(ctx, i.targets[0].ShardNumber); err != nil {
+		return err
+	}
+	i.printEvent("added %s", i.Target)
+	return i.saveStaleDisks(ctx, i.targets)
 }
 
 // cutPower stops the targets without closing their connections, as a machine without power does. At

@@ -40,7 +40,7 @@ func (r *run) driveLocalCluster(ctx context.Context) (err error) {
 		return err
 	}
 	defer r.stopCluster()
-	if err := r.saveStaleDisks(); err != nil {
+	if err := r.saveStaleDisks(ctx, filterProcesses(r.cluster.SelectRole(pki.RoleGlobalController), isActive)); err != nil {
 		return err
 	}
 	r.settings, r.secretsDirectory = getLocalSettings(r.cluster), r.cluster.SecretsDirectory
@@ -98,6 +98,7 @@ func (r *run) startCluster(ctx context.Context, overflowRequests chan<- overflow
 		VolatileDisks: slices.ContainsFunc(r.plan.Scenario.Faults, func(fault scenario.Fault) bool {
 			return fault.Type == scenario.FaultPowerLoss || fault.Type == scenario.FaultSlowDisk
 		}),
+		ShardCount: planned.ShardCount, DeferredShardCount: r.plan.Scenario.CountAddedShards(),
 		ControlCPUs: r.cores.control, GetForwarderCPUs: r.cores.getForwarderCPUs,
 		Configure: func(cluster *config.Cluster) {
 			cluster.Forwarder.EgressLimitMbps, cluster.Placement.Rebalancing = planned.ForwarderEgressLimitMbps, planned.Rebalancing
@@ -153,13 +154,13 @@ func getLocalSettings(cluster *localcluster.Cluster) generator.Settings {
 	return settings
 }
 
-// saveStaleDisks copies each store member's disk before the run, because a copy pauses its process.
-func (r *run) saveStaleDisks() error {
+// saveStaleDisks copies the disks of members at their start, because a copy pauses its process.
+func (r *run) saveStaleDisks(ctx context.Context, members processList) error {
 	if !slices.ContainsFunc(r.plan.Scenario.Faults, func(fault scenario.Fault) bool { return fault.Disk == scenario.DiskStale }) {
 		return nil
 	}
-	for _, controller := range r.cluster.SelectRole(pki.RoleGlobalController) {
-		if err := controller.SaveDisk(); err != nil {
+	for _, controller := range members {
+		if err := errors.Join(controller.WaitUntilReady(ctx), controller.SaveDisk()); err != nil {
 			return fmt.Errorf("save the disk of %s: %w", controller.Name, err)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -84,12 +85,27 @@ func (r *run) resolveTarget(fault scenario.Fault, previous processList) processL
 	case scenario.TargetZoneController:
 		return selectFirst(filterProcesses(selectRole(active, pki.RoleZoneController), isInZone))
 	case scenario.TargetGlobalControllerLeader, scenario.TargetGlobalControllerFollower:
-		leader := r.cluster.FindGlobalLeader()
-		return selectFirst(filterProcesses(selectRole(active, pki.RoleGlobalController), func(process *localcluster.Process) bool {
-			return leader != nil && (process == leader) == (target.Kind == scenario.TargetGlobalControllerLeader)
-		}))
+		return r.selectStoreMember(r.cluster.FindGlobalLeader(), target.Kind == scenario.TargetGlobalControllerLeader)
+	case scenario.TargetShardLeader, scenario.TargetShardFollower:
+		return r.selectStoreMember(r.cluster.FindShardLeader(parseShardNumber(target.String())), target.Kind == scenario.TargetShardLeader)
+	case scenario.TargetShard, scenario.TargetGlobalControllers:
+		return r.cluster.SelectShard(parseShardNumber(target.String()))
 	}
 	return selectFirst(r.rankProcesses(target, active))
+}
+
+// parseShardNumber takes a validated target or peer. It returns sharding.GlobalGroup for one without a name.
+func parseShardNumber(target string) int {
+	_, name, _ := strings.Cut(target, ":")
+	shardNumber, _ := strconv.Atoi(name)
+	return shardNumber
+}
+
+// selectStoreMember returns leader, which may be nil, or one of its followers.
+func (r *run) selectStoreMember(leader *localcluster.Process, isLeader bool) processList {
+	return selectFirst(filterProcesses(r.cluster.SelectRole(pki.RoleGlobalController), func(process *localcluster.Process) bool {
+		return leader != nil && isActive(process) && process.ShardNumber == leader.ShardNumber && (process == leader) == isLeader
+	}))
 }
 
 // selectBusiestForwarders returns the count of forwarders that have the most viewers, or nil if there are fewer.
@@ -122,6 +138,9 @@ func (r *run) rankProcesses(target scenario.Target, processes processList) proce
 
 // selectPeers returns the processes on the other side of a partition.
 func (r *run) selectPeers(peer string, targets processList) processList {
+	if peer != scenario.PeerControlNodes && peer != scenario.PeerOtherZones {
+		return filterProcesses(r.cluster.SelectShard(parseShardNumber(peer)), func(process *localcluster.Process) bool { return !slices.Contains(targets, process) })
+	}
 	return r.cluster.Select(func(process *localcluster.Process) bool {
 		if peer == scenario.PeerControlNodes {
 			return isControlNode(process) && !slices.Contains(targets, process)

@@ -72,6 +72,7 @@ type CurvePoint struct {
 // Cluster describes the server processes. A core count of 0 means no CPU pinning.
 type Cluster struct {
 	Zones              []Zone `key:"zones,required"`
+	ShardCount         int    `key:"shard_count"`
 	CoresPerForwarder  int    `key:"cores_per_forwarder,positive"`
 	ForwarderCoreCount int    `key:"forwarder_core_count,positive"`
 	ControlCoreCount   int    `key:"control_core_count,positive"`

@@ -51,6 +51,7 @@ var (
 		FaultKill:             {"at_s target", "restart_after_s disk rack_size"},
 		FaultPowerLoss:        {"at_s target restart_after_s", "rack_size"},
 		FaultSlowDisk:         {"at_s target delay_ms duration_s", ""},
+		FaultAddShard:         {"at_s target", ""},
 		FaultPause:            {"at_s target duration_s", "rack_size"},
 		FaultPartition:        {"at_s target peer duration_s", "direction rack_size"},
 		FaultRollingRestart:   {"at_s target target_count interval_s termination_timeout_s", "restart_after_s rack_size"},
@@ -89,6 +90,7 @@ func (v *validator) validate() {
 	for index := range s.Events {
 		v.validateEvent(indexPath("events", index), &s.Events[index])
 	}
+	v.validateShards()
 	for index := range s.Faults {
 		v.validateFault(indexPath("faults", index), index)
 	}
@@ -331,7 +333,7 @@ func (v *validator) validateFault(path string, index int) {
 		v.fail(path+".target", "previous_target requires a preceding fault with an earlier or equal at_s")
 	}
 	if fault.Type == FaultPartition {
-		v.checkChoice(path+".peer", fault.Peer, PeerControlNodes, PeerOtherZones)
+		v.checkChoice(path+".peer", fault.Peer, append(v.scenario.listShardNames(TargetShard+":"), PeerControlNodes, PeerOtherZones, TargetGlobalControllers)...)
 		v.applyChoice(path+".direction", &fault.Direction, DirectionBoth, DirectionInbound, DirectionOutbound)
 	}
 	if v.isPresent(path + ".disk") {
@@ -344,10 +346,15 @@ func (v *validator) validateFault(path string, index int) {
 
 func (v *validator) validateFaultTarget(path string, fault *Fault) {
 	namesByKind := map[string][]string{
-		TargetGlobalControllerLeader: nil, TargetGlobalControllerFollower: nil,
+		TargetGlobalControllerLeader: nil, TargetGlobalControllerFollower: nil, TargetGlobalControllers: nil,
 		TargetZone: v.zoneNames, TargetControlNodes: nil, TargetAllNodes: nil, TargetPrevious: nil,
 	}
-	// Only global controllers have a disk.
+	for _, kind := range []string{TargetShard, TargetShardLeader, TargetShardFollower} {
+		if names := v.scenario.listShardNames(""); len(names) > 0 {
+			namesByKind[kind] = names
+		}
+	}
+	// Only store members have a disk.
 	if fault.Type != FaultSlowDisk {
 		maps.Copy(namesByKind, map[string][]string{
 			TargetForwarderWithMostViewers: nil, TargetForwarderReceivingHost: v.groupNames, TargetForwarderRack: v.zoneNames,

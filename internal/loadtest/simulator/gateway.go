@@ -123,7 +123,7 @@ func (g *gateway) resolveMeeting(request *clusterpb.ResolveMeetingRequest, handl
 }
 
 // GetAvailableSince converts the time of the last election to the clock of now.
-func (g *gateway) GetAvailableSince(now time.Duration) time.Duration {
+func (g *gateway) GetAvailableSince(now time.Duration, _ string) time.Duration {
 	if g.cluster.control.leader == nil {
 		return now
 	}

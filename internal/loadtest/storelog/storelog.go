@@ -3,17 +3,21 @@
 package storelog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -22,7 +26,7 @@ const pollInterval = 5 * time.Millisecond
 
 // Recorder follows the whole store. It ignores meetings that are not in the plan.
 type Recorder struct {
-	client   *store.Client
+	shards   *store.Shards
 	writer   *history.Writer
 	getTime  func() time.Duration
 	meetings map[string]*scenario.Meeting
@@ -31,25 +35,43 @@ type Recorder struct {
 	// done is closed after followError is set.
 	done        chan struct{}
 	followError error
-	// version is the last recorded version.
-	version atomic.Uint64
+
+	// mutex protects writer and groups, which is indexed by shard number.
+	mutex  sync.Mutex
+	groups [sharding.MaxShardCount + 1]group
 }
 
 // Start returns once the recorder follows the store. getTime returns the run's
 // clock. Only the recorder may use writer until Finish or Stop returns.
 func Start(ctx context.Context, client *store.Client, plan *scenario.Plan, writer *history.Writer, getTime func() time.Duration) (*Recorder, error) {
+	shardCount, err := client.GetShards().ReadCount(ctx)
+	if err != nil {
+		return nil, err
+	}
 	followContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	recorder := &Recorder{client: client, writer: writer, getTime: getTime, meetings: map[string]*scenario.Meeting{}, cancel: cancel, done: make(chan struct{})}
+	recorder := &Recorder{shards: client.GetShards(), writer: writer, getTime: getTime, meetings: map[string]*scenario.Meeting{}, cancel: cancel, done: make(chan struct{})}
 	for _, meeting := range plan.Meetings {
 		recorder.meetings[meeting.ID] = meeting
 	}
+	for number := range recorder.groups {
+		recorder.groups[number] = group{Recorder: recorder, shardNumber: number, shardCount: number}
+	}
 	go func() {
 		defer close(recorder.done)
-		recorder.followError = client.Follow(followContext, "", recorder.recordUpdate)
+		tasks, ctx := errgroup.WithContext(followContext)
+		tasks.Go(func() error { return recorder.followGroup(ctx, sharding.GlobalGroup, false) })
+		tasks.Go(func() error {
+			return recorder.shards.RunForEach(ctx, func(ctx context.Context, number int) error {
+				return recorder.followGroup(ctx, number, number > shardCount)
+			})
+		})
+		recorder.followError = tasks.Wait()
 	}()
-	if err := recorder.waitForVersion(ctx, 1); err != nil {
-		recorder.Stop()
-		return nil, err
+	for number := range shardCount + 1 {
+		if err := recorder.waitForVersion(ctx, number, 1); err != nil {
+			recorder.Stop()
+			return nil, err
+		}
 	}
 	return recorder, nil
 }
@@ -58,19 +80,24 @@ func Start(ctx context.Context, client *store.Client, plan *scenario.Plan, write
 // In that order no change is recorded before an older snapshot, however long the read takes.
 func (r *Recorder) Finish(ctx context.Context) error {
 	defer r.Stop()
-	latest, err := r.client.Read(ctx, store.GenerationKey)
+	shardCount, err := r.shards.ReadCount(ctx)
 	if err != nil {
 		return err
 	}
-	if err := r.waitForVersion(ctx, latest.Version); err != nil {
-		return err
+	for number := range shardCount + 1 {
+		latest, err := r.shards.GetClient(number).Read(ctx, store.GenerationKey)
+		if err = cmp.Or(err, r.waitForVersion(ctx, number, latest.Version)); err != nil {
+			return err
+		}
 	}
 	r.Stop()
-	snapshot, err := r.client.Read(ctx, "")
-	if err != nil {
-		return err
+	for number := range shardCount + 1 {
+		snapshot, err := r.shards.GetClient(number).Read(ctx, "")
+		if err = cmp.Or(err, r.groups[number].recordUpdate(store.Update{IsSnapshot: true, Entries: snapshot.Entries})); err != nil {
+			return err
+		}
 	}
-	return r.recordEntries(snapshot.Entries, true)
+	return nil
 }
 
 // Stop ends the recording. It may be called repeatedly.
@@ -79,33 +106,21 @@ func (r *Recorder) Stop() {
 	<-r.done
 }
 
-func (r *Recorder) waitForVersion(ctx context.Context, version uint64) error {
-	for r.version.Load() < version {
+func (r *Recorder) getVersion(shardNumber int) uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.groups[shardNumber].version
+}
+
+func (r *Recorder) waitForVersion(ctx context.Context, shardNumber int, version uint64) error {
+	for r.getVersion(shardNumber) < version {
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("follow the store to version %d: %w", version, ctx.Err())
+			return fmt.Errorf("follow shard %d to version %d: %w", shardNumber, version, ctx.Err())
 		case <-r.done:
 			return fmt.Errorf("follow the store: %w", r.followError)
 		case <-time.After(pollInterval):
 		}
-	}
-	return nil
-}
-
-func (r *Recorder) recordUpdate(update store.Update) error {
-	defer r.version.Store(update.Version)
-	if update.IsSnapshot {
-		return r.recordEntries(update.Entries, true)
-	}
-	for entries := update.Entries; len(entries) > 0; {
-		count := 1
-		for count < len(entries) && entries[count].Version == entries[0].Version {
-			count++
-		}
-		if err := r.recordEntries(entries[:count], false); err != nil {
-			return err
-		}
-		entries = entries[count:]
 	}
 	return nil
 }
