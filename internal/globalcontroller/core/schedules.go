@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -58,7 +59,7 @@ func (l *Leader) GetSchedule(meetingID string, lessonID int64) (*clusterpb.Sched
 	if stored := l.schedules.FindByID(meetingID, lessonID); timetable.IsListed(stored) {
 		return stored, nil
 	}
-	return nil, newUnknownLessonError(lessonID)
+	return nil, cmp.Or(l.RequireLoaded(meetingID), newUnknownLessonError(lessonID))
 }
 
 func newUnknownLessonError(lessonID int64) error {
