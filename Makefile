@@ -17,7 +17,7 @@ test-go: build test-tools
 
 # The long simulations, which a build with the race detector excludes.
 test-simulator:
-	go test -count=1 -timeout 20m ./internal/loadtest/simulator
+	go test -count=1 -timeout 20m ./internal/loadtest/simulator ./internal/failover
 
 test-alerts: test-tools
 	PATH="$$PATH:$(CURDIR)/bin" promtool check config deploy/prometheus/prometheus.yml

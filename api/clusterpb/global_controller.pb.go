@@ -2195,6 +2195,8 @@ type NodeStatus struct {
 	MemberCount  uint32 `protobuf:"varint,4,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	// Those of meeting_count that have members.
 	RunningMeetingCount uint32 `protobuf:"varint,41,opt,name=running_meeting_count,json=runningMeetingCount,proto3" json:"running_meeting_count,omitempty"`
+	// Empty unless state is "unavailable".
+	UnavailableReason string `protobuf:"bytes,45,opt,name=unavailable_reason,json=unavailableReason,proto3" json:"unavailable_reason,omitempty"`
 	// The remaining fields apply to forwarders.
 	CapacityKbps uint64 `protobuf:"varint,5,opt,name=capacity_kbps,json=capacityKbps,proto3" json:"capacity_kbps,omitempty"`
 	PresentKbps  uint64 `protobuf:"varint,6,opt,name=present_kbps,json=presentKbps,proto3" json:"present_kbps,omitempty"`
@@ -2269,6 +2271,13 @@ func (x *NodeStatus) GetRunningMeetingCount() uint32 {
 		return x.RunningMeetingCount
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetUnavailableReason() string {
+	if x != nil {
+		return x.UnavailableReason
+	}
+	return ""
 }
 
 func (x *NodeStatus) GetCapacityKbps() uint64 {
@@ -2638,14 +2647,15 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x0fforwarder_count\x18\x04 \x01(\rR\x0eforwarderCount\x12#\n" +
 	"\rcapacity_kbps\x18\x05 \x01(\x04R\fcapacityKbps\x12!\n" +
 	"\fpresent_kbps\x18\x06 \x01(\x04R\vpresentKbps\x12#\n" +
-	"\rreserved_kbps\x18\a \x01(\x04R\freservedKbps\"\x81\x03\n" +
+	"\rreserved_kbps\x18\a \x01(\x04R\freservedKbps\"\xb0\x03\n" +
 	"\n" +
 	"NodeStatus\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.galemeet.cluster.v1.NodeR\x04node\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12#\n" +
 	"\rmeeting_count\x18\x03 \x01(\rR\fmeetingCount\x12!\n" +
 	"\fmember_count\x18\x04 \x01(\rR\vmemberCount\x122\n" +
-	"\x15running_meeting_count\x18) \x01(\rR\x13runningMeetingCount\x12#\n" +
+	"\x15running_meeting_count\x18) \x01(\rR\x13runningMeetingCount\x12-\n" +
+	"\x12unavailable_reason\x18- \x01(\tR\x11unavailableReason\x12#\n" +
 	"\rcapacity_kbps\x18\x05 \x01(\x04R\fcapacityKbps\x12!\n" +
 	"\fpresent_kbps\x18\x06 \x01(\x04R\vpresentKbps\x12#\n" +
 	"\rreserved_kbps\x18\a \x01(\x04R\freservedKbps\x12#\n" +

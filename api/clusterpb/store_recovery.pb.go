@@ -31,8 +31,10 @@ type StoreCheckpoint struct {
 	MarkerId string `protobuf:"bytes,4,opt,name=marker_id,json=markerId,proto3" json:"marker_id,omitempty"`
 	// The marker's log index is higher.
 	PrecedingIndex uint64 `protobuf:"varint,5,opt,name=preceding_index,json=precedingIndex,proto3" json:"preceding_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The committed members at the marker or later. etcd ignores the changes after the marker that this already includes.
+	Membership    *StoreMembership `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreCheckpoint) Reset() {
@@ -100,6 +102,66 @@ func (x *StoreCheckpoint) GetPrecedingIndex() uint64 {
 	return 0
 }
 
+func (x *StoreCheckpoint) GetMembership() *StoreMembership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+// StoreMembership is the Raft configuration of one etcd group.
+type StoreMembership struct {
+	state         protoimpl.MessageState    `protogen:"open.v1"`
+	Members       []*StoreMembership_Member `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	RemovedIds    []uint64                  `protobuf:"fixed64,2,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreMembership) Reset() {
+	*x = StoreMembership{}
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreMembership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreMembership) ProtoMessage() {}
+
+func (x *StoreMembership) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreMembership.ProtoReflect.Descriptor instead.
+func (*StoreMembership) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StoreMembership) GetMembers() []*StoreMembership_Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *StoreMembership) GetRemovedIds() []uint64 {
+	if x != nil {
+		return x.RemovedIds
+	}
+	return nil
+}
+
 // StoreBase is a checkpoint with the position of the last log entry that it includes.
 type StoreBase struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -114,7 +176,7 @@ type StoreBase struct {
 
 func (x *StoreBase) Reset() {
 	*x = StoreBase{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[1]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -126,7 +188,7 @@ func (x *StoreBase) String() string {
 func (*StoreBase) ProtoMessage() {}
 
 func (x *StoreBase) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[1]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -139,7 +201,7 @@ func (x *StoreBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreBase.ProtoReflect.Descriptor instead.
 func (*StoreBase) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{1}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StoreBase) GetCheckpoint() *StoreCheckpoint {
@@ -179,7 +241,7 @@ type HashUnmigratedStoreRequest struct {
 
 func (x *HashUnmigratedStoreRequest) Reset() {
 	*x = HashUnmigratedStoreRequest{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -191,7 +253,7 @@ func (x *HashUnmigratedStoreRequest) String() string {
 func (*HashUnmigratedStoreRequest) ProtoMessage() {}
 
 func (x *HashUnmigratedStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -204,7 +266,7 @@ func (x *HashUnmigratedStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashUnmigratedStoreRequest.ProtoReflect.Descriptor instead.
 func (*HashUnmigratedStoreRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{2}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HashUnmigratedStoreRequest) GetRevision() int64 {
@@ -225,7 +287,7 @@ type HashUnmigratedStoreResponse struct {
 
 func (x *HashUnmigratedStoreResponse) Reset() {
 	*x = HashUnmigratedStoreResponse{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -237,7 +299,7 @@ func (x *HashUnmigratedStoreResponse) String() string {
 func (*HashUnmigratedStoreResponse) ProtoMessage() {}
 
 func (x *HashUnmigratedStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -250,7 +312,7 @@ func (x *HashUnmigratedStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashUnmigratedStoreResponse.ProtoReflect.Descriptor instead.
 func (*HashUnmigratedStoreResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{3}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HashUnmigratedStoreResponse) GetHash() uint64 {
@@ -275,7 +337,7 @@ type AllowBootstrapRequest struct {
 
 func (x *AllowBootstrapRequest) Reset() {
 	*x = AllowBootstrapRequest{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +349,7 @@ func (x *AllowBootstrapRequest) String() string {
 func (*AllowBootstrapRequest) ProtoMessage() {}
 
 func (x *AllowBootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +362,7 @@ func (x *AllowBootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowBootstrapRequest.ProtoReflect.Descriptor instead.
 func (*AllowBootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{4}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 type AllowBootstrapResponse struct {
@@ -311,7 +373,7 @@ type AllowBootstrapResponse struct {
 
 func (x *AllowBootstrapResponse) Reset() {
 	*x = AllowBootstrapResponse{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -323,7 +385,7 @@ func (x *AllowBootstrapResponse) String() string {
 func (*AllowBootstrapResponse) ProtoMessage() {}
 
 func (x *AllowBootstrapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -336,7 +398,7 @@ func (x *AllowBootstrapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowBootstrapResponse.ProtoReflect.Descriptor instead.
 func (*AllowBootstrapResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{5}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 type GetLogStatusRequest struct {
@@ -351,7 +413,7 @@ type GetLogStatusRequest struct {
 
 func (x *GetLogStatusRequest) Reset() {
 	*x = GetLogStatusRequest{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +425,7 @@ func (x *GetLogStatusRequest) String() string {
 func (*GetLogStatusRequest) ProtoMessage() {}
 
 func (x *GetLogStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +438,7 @@ func (x *GetLogStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetLogStatusRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{6}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetLogStatusRequest) GetMinTerm() uint64 {
@@ -396,7 +458,7 @@ func (x *GetLogStatusRequest) GetMemberId() uint64 {
 type GetLogStatusResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Running bool                   `protobuf:"varint,1,opt,name=running,proto3" json:"running,omitempty"`
-	// If set, the fields below are not, except restore_id.
+	// If set, the fields below are not, except restore_id and membership.
 	HasLeader bool `protobuf:"varint,2,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
 	// The last log entry. Zero if the disk is empty or unreadable.
 	LastTerm  uint64 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
@@ -411,13 +473,15 @@ type GetLogStatusResponse struct {
 	LogAgeNs *int64 `protobuf:"varint,8,opt,name=log_age_ns,json=logAgeNs,proto3,oneof" json:"log_age_ns,omitempty"`
 	// The revision after the last log entry if the store needs a migration, and otherwise zero.
 	UnmigratedRevision int64 `protobuf:"varint,9,opt,name=unmigrated_revision,json=unmigratedRevision,proto3" json:"unmigrated_revision,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The members after the last log entry. Absent if the log has none.
+	Membership    *StoreMembership `protobuf:"bytes,10,opt,name=membership,proto3" json:"membership,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetLogStatusResponse) Reset() {
 	*x = GetLogStatusResponse{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +493,7 @@ func (x *GetLogStatusResponse) String() string {
 func (*GetLogStatusResponse) ProtoMessage() {}
 
 func (x *GetLogStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +506,7 @@ func (x *GetLogStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetLogStatusResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{7}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetLogStatusResponse) GetRunning() bool {
@@ -508,6 +572,13 @@ func (x *GetLogStatusResponse) GetUnmigratedRevision() int64 {
 	return 0
 }
 
+func (x *GetLogStatusResponse) GetMembership() *StoreMembership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
 type ExportStateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Commit a write first, and export only committed entries, including that one.
@@ -518,7 +589,7 @@ type ExportStateRequest struct {
 
 func (x *ExportStateRequest) Reset() {
 	*x = ExportStateRequest{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[8]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +601,7 @@ func (x *ExportStateRequest) String() string {
 func (*ExportStateRequest) ProtoMessage() {}
 
 func (x *ExportStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[8]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +614,7 @@ func (x *ExportStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportStateRequest.ProtoReflect.Descriptor instead.
 func (*ExportStateRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{8}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExportStateRequest) GetAfterBarrier() bool {
@@ -569,7 +640,7 @@ type ExportStateResponse struct {
 
 func (x *ExportStateResponse) Reset() {
 	*x = ExportStateResponse{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[9]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +652,7 @@ func (x *ExportStateResponse) String() string {
 func (*ExportStateResponse) ProtoMessage() {}
 
 func (x *ExportStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[9]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +665,7 @@ func (x *ExportStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportStateResponse.ProtoReflect.Descriptor instead.
 func (*ExportStateResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{9}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExportStateResponse) GetHeader() *StateHeader {
@@ -637,7 +708,7 @@ type StateHeader struct {
 
 func (x *StateHeader) Reset() {
 	*x = StateHeader{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[10]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +720,7 @@ func (x *StateHeader) String() string {
 func (*StateHeader) ProtoMessage() {}
 
 func (x *StateHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[10]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +733,7 @@ func (x *StateHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateHeader.ProtoReflect.Descriptor instead.
 func (*StateHeader) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{10}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StateHeader) GetCurrentTerm() uint64 {
@@ -693,17 +764,98 @@ func (x *StateHeader) GetBase() *StoreBase {
 	return nil
 }
 
+type StoreMembership_Member struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	PeerUrl string                 `protobuf:"bytes,2,opt,name=peer_url,json=peerUrl,proto3" json:"peer_url,omitempty"`
+	// Empty until the member has first started.
+	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Learner       bool   `protobuf:"varint,4,opt,name=learner,proto3" json:"learner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreMembership_Member) Reset() {
+	*x = StoreMembership_Member{}
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreMembership_Member) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreMembership_Member) ProtoMessage() {}
+
+func (x *StoreMembership_Member) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreMembership_Member.ProtoReflect.Descriptor instead.
+func (*StoreMembership_Member) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *StoreMembership_Member) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *StoreMembership_Member) GetPeerUrl() string {
+	if x != nil {
+		return x.PeerUrl
+	}
+	return ""
+}
+
+func (x *StoreMembership_Member) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StoreMembership_Member) GetLearner() bool {
+	if x != nil {
+		return x.Learner
+	}
+	return false
+}
+
 var File_galemeet_cluster_v1_store_recovery_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_store_recovery_proto_rawDesc = "" +
 	"\n" +
-	"(galemeet/cluster/v1/store_recovery.proto\x12\x13galemeet.cluster.v1\"\xb2\x01\n" +
+	"(galemeet/cluster/v1/store_recovery.proto\x12\x13galemeet.cluster.v1\"\xf8\x01\n" +
 	"\x0fStoreCheckpoint\x12)\n" +
 	"\x10compact_revision\x18\x01 \x01(\x03R\x0fcompactRevision\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\x06R\x04hash\x12\x1b\n" +
 	"\tmarker_id\x18\x04 \x01(\tR\bmarkerId\x12'\n" +
-	"\x0fpreceding_index\x18\x05 \x01(\x04R\x0eprecedingIndex\"\x9a\x01\n" +
+	"\x0fpreceding_index\x18\x05 \x01(\x04R\x0eprecedingIndex\x12D\n" +
+	"\n" +
+	"membership\x18\x06 \x01(\v2$.galemeet.cluster.v1.StoreMembershipR\n" +
+	"membership\"\xdc\x01\n" +
+	"\x0fStoreMembership\x12E\n" +
+	"\amembers\x18\x01 \x03(\v2+.galemeet.cluster.v1.StoreMembership.MemberR\amembers\x12\x1f\n" +
+	"\vremoved_ids\x18\x02 \x03(\x06R\n" +
+	"removedIds\x1aa\n" +
+	"\x06Member\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
+	"\bpeer_url\x18\x02 \x01(\tR\apeerUrl\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x18\n" +
+	"\alearner\x18\x04 \x01(\bR\alearner\"\x9a\x01\n" +
 	"\tStoreBase\x12D\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2$.galemeet.cluster.v1.StoreCheckpointR\n" +
@@ -721,7 +873,7 @@ const file_galemeet_cluster_v1_store_recovery_proto_rawDesc = "" +
 	"\x16AllowBootstrapResponse\"M\n" +
 	"\x13GetLogStatusRequest\x12\x19\n" +
 	"\bmin_term\x18\x01 \x01(\x04R\aminTerm\x12\x1b\n" +
-	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\"\xcc\x02\n" +
+	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\"\x92\x03\n" +
 	"\x14GetLogStatusResponse\x12\x18\n" +
 	"\arunning\x18\x01 \x01(\bR\arunning\x12\x1d\n" +
 	"\n" +
@@ -735,7 +887,11 @@ const file_galemeet_cluster_v1_store_recovery_proto_rawDesc = "" +
 	"restore_id\x18\a \x01(\x04R\trestoreId\x12!\n" +
 	"\n" +
 	"log_age_ns\x18\b \x01(\x03H\x00R\blogAgeNs\x88\x01\x01\x12/\n" +
-	"\x13unmigrated_revision\x18\t \x01(\x03R\x12unmigratedRevisionB\r\n" +
+	"\x13unmigrated_revision\x18\t \x01(\x03R\x12unmigratedRevision\x12D\n" +
+	"\n" +
+	"membership\x18\n" +
+	" \x01(\v2$.galemeet.cluster.v1.StoreMembershipR\n" +
+	"membershipB\r\n" +
 	"\v_log_age_ns\"9\n" +
 	"\x12ExportStateRequest\x12#\n" +
 	"\rafter_barrier\x18\x01 \x01(\bR\fafterBarrier\"\xb7\x01\n" +
@@ -768,37 +924,42 @@ func file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_store_recovery_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_store_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_galemeet_cluster_v1_store_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_galemeet_cluster_v1_store_recovery_proto_goTypes = []any{
 	(*StoreCheckpoint)(nil),             // 0: galemeet.cluster.v1.StoreCheckpoint
-	(*StoreBase)(nil),                   // 1: galemeet.cluster.v1.StoreBase
-	(*HashUnmigratedStoreRequest)(nil),  // 2: galemeet.cluster.v1.HashUnmigratedStoreRequest
-	(*HashUnmigratedStoreResponse)(nil), // 3: galemeet.cluster.v1.HashUnmigratedStoreResponse
-	(*AllowBootstrapRequest)(nil),       // 4: galemeet.cluster.v1.AllowBootstrapRequest
-	(*AllowBootstrapResponse)(nil),      // 5: galemeet.cluster.v1.AllowBootstrapResponse
-	(*GetLogStatusRequest)(nil),         // 6: galemeet.cluster.v1.GetLogStatusRequest
-	(*GetLogStatusResponse)(nil),        // 7: galemeet.cluster.v1.GetLogStatusResponse
-	(*ExportStateRequest)(nil),          // 8: galemeet.cluster.v1.ExportStateRequest
-	(*ExportStateResponse)(nil),         // 9: galemeet.cluster.v1.ExportStateResponse
-	(*StateHeader)(nil),                 // 10: galemeet.cluster.v1.StateHeader
+	(*StoreMembership)(nil),             // 1: galemeet.cluster.v1.StoreMembership
+	(*StoreBase)(nil),                   // 2: galemeet.cluster.v1.StoreBase
+	(*HashUnmigratedStoreRequest)(nil),  // 3: galemeet.cluster.v1.HashUnmigratedStoreRequest
+	(*HashUnmigratedStoreResponse)(nil), // 4: galemeet.cluster.v1.HashUnmigratedStoreResponse
+	(*AllowBootstrapRequest)(nil),       // 5: galemeet.cluster.v1.AllowBootstrapRequest
+	(*AllowBootstrapResponse)(nil),      // 6: galemeet.cluster.v1.AllowBootstrapResponse
+	(*GetLogStatusRequest)(nil),         // 7: galemeet.cluster.v1.GetLogStatusRequest
+	(*GetLogStatusResponse)(nil),        // 8: galemeet.cluster.v1.GetLogStatusResponse
+	(*ExportStateRequest)(nil),          // 9: galemeet.cluster.v1.ExportStateRequest
+	(*ExportStateResponse)(nil),         // 10: galemeet.cluster.v1.ExportStateResponse
+	(*StateHeader)(nil),                 // 11: galemeet.cluster.v1.StateHeader
+	(*StoreMembership_Member)(nil),      // 12: galemeet.cluster.v1.StoreMembership.Member
 }
 var file_galemeet_cluster_v1_store_recovery_proto_depIdxs = []int32{
-	0,  // 0: galemeet.cluster.v1.StoreBase.checkpoint:type_name -> galemeet.cluster.v1.StoreCheckpoint
-	10, // 1: galemeet.cluster.v1.ExportStateResponse.header:type_name -> galemeet.cluster.v1.StateHeader
-	1,  // 2: galemeet.cluster.v1.StateHeader.base:type_name -> galemeet.cluster.v1.StoreBase
-	6,  // 3: galemeet.cluster.v1.StoreRecovery.GetLogStatus:input_type -> galemeet.cluster.v1.GetLogStatusRequest
-	8,  // 4: galemeet.cluster.v1.StoreRecovery.ExportState:input_type -> galemeet.cluster.v1.ExportStateRequest
-	4,  // 5: galemeet.cluster.v1.StoreRecovery.AllowBootstrap:input_type -> galemeet.cluster.v1.AllowBootstrapRequest
-	2,  // 6: galemeet.cluster.v1.StoreRecovery.HashUnmigratedStore:input_type -> galemeet.cluster.v1.HashUnmigratedStoreRequest
-	7,  // 7: galemeet.cluster.v1.StoreRecovery.GetLogStatus:output_type -> galemeet.cluster.v1.GetLogStatusResponse
-	9,  // 8: galemeet.cluster.v1.StoreRecovery.ExportState:output_type -> galemeet.cluster.v1.ExportStateResponse
-	5,  // 9: galemeet.cluster.v1.StoreRecovery.AllowBootstrap:output_type -> galemeet.cluster.v1.AllowBootstrapResponse
-	3,  // 10: galemeet.cluster.v1.StoreRecovery.HashUnmigratedStore:output_type -> galemeet.cluster.v1.HashUnmigratedStoreResponse
-	7,  // [7:11] is the sub-list for method output_type
-	3,  // [3:7] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	1,  // 0: galemeet.cluster.v1.StoreCheckpoint.membership:type_name -> galemeet.cluster.v1.StoreMembership
+	12, // 1: galemeet.cluster.v1.StoreMembership.members:type_name -> galemeet.cluster.v1.StoreMembership.Member
+	0,  // 2: galemeet.cluster.v1.StoreBase.checkpoint:type_name -> galemeet.cluster.v1.StoreCheckpoint
+	1,  // 3: galemeet.cluster.v1.GetLogStatusResponse.membership:type_name -> galemeet.cluster.v1.StoreMembership
+	11, // 4: galemeet.cluster.v1.ExportStateResponse.header:type_name -> galemeet.cluster.v1.StateHeader
+	2,  // 5: galemeet.cluster.v1.StateHeader.base:type_name -> galemeet.cluster.v1.StoreBase
+	7,  // 6: galemeet.cluster.v1.StoreRecovery.GetLogStatus:input_type -> galemeet.cluster.v1.GetLogStatusRequest
+	9,  // 7: galemeet.cluster.v1.StoreRecovery.ExportState:input_type -> galemeet.cluster.v1.ExportStateRequest
+	5,  // 8: galemeet.cluster.v1.StoreRecovery.AllowBootstrap:input_type -> galemeet.cluster.v1.AllowBootstrapRequest
+	3,  // 9: galemeet.cluster.v1.StoreRecovery.HashUnmigratedStore:input_type -> galemeet.cluster.v1.HashUnmigratedStoreRequest
+	8,  // 10: galemeet.cluster.v1.StoreRecovery.GetLogStatus:output_type -> galemeet.cluster.v1.GetLogStatusResponse
+	10, // 11: galemeet.cluster.v1.StoreRecovery.ExportState:output_type -> galemeet.cluster.v1.ExportStateResponse
+	6,  // 12: galemeet.cluster.v1.StoreRecovery.AllowBootstrap:output_type -> galemeet.cluster.v1.AllowBootstrapResponse
+	4,  // 13: galemeet.cluster.v1.StoreRecovery.HashUnmigratedStore:output_type -> galemeet.cluster.v1.HashUnmigratedStoreResponse
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_store_recovery_proto_init() }
@@ -806,14 +967,14 @@ func file_galemeet_cluster_v1_store_recovery_proto_init() {
 	if File_galemeet_cluster_v1_store_recovery_proto != nil {
 		return
 	}
-	file_galemeet_cluster_v1_store_recovery_proto_msgTypes[7].OneofWrappers = []any{}
+	file_galemeet_cluster_v1_store_recovery_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_store_recovery_proto_rawDesc), len(file_galemeet_cluster_v1_store_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

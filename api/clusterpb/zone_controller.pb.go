@@ -91,10 +91,12 @@ type SuperviseRequest struct {
 	View *FenceView `protobuf:"bytes,2,opt,name=view,proto3" json:"view,omitempty"`
 	// Names the boot during which a linearizable read began that view includes.
 	RecoveredBootId uint64 `protobuf:"fixed64,3,opt,name=recovered_boot_id,json=recoveredBootId,proto3" json:"recovered_boot_id,omitempty"`
-	// The leader's lease.Config.FormatSharedSettings, in the first request. The controller refuses other settings than its own.
-	LeaseSettings string `protobuf:"bytes,4,opt,name=lease_settings,json=leaseSettings,proto3" json:"lease_settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Accompanies view, and is from the same store revision.
+	Topology *TopologyRecord `protobuf:"bytes,5,opt,name=topology,proto3" json:"topology,omitempty"`
+	// A process with another name refuses the request, because its confirmations would count for this controller.
+	ControllerName string `protobuf:"bytes,6,opt,name=controller_name,json=controllerName,proto3" json:"controller_name,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SuperviseRequest) Reset() {
@@ -148,9 +150,16 @@ func (x *SuperviseRequest) GetRecoveredBootId() uint64 {
 	return 0
 }
 
-func (x *SuperviseRequest) GetLeaseSettings() string {
+func (x *SuperviseRequest) GetTopology() *TopologyRecord {
 	if x != nil {
-		return x.LeaseSettings
+		return x.Topology
+	}
+	return nil
+}
+
+func (x *SuperviseRequest) GetControllerName() string {
+	if x != nil {
+		return x.ControllerName
 	}
 	return ""
 }
@@ -230,6 +239,7 @@ type VoterReport struct {
 	Complaints           []*VoterReport_Complaint   `protobuf:"bytes,8,rep,name=complaints,proto3" json:"complaints,omitempty"`
 	Zones                []*VoterReport_ZoneStatus  `protobuf:"bytes,9,rep,name=zones,proto3" json:"zones,omitempty"`
 	SilentIncarnations   []uint64                   `protobuf:"varint,10,rep,packed,name=silent_incarnations,json=silentIncarnations,proto3" json:"silent_incarnations,omitempty"`
+	ConfigVersion        uint64                     `protobuf:"varint,11,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -332,6 +342,13 @@ func (x *VoterReport) GetSilentIncarnations() []uint64 {
 		return x.SilentIncarnations
 	}
 	return nil
+}
+
+func (x *VoterReport) GetConfigVersion() uint64 {
+	if x != nil {
+		return x.ConfigVersion
+	}
+	return 0
 }
 
 // LoadReport is what a node sends to its zone controllers. It sets one field.
@@ -500,8 +517,12 @@ type GetFencesResponse struct {
 	View          *FenceView             `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
 	HasNodeFences bool                   `protobuf:"varint,2,opt,name=has_node_fences,json=hasNodeFences,proto3" json:"has_node_fences,omitempty"`
 	HasZoneFences bool                   `protobuf:"varint,3,opt,name=has_zone_fences,json=hasZoneFences,proto3" json:"has_zone_fences,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The topology under which the controller votes, and its index in its zone there.
+	Topology        *TopologyRecord `protobuf:"bytes,4,opt,name=topology,proto3" json:"topology,omitempty"`
+	ControllerIndex int32           `protobuf:"varint,5,opt,name=controller_index,json=controllerIndex,proto3" json:"controller_index,omitempty"`
+	Zone            string          `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetFencesResponse) Reset() {
@@ -553,6 +574,27 @@ func (x *GetFencesResponse) GetHasZoneFences() bool {
 		return x.HasZoneFences
 	}
 	return false
+}
+
+func (x *GetFencesResponse) GetTopology() *TopologyRecord {
+	if x != nil {
+		return x.Topology
+	}
+	return nil
+}
+
+func (x *GetFencesResponse) GetControllerIndex() int32 {
+	if x != nil {
+		return x.ControllerIndex
+	}
+	return 0
+}
+
+func (x *GetFencesResponse) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type VoterReport_FencedGrant struct {
@@ -791,7 +833,7 @@ var File_galemeet_cluster_v1_zone_controller_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_zone_controller_proto_rawDesc = "" +
 	"\n" +
-	")galemeet/cluster/v1/zone_controller.proto\x12\x13galemeet.cluster.v1\x1a galemeet/cluster/v1/common.proto\"\xe6\x01\n" +
+	")galemeet/cluster/v1/zone_controller.proto\x12\x13galemeet.cluster.v1\x1a galemeet/cluster/v1/common.proto\x1a\"galemeet/cluster/v1/topology.proto\"\xe6\x01\n" +
 	"\tFenceView\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\x13active_incarnations\x18\x02 \x03(\x04R\x12activeIncarnations\x12O\n" +
@@ -799,16 +841,17 @@ const file_galemeet_cluster_v1_zone_controller_proto_rawDesc = "" +
 	"zoneFences\x1a=\n" +
 	"\x0fZoneFencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaf\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf8\x01\n" +
 	"\x10SuperviseRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x122\n" +
 	"\x04view\x18\x02 \x01(\v2\x1e.galemeet.cluster.v1.FenceViewR\x04view\x12*\n" +
-	"\x11recovered_boot_id\x18\x03 \x01(\x06R\x0frecoveredBootId\x12%\n" +
-	"\x0elease_settings\x18\x04 \x01(\tR\rleaseSettings\"\x98\x01\n" +
+	"\x11recovered_boot_id\x18\x03 \x01(\x06R\x0frecoveredBootId\x12?\n" +
+	"\btopology\x18\x05 \x01(\v2#.galemeet.cluster.v1.TopologyRecordR\btopology\x12'\n" +
+	"\x0fcontroller_name\x18\x06 \x01(\tR\x0econtrollerNameJ\x04\b\x04\x10\x05\"\x98\x01\n" +
 	"\x11SuperviseResponse\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x128\n" +
 	"\x06report\x18\x02 \x01(\v2 .galemeet.cluster.v1.VoterReportR\x06report\x123\n" +
-	"\x05loads\x18\x03 \x03(\v2\x1d.galemeet.cluster.v1.NodeLoadR\x05loads\"\xb8\a\n" +
+	"\x05loads\x18\x03 \x03(\v2\x1d.galemeet.cluster.v1.NodeLoadR\x05loads\"\xdf\a\n" +
 	"\vVoterReport\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12!\n" +
 	"\fview_version\x18\x02 \x01(\x04R\vviewVersion\x12\x1c\n" +
@@ -824,7 +867,8 @@ const file_galemeet_cluster_v1_zone_controller_proto_rawDesc = "" +
 	"complaints\x12A\n" +
 	"\x05zones\x18\t \x03(\v2+.galemeet.cluster.v1.VoterReport.ZoneStatusR\x05zones\x12/\n" +
 	"\x13silent_incarnations\x18\n" +
-	" \x03(\x04R\x12silentIncarnations\x1aR\n" +
+	" \x03(\x04R\x12silentIncarnations\x12%\n" +
+	"\x0econfig_version\x18\v \x01(\x04R\rconfigVersion\x1aR\n" +
 	"\vFencedGrant\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12!\n" +
 	"\fremaining_ns\x18\x02 \x01(\x03R\vremainingNs\x1aG\n" +
@@ -851,11 +895,14 @@ const file_galemeet_cluster_v1_zone_controller_proto_rawDesc = "" +
 	"\x0fsequence_number\x18\x02 \x01(\x03R\x0esequenceNumber\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\rR\x05ageMs\x127\n" +
 	"\x06report\x18\x04 \x01(\v2\x1f.galemeet.cluster.v1.LoadReportR\x06report\"\x12\n" +
-	"\x10GetFencesRequest\"\x97\x01\n" +
+	"\x10GetFencesRequest\"\x97\x02\n" +
 	"\x11GetFencesResponse\x122\n" +
 	"\x04view\x18\x01 \x01(\v2\x1e.galemeet.cluster.v1.FenceViewR\x04view\x12&\n" +
 	"\x0fhas_node_fences\x18\x02 \x01(\bR\rhasNodeFences\x12&\n" +
-	"\x0fhas_zone_fences\x18\x03 \x01(\bR\rhasZoneFences2\xcc\x01\n" +
+	"\x0fhas_zone_fences\x18\x03 \x01(\bR\rhasZoneFences\x12?\n" +
+	"\btopology\x18\x04 \x01(\v2#.galemeet.cluster.v1.TopologyRecordR\btopology\x12)\n" +
+	"\x10controller_index\x18\x05 \x01(\x05R\x0fcontrollerIndex\x12\x12\n" +
+	"\x04zone\x18\x06 \x01(\tR\x04zone2\xcc\x01\n" +
 	"\x0eZoneController\x12^\n" +
 	"\tSupervise\x12%.galemeet.cluster.v1.SuperviseRequest\x1a&.galemeet.cluster.v1.SuperviseResponse(\x010\x01\x12Z\n" +
 	"\tGetFences\x12%.galemeet.cluster.v1.GetFencesRequest\x1a&.galemeet.cluster.v1.GetFencesResponseB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
@@ -887,31 +934,34 @@ var file_galemeet_cluster_v1_zone_controller_proto_goTypes = []any{
 	(*VoterReport_Suspicion)(nil),   // 10: galemeet.cluster.v1.VoterReport.Suspicion
 	(*VoterReport_Complaint)(nil),   // 11: galemeet.cluster.v1.VoterReport.Complaint
 	(*VoterReport_ZoneStatus)(nil),  // 12: galemeet.cluster.v1.VoterReport.ZoneStatus
-	(*ForwarderLoad)(nil),           // 13: galemeet.cluster.v1.ForwarderLoad
-	(*GatewayLoad)(nil),             // 14: galemeet.cluster.v1.GatewayLoad
+	(*TopologyRecord)(nil),          // 13: galemeet.cluster.v1.TopologyRecord
+	(*ForwarderLoad)(nil),           // 14: galemeet.cluster.v1.ForwarderLoad
+	(*GatewayLoad)(nil),             // 15: galemeet.cluster.v1.GatewayLoad
 }
 var file_galemeet_cluster_v1_zone_controller_proto_depIdxs = []int32{
 	8,  // 0: galemeet.cluster.v1.FenceView.zone_fences:type_name -> galemeet.cluster.v1.FenceView.ZoneFencesEntry
 	0,  // 1: galemeet.cluster.v1.SuperviseRequest.view:type_name -> galemeet.cluster.v1.FenceView
-	3,  // 2: galemeet.cluster.v1.SuperviseResponse.report:type_name -> galemeet.cluster.v1.VoterReport
-	5,  // 3: galemeet.cluster.v1.SuperviseResponse.loads:type_name -> galemeet.cluster.v1.NodeLoad
-	9,  // 4: galemeet.cluster.v1.VoterReport.fenced_grants:type_name -> galemeet.cluster.v1.VoterReport.FencedGrant
-	10, // 5: galemeet.cluster.v1.VoterReport.suspicions:type_name -> galemeet.cluster.v1.VoterReport.Suspicion
-	11, // 6: galemeet.cluster.v1.VoterReport.complaints:type_name -> galemeet.cluster.v1.VoterReport.Complaint
-	12, // 7: galemeet.cluster.v1.VoterReport.zones:type_name -> galemeet.cluster.v1.VoterReport.ZoneStatus
-	13, // 8: galemeet.cluster.v1.LoadReport.forwarder:type_name -> galemeet.cluster.v1.ForwarderLoad
-	14, // 9: galemeet.cluster.v1.LoadReport.gateway:type_name -> galemeet.cluster.v1.GatewayLoad
-	4,  // 10: galemeet.cluster.v1.NodeLoad.report:type_name -> galemeet.cluster.v1.LoadReport
-	0,  // 11: galemeet.cluster.v1.GetFencesResponse.view:type_name -> galemeet.cluster.v1.FenceView
-	1,  // 12: galemeet.cluster.v1.ZoneController.Supervise:input_type -> galemeet.cluster.v1.SuperviseRequest
-	6,  // 13: galemeet.cluster.v1.ZoneController.GetFences:input_type -> galemeet.cluster.v1.GetFencesRequest
-	2,  // 14: galemeet.cluster.v1.ZoneController.Supervise:output_type -> galemeet.cluster.v1.SuperviseResponse
-	7,  // 15: galemeet.cluster.v1.ZoneController.GetFences:output_type -> galemeet.cluster.v1.GetFencesResponse
-	14, // [14:16] is the sub-list for method output_type
-	12, // [12:14] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 2: galemeet.cluster.v1.SuperviseRequest.topology:type_name -> galemeet.cluster.v1.TopologyRecord
+	3,  // 3: galemeet.cluster.v1.SuperviseResponse.report:type_name -> galemeet.cluster.v1.VoterReport
+	5,  // 4: galemeet.cluster.v1.SuperviseResponse.loads:type_name -> galemeet.cluster.v1.NodeLoad
+	9,  // 5: galemeet.cluster.v1.VoterReport.fenced_grants:type_name -> galemeet.cluster.v1.VoterReport.FencedGrant
+	10, // 6: galemeet.cluster.v1.VoterReport.suspicions:type_name -> galemeet.cluster.v1.VoterReport.Suspicion
+	11, // 7: galemeet.cluster.v1.VoterReport.complaints:type_name -> galemeet.cluster.v1.VoterReport.Complaint
+	12, // 8: galemeet.cluster.v1.VoterReport.zones:type_name -> galemeet.cluster.v1.VoterReport.ZoneStatus
+	14, // 9: galemeet.cluster.v1.LoadReport.forwarder:type_name -> galemeet.cluster.v1.ForwarderLoad
+	15, // 10: galemeet.cluster.v1.LoadReport.gateway:type_name -> galemeet.cluster.v1.GatewayLoad
+	4,  // 11: galemeet.cluster.v1.NodeLoad.report:type_name -> galemeet.cluster.v1.LoadReport
+	0,  // 12: galemeet.cluster.v1.GetFencesResponse.view:type_name -> galemeet.cluster.v1.FenceView
+	13, // 13: galemeet.cluster.v1.GetFencesResponse.topology:type_name -> galemeet.cluster.v1.TopologyRecord
+	1,  // 14: galemeet.cluster.v1.ZoneController.Supervise:input_type -> galemeet.cluster.v1.SuperviseRequest
+	6,  // 15: galemeet.cluster.v1.ZoneController.GetFences:input_type -> galemeet.cluster.v1.GetFencesRequest
+	2,  // 16: galemeet.cluster.v1.ZoneController.Supervise:output_type -> galemeet.cluster.v1.SuperviseResponse
+	7,  // 17: galemeet.cluster.v1.ZoneController.GetFences:output_type -> galemeet.cluster.v1.GetFencesResponse
+	16, // [16:18] is the sub-list for method output_type
+	14, // [14:16] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_zone_controller_proto_init() }
@@ -920,6 +970,7 @@ func file_galemeet_cluster_v1_zone_controller_proto_init() {
 		return
 	}
 	file_galemeet_cluster_v1_common_proto_init()
+	file_galemeet_cluster_v1_topology_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

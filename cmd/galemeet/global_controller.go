@@ -21,7 +21,7 @@ func newGlobalControllerCommand() *cobra.Command {
 			if options.Bootstrap && environment.StatusOutput == nil {
 				return errors.New("remove --bootstrap; galemeet bootstrap creates the store of a new cluster")
 			}
-			if err := exemptStorePeersFromProxy(environment.Config); err != nil {
+			if err := disableOwnProxy(); err != nil {
 				return err
 			}
 			prepareGlobalControllerHeap()

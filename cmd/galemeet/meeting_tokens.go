@@ -41,10 +41,12 @@ func newClassTokensCommand(adminFlags *adminFlags) *cobra.Command {
 			return nil, fmt.Errorf("%s: %w", arguments[1], err)
 		}
 		issuer := admin.TokenIssuer{Client: client, PublicURL: strings.TrimSuffix(*gatewayURL, "/")}
-		if issuer.Cluster, err = config.Load(*adminFlags.configPath); err != nil {
+		cluster, err := config.Load(*adminFlags.configPath)
+		if err != nil {
 			return nil, err
 		}
-		if issuer.Keyring, err = auth.LoadClusterKeyring(issuer.Cluster.ResolvePath(issuer.Cluster.SecretsDirectory)); err != nil {
+		issuer.GetCluster = func() *config.Cluster { return cluster }
+		if issuer.Keyring, err = auth.LoadClusterKeyring(cluster.ResolvePath(cluster.SecretsDirectory)); err != nil {
 			return nil, err
 		}
 		if flags.Changed("lifetime") {

@@ -105,6 +105,7 @@ func runNode(ctx context.Context, options nodeFlags, run runFunc) (err error) {
 		}
 		defer server.Close()
 	}
+	environment.FollowTopology()
 	return run(ctx, environment)
 }
 
@@ -129,6 +130,8 @@ func completeIdentity(identity node.Identity, cluster *config.Cluster) (node.Ide
 	if address == "" {
 		return identity, fmt.Errorf("the cluster file has no %s with the name %q", identity.Role, identity.Name)
 	}
-	identity.Address = netip.MustParseAddrPort(address).Addr()
+	if identity.Address = config.ParseAddress(address).Addr(); !identity.Address.IsValid() {
+		return identity, fmt.Errorf("the DNS name in the address %q of %s does not resolve", address, identity.Name)
+	}
 	return identity, nil
 }

@@ -51,11 +51,17 @@ func addAdminFlags(command *cobra.Command) *adminFlags {
 
 // useAdminClient calls run with a client of the cluster in configPath.
 func useAdminClient(configPath string, run func(*admin.Client) error) error {
+	return useOperatorClients(configPath, func(_ *node.Environment, client *admin.Client) error { return run(client) })
+}
+
+// useOperatorClients is useAdminClient for a command that also connects to single nodes.
+func useOperatorClients(configPath string, run func(*node.Environment, *admin.Client) error) error {
 	environment, err := openOperatorEnvironment(configPath)
 	if err != nil {
 		return err
 	}
 	defer environment.Close()
+	environment.FollowTopology()
 	storeClient, err := store.NewClusterClient(environment)
 	if err != nil {
 		return err
@@ -63,7 +69,7 @@ func useAdminClient(configPath string, run func(*admin.Client) error) error {
 	defer storeClient.Close()
 	client := admin.NewClient(environment, storeClient)
 	defer client.Close()
-	return run(client)
+	return run(environment, client)
 }
 
 // completeAdminCommand makes command print the result of run with writeText, or as JSON.

@@ -61,7 +61,7 @@ func TestInvalidCommandLineNamesItsCause(t *testing.T) {
 	initializeCluster(t)
 	for commandLine, expectedError := range map[string]string{
 		"init . --zone main=127.0.0.1":                                     "never overwrites",
-		"init other --zone main=meet.example.org":                          "is not an IP address",
+		"init other --zone main=meet.example.org:7000":                     "is not an IP address",
 		"drain --node a --node b":                                          "takes one value",
 		"drain --zone a --zone b":                                          "takes one value",
 		"rotate certificate":                                               `unknown command "certificate"`,

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -11,7 +12,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/clusteradmin"
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
+	"github.com/galewood-learning/galemeet/internal/node"
 )
 
 func init() { registerCommand(newStatusCommand) }
@@ -23,15 +26,27 @@ func newStatusCommand() *cobra.Command {
 	includeNodes := command.Flags().Bool("nodes", false, "list every forwarder and gateway")
 	includeMeetings := command.Flags().Bool("meetings", false, "list every meeting")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return useAdminClient(*configPath, func(client *admin.Client) error {
+		return useOperatorClients(*configPath, func(environment *node.Environment, client *admin.Client) error {
+			output := command.OutOrStdout()
 			clusterStatus, err := client.GetStatus(command.Context(), *includeMeetings)
-			if err != nil {
-				return err
+			switch {
+			case err != nil:
+				output = command.ErrOrStderr()
+			case *isJSON:
+				return writeProtoJSON(output, clusterStatus)
+			default:
+				err = writeStatusTables(output, clusterStatus, *includeNodes)
 			}
-			if *isJSON {
-				return writeProtoJSON(command.OutOrStdout(), clusterStatus)
+			problems := clusteradmin.ListProblems(command.Context(), environment, err == nil)
+			for _, entry := range clusterStatus.GetNodes() {
+				if entry.UnavailableReason != "" {
+					problems = append(problems, entry.Node.Name+": "+entry.UnavailableReason)
+				}
 			}
-			return writeStatusTables(command.OutOrStdout(), clusterStatus, *includeNodes)
+			if len(problems) > 0 {
+				fmt.Fprintf(output, "\nPROBLEMS\n%s\n", strings.Join(problems, "\n"))
+			}
+			return err
 		})
 	}
 	return command

@@ -1,22 +1,25 @@
 package main
 
 import (
-	"cmp"
 	"errors"
+	"net/http"
+	"net/url"
 	"os"
-	"strings"
-
-	"github.com/galewood-learning/galemeet/internal/config"
 )
 
-// exemptStorePeersFromProxy adds the store's Raft addresses to NO_PROXY, because all of etcd's HTTP transports use
-// http.ProxyFromEnvironment. That reads the variable once, so the process must not have sent a request yet.
-func exemptStorePeersFromProxy(cluster *config.Cluster) error {
-	exemptions := cmp.Or(os.Getenv("NO_PROXY"), os.Getenv("no_proxy"))
-	for _, controller := range cluster.ListStoreMembers() {
-		exemptions += "," + controller.StorePeerAddress
-	}
-	exemptions = strings.TrimPrefix(exemptions, ",")
+// disableOwnProxy makes http.ProxyFromEnvironment return no proxy, because all of etcd's HTTP transports use it, also for
+// members that are added later. That function reads the environment once, so child processes keep the operator's settings.
+func disableOwnProxy() (err error) {
 	// Versions of Go's proxy package differ in which spelling they prefer.
-	return errors.Join(os.Setenv("NO_PROXY", exemptions), os.Setenv("no_proxy", exemptions))
+	for _, name := range []string{"NO_PROXY", "no_proxy"} {
+		value, isSet := os.LookupEnv(name)
+		defer func() {
+			if err = errors.Join(err, os.Unsetenv(name)); isSet {
+				err = errors.Join(err, os.Setenv(name, value))
+			}
+		}()
+		err = errors.Join(err, os.Setenv(name, "*"))
+	}
+	_, proxyErr := http.ProxyFromEnvironment(&http.Request{URL: &url.URL{}})
+	return errors.Join(err, proxyErr)
 }

@@ -3,6 +3,8 @@ package clusternet
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -36,7 +38,9 @@ var ErrShardUnavailable = status.Error(codes.Unavailable, "a shard of the store 
 // UNAVAILABLE if none leads. A stream fails if a receive waits for leaderTimeout;
 // the next stream then opens to the next replica.
 type LeaderConnection struct {
-	replicas    []*grpc.ClientConn
+	network *Network
+	// replicas is replaced, never modified.
+	replicas    atomic.Pointer[[]*grpc.ClientConn]
 	leaderIndex atomic.Int32
 	// followerAnswerTime is that of the last ErrNotLeader, or nil.
 	followerAnswerTime atomic.Pointer[time.Time]
@@ -44,26 +48,61 @@ type LeaderConnection struct {
 
 // DialLeader returns a connection to whichever of controllers is the leader.
 func (n *Network) DialLeader(controllers []config.GlobalController) (*LeaderConnection, error) {
-	connection := &LeaderConnection{}
+	connection := &LeaderConnection{network: n}
+	connection.replicas.Store(new([]*grpc.ClientConn))
+	return connection, connection.SetControllers(controllers)
+}
+
+// ListReplicas returns the connections to all global controllers.
+func (c *LeaderConnection) ListReplicas() []*grpc.ClientConn { return *c.replicas.Load() }
+
+// SetControllers keeps the connections and calls to those of controllers that it already has. Calls must not overlap.
+func (c *LeaderConnection) SetControllers(controllers []config.GlobalController) error {
+	previous, leaderIndex := c.ListReplicas(), 0
+	var replicas []*grpc.ClientConn
 	for _, controller := range controllers {
-		replica, err := n.Dial(controller.Address, pki.RoleGlobalController)
-		if err != nil {
-			return nil, errors.Join(err, connection.Close())
+		if index := slices.IndexFunc(previous, func(replica *grpc.ClientConn) bool {
+			return strings.HasSuffix(replica.Target(), "/"+controller.Address)
+		}); index >= 0 {
+			if index == int(c.leaderIndex.Load()) {
+				leaderIndex = len(replicas)
+			}
+			replicas = append(replicas, previous[index])
+			continue
 		}
-		connection.replicas = append(connection.replicas, replica)
+		replica, err := c.network.Dial(controller.Address, pki.RoleGlobalController)
+		if err != nil {
+			return errors.Join(err, closeReplicas(replicas, previous))
+		}
+		replicas = append(replicas, replica)
 	}
-	return connection, nil
+	c.replicas.Store(&replicas)
+	c.leaderIndex.Store(int32(leaderIndex))
+	return closeReplicas(previous, replicas)
+}
+
+func closeReplicas(replicas, retained []*grpc.ClientConn) error {
+	var errs []error
+	for _, replica := range replicas {
+		if !slices.Contains(retained, replica) {
+			errs = append(errs, replica.Close())
+		}
+	}
+	return errors.Join(errs...)
 }
 
 // Invoke implements grpc.ClientConnInterface.
 func (c *LeaderConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	var err error
-	firstIndex := c.leaderIndex.Load()
-	for offset := range int32(len(c.replicas)) {
-		index := (firstIndex + offset) % int32(len(c.replicas))
+	replicas, firstIndex := c.ListReplicas(), c.leaderIndex.Load()
+	for offset := range int32(len(replicas)) {
+		index := (firstIndex + offset) % int32(len(replicas))
 		attemptContext, cancel := context.WithTimeout(ctx, leaderTimeout)
-		err = c.replicas[index].Invoke(attemptContext, method, request, response, options...)
+		err = replicas[index].Invoke(attemptContext, method, request, response, options...)
 		cancel()
+		if status.Code(err) == codes.Canceled && ctx.Err() == nil {
+			err = status.Error(codes.Unavailable, "the connection to the global controller was closed")
+		}
 		c.recordAnswer(err)
 		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded || errors.Is(err, ErrRestoreHold) || errors.Is(err, ErrShardUnavailable) {
 			if err == nil {
@@ -81,7 +120,8 @@ func (c *LeaderConnection) Invoke(ctx context.Context, method string, request, r
 
 // NewStream implements grpc.ClientConnInterface.
 func (c *LeaderConnection) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
-	index := c.leaderIndex.Load()
+	replicas := c.ListReplicas()
+	index := c.leaderIndex.Load() % int32(len(replicas))
 	streamContext, cancel := context.WithCancel(ctx)
 	abandon := func() {
 		if ctx.Err() == nil {
@@ -91,7 +131,7 @@ func (c *LeaderConnection) NewStream(ctx context.Context, description *grpc.Stre
 	}
 	timer := time.AfterFunc(leaderTimeout, abandon)
 	defer timer.Stop()
-	stream, err := c.replicas[index].NewStream(streamContext, description, method, options...)
+	stream, err := replicas[index].NewStream(streamContext, description, method, options...)
 	if err != nil {
 		abandon()
 		return nil, err
@@ -100,18 +140,12 @@ func (c *LeaderConnection) NewStream(ctx context.Context, description *grpc.Stre
 }
 
 // Close closes the connections to all replicas.
-func (c *LeaderConnection) Close() error {
-	var errs []error
-	for _, replica := range c.replicas {
-		errs = append(errs, replica.Close())
-	}
-	return errors.Join(errs...)
-}
+func (c *LeaderConnection) Close() error { return closeReplicas(c.ListReplicas(), nil) }
 
 // ReachesFollower reports whether a global controller has answered with ErrNotLeader within the time that a call needs to try all.
 func (c *LeaderConnection) ReachesFollower() bool {
 	answerTime := c.followerAnswerTime.Load()
-	return answerTime != nil && time.Since(*answerTime) < time.Duration(len(c.replicas))*leaderTimeout
+	return answerTime != nil && time.Since(*answerTime) < time.Duration(len(c.ListReplicas()))*leaderTimeout
 }
 
 func (c *LeaderConnection) recordAnswer(err error) {
@@ -122,7 +156,7 @@ func (c *LeaderConnection) recordAnswer(err error) {
 
 // skipReplica advances past index, unless a concurrent call already did.
 func (c *LeaderConnection) skipReplica(index int32) {
-	c.leaderIndex.CompareAndSwap(index, (index+1)%int32(len(c.replicas)))
+	c.leaderIndex.CompareAndSwap(index, (index+1)%int32(len(c.ListReplicas())))
 }
 
 type leaderStream struct {

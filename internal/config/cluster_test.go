@@ -41,7 +41,7 @@ func TestParseNamesCauseOfError(t *testing.T) {
 	for _, testCase := range []struct{ old, replacement, expectedError string }{
 		{"global_controllers:", "global_controller:", "line 2: global_controller: unknown key; expected one of secrets_directory, global_controllers"},
 		{"role: home", "role: hom", `zones[0].role is "hom"`},
-		{"192.0.2.1:7100", "controller.example:7100", `zones[0].controllers[0].address is "controller.example:7100"`},
+		{"192.0.2.1:7100", "192.0.2.256:7100", `zones[0].controllers[0].address is "192.0.2.256:7100"`},
 		{"192.0.2.1:7001", "192.0.2.1:7000", "repeats the address 192.0.2.1:7000"},
 		{"zone: south", "zone: east", `global_controllers[1].zone is "east"`},
 		{"name: global-2", "name: ../global", `name "../global" must be`},

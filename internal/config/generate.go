@@ -2,7 +2,8 @@ package config
 
 import (
 	"fmt"
-	"net/netip"
+	"net"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -17,11 +18,11 @@ const (
 // generatedBootTime leaves 15 s of the minute within which an overflow zone must take meetings.
 const generatedBootTime = 45 * time.Second
 
-// Generate returns a cluster of home zones. Each specification is "NAME=IP[,IP...]" and lists
+// Generate returns a cluster of home zones. Each specification is "NAME=HOST[,HOST...]" and lists
 // the hosts of a zone's controllers. With five or more zones there are five global controllers, else three.
 func Generate(zoneSpecifications []string) (*Cluster, error) {
 	cluster := NewCluster()
-	var hostsByZone [][]netip.Addr
+	var hostsByZone [][]string
 	for _, specification := range zoneSpecifications {
 		hosts, err := cluster.addZone(specification, ZoneRoleHome, Provisioner{})
 		if err != nil {
@@ -57,7 +58,7 @@ func (c *Cluster) AddOverflowZone(specification, commandPath string) error {
 }
 
 // addZone returns the hosts of the zone's controllers.
-func (c *Cluster) addZone(specification string, role ZoneRole, provisioner Provisioner) ([]netip.Addr, error) {
+func (c *Cluster) addZone(specification string, role ZoneRole, provisioner Provisioner) ([]string, error) {
 	name, hosts, err := parseZoneSpecification(specification)
 	if err != nil {
 		return nil, err
@@ -73,12 +74,12 @@ func (c *Cluster) addZone(specification string, role ZoneRole, provisioner Provi
 	return hosts, nil
 }
 
-func parseZoneSpecification(specification string) (name string, hosts []netip.Addr, err error) {
+func parseZoneSpecification(specification string) (name string, hosts []string, err error) {
 	name, hostList, _ := strings.Cut(specification, "=")
 	for text := range strings.SplitSeq(hostList, ",") {
-		host, err := netip.ParseAddr(strings.TrimSpace(text))
-		if err != nil {
-			return "", nil, fmt.Errorf("zone %q: %q is not an IP address; expected NAME=IP[,IP,IP]", specification, text)
+		host := strings.TrimSpace(text)
+		if normalizeAddress(formatAddress(host, firstZoneControllerPort)) == "" {
+			return "", nil, fmt.Errorf("zone %q: %q is not an IP address or a DNS name; expected NAME=HOST[,HOST,HOST]", specification, text)
 		}
 		hosts = append(hosts, host)
 	}
@@ -88,6 +89,6 @@ func parseZoneSpecification(specification string) (name string, hosts []netip.Ad
 	return strings.TrimSpace(name), hosts, nil
 }
 
-func formatAddress(host netip.Addr, port int) string {
-	return netip.AddrPortFrom(host, uint16(port)).String()
+func formatAddress(host string, port int) string {
+	return net.JoinHostPort(host, strconv.Itoa(port))
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/lease"
 )
 
-// Lease has the lease durations. All nodes must use the same values.
+// Lease has the lease durations.
 type Lease struct {
 	// NodeDuration is the least time from a node's failure to the move of its meetings.
 	// A node that stalls for longer pauses its media.
@@ -42,12 +42,12 @@ func (l Lease) validate() error {
 }
 
 // GetLeaseConfig returns the parameters of the lease state machines.
-func (c *Cluster) GetLeaseConfig() lease.Config {
+func (t *Topology) GetLeaseConfig() lease.Config {
 	leaseConfig := lease.Config{
-		NodeLeaseDuration: c.Lease.NodeDuration, GatewayLeaseDuration: c.Lease.GatewayDuration, ZoneLeaseDuration: c.Lease.ZoneDuration,
-		OutageDuration: c.Lease.OutageDuration,
+		NodeLeaseDuration: t.Lease.NodeDuration, GatewayLeaseDuration: t.Lease.GatewayDuration, ZoneLeaseDuration: t.Lease.ZoneDuration,
+		OutageDuration: t.Lease.OutageDuration,
 	}
-	for _, zone := range c.Zones {
+	for _, zone := range t.Zones {
 		if zone.Role == ZoneRoleOverflow {
 			leaseConfig.OverflowZones = append(leaseConfig.OverflowZones, zone.Name)
 		} else {
@@ -57,7 +57,7 @@ func (c *Cluster) GetLeaseConfig() lease.Config {
 	return leaseConfig
 }
 
-// GetControllerAddress returns the address of a zone controller of a validated cluster.
-func (c *Cluster) GetControllerAddress(id lease.ControllerID) netip.AddrPort {
-	return netip.MustParseAddrPort(c.FindZone(id.Zone).Controllers[id.Index].Address)
+// GetControllerAddress returns the address of a zone controller of a validated topology.
+func (t *Topology) GetControllerAddress(id lease.ControllerID) netip.AddrPort {
+	return ParseAddress(t.FindZone(id.Zone).Controllers[id.Index].Address)
 }

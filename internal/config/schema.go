@@ -61,8 +61,8 @@ func normalizeScalar(node *yaml.Node, valueType reflect.Type) error {
 func checkMapping(node *yaml.Node, path string, structType reflect.Type) error {
 	var keys []string
 	var fieldTypes []reflect.Type
-	for field := range structType.Fields() {
-		if key, _, _ := strings.Cut(field.Tag.Get("yaml"), ","); key != "-" {
+	for _, field := range reflect.VisibleFields(structType) {
+		if key, _, _ := strings.Cut(field.Tag.Get("yaml"), ","); key != "-" && !field.Anonymous {
 			keys, fieldTypes = append(keys, key), append(fieldTypes, field.Type)
 		}
 	}

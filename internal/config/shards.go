@@ -41,11 +41,11 @@ func (c *Cluster) SelectShardGroup(shardNumber int) *Cluster {
 	return &group
 }
 
-func (t *topologyCheck) checkShards(c *Cluster) {
-	if len(c.Shards) > sharding.MaxShardCount {
-		t.addError("shards has %d entries; expected at most %d", len(c.Shards), sharding.MaxShardCount)
+func (t *topologyCheck) checkShards(c *Topology, shards []Shard) {
+	if len(shards) > sharding.MaxShardCount {
+		t.addError("shards has %d entries; expected at most %d", len(shards), sharding.MaxShardCount)
 	}
-	for index, shard := range c.Shards {
+	for index, shard := range shards {
 		t.checkStoreMembers(c, fmt.Sprintf("shards[%d].members", index), shard.Members)
 	}
 }

@@ -3,7 +3,6 @@ package config
 import (
 	"errors"
 	"fmt"
-	"net/netip"
 	"regexp"
 )
 
@@ -22,12 +21,18 @@ func ValidateName(name string) error {
 
 // Validate returns every inconsistency of the cluster.
 func (c *Cluster) Validate() error {
+	return errors.Join(c.validateWithShards(c.Shards), c.Forwarder.validate(), c.Gateway.validate(), c.History.validate(), c.Placement.Validate())
+}
+
+// Validate returns every inconsistency of the topology.
+func (t *Topology) Validate() error { return t.validateWithShards(nil) }
+
+func (t *Topology) validateWithShards(shards []Shard) error {
 	check := topologyCheck{keyByValue: map[string]string{}}
-	check.checkZones(c)
-	check.checkStoreMembers(c, "global_controllers", c.GlobalControllers)
-	check.checkShards(c)
-	return errors.Join(append(check.errs,
-		c.Forwarder.validate(), c.Gateway.validate(), c.History.validate(), c.Lease.validate(), c.Placement.Validate())...)
+	check.checkZones(t)
+	check.checkStoreMembers(t, "global_controllers", t.GlobalControllers)
+	check.checkShards(t, shards)
+	return errors.Join(append(check.errs, t.Lease.validate())...)
 }
 
 type topologyCheck struct {
@@ -39,7 +44,7 @@ func (t *topologyCheck) addError(format string, arguments ...any) {
 	t.errs = append(t.errs, fmt.Errorf(format, arguments...))
 }
 
-func (t *topologyCheck) checkZones(c *Cluster) {
+func (t *topologyCheck) checkZones(c *Topology) {
 	homeZoneCount := 0
 	for zoneIndex, zone := range c.Zones {
 		key := fmt.Sprintf("zones[%d]", zoneIndex)
@@ -71,7 +76,7 @@ func (t *topologyCheck) checkZones(c *Cluster) {
 	}
 }
 
-func (t *topologyCheck) checkStoreMembers(c *Cluster, listKey string, members []GlobalController) {
+func (t *topologyCheck) checkStoreMembers(c *Topology, listKey string, members []GlobalController) {
 	if count := len(members); count != 3 && count != 5 {
 		t.addError("%s has %d entries; expected 3 or 5", listKey, count)
 	}
@@ -96,12 +101,12 @@ func (t *topologyCheck) checkName(key, namespace, name string) {
 }
 
 func (t *topologyCheck) checkAddress(key, address string) {
-	parsed, err := netip.ParseAddrPort(address)
-	if err != nil || parsed.Port() == 0 || parsed.Addr().IsUnspecified() {
-		t.addError("%s is %q; expected a specific IP address and port, such as 192.0.2.1:7000", key, address)
+	normalized := normalizeAddress(address)
+	if normalized == "" {
+		t.addError("%s is %q; expected a specific IP address and port, such as 192.0.2.1:7000, or a DNS name and port", key, address)
 		return
 	}
-	t.checkUnique(key, "address "+parsed.String())
+	t.checkUnique(key, "address "+normalized)
 }
 
 func (t *topologyCheck) checkUnique(key, value string) {

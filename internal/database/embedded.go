@@ -20,7 +20,7 @@ func CheckHosts(cluster *config.Cluster) error {
 		return nil
 	}
 	for _, controller := range cluster.GlobalControllers {
-		address := netip.MustParseAddrPort(controller.Address).Addr()
+		address := config.ParseAddress(controller.Address).Addr()
 		socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, 0)))
 		if err != nil {
 			return fmt.Errorf("a cluster of several hosts needs PostgreSQL: create a database, write its URL to secrets/database.url on every gateway, "+

@@ -30,7 +30,7 @@ func (m *Machine) addSilentMembers(now time.Duration, zone *zoneState, silent ma
 // ordinary fence expires sooner, and one assignment is then enough for each of the member's meetings.
 func (m *Machine) collectAbandoned(now time.Duration, zone *zoneState) (abandoned []uint64) {
 	for _, member := range zone.pending {
-		if !member.isAbandoned && (now-member.fencedSince >= m.nodeLeaseDuration || !m.witnesses.canConfirm(now, member.Member)) {
+		if !member.isAbandoned && (now-member.fencedSince >= m.config.NodeLeaseDuration || !m.witnesses.canConfirm(now, member.Member)) {
 			member.isAbandoned, abandoned = true, append(abandoned, member.Incarnation)
 		}
 	}

@@ -25,21 +25,21 @@ type confirmation struct {
 
 // pendingFence collects the confirmations of one committed node or zone fence.
 //
-// A quorum counts only if all its voters applied the fence at one instant.
+// The quorums count only if all their voters applied the fence at one instant.
 // Otherwise a voter could confirm, restart, and recover from a peer that
 // confirms only later, and so grant again without the leader knowing.
 type pendingFence struct {
 	// version is the version that a voter must have reached to confirm.
 	version       uint64
-	quorum        int
+	quorums       []lease.Quorum
 	confirmations map[lease.ControllerID]confirmation
 	// expiry only decreases. From then on, no hold quorum of grants is valid.
 	expiry time.Duration
 }
 
-func newPendingFence(version uint64, voterCount int) *pendingFence {
+func newPendingFence(version uint64, quorums ...lease.Quorum) *pendingFence {
 	return &pendingFence{
-		version: version, quorum: lease.GetFenceQuorum(voterCount),
+		version: version, quorums: quorums,
 		confirmations: map[lease.ControllerID]confirmation{}, expiry: unknownTime,
 	}
 }
@@ -59,20 +59,31 @@ func (p *pendingFence) addConfirmation(voter lease.ControllerID, received confir
 	}
 }
 
-// getQuorumExpiry returns when the grants of the earliest quorum expire, among
+// getQuorumExpiry returns when enough grants for every quorum have expired, among
 // the voters that applied the fence when round was sent.
-func (p *pendingFence) getQuorumExpiry(round uint64) time.Duration {
-	var expiries []time.Duration
-	for _, voter := range p.confirmations {
-		if voter.firstRound <= round && round <= voter.lastRound {
-			expiries = append(expiries, voter.grantExpiry)
+func (p *pendingFence) getQuorumExpiry(round uint64) (expiry time.Duration) {
+	for _, quorum := range p.quorums {
+		var expiries []time.Duration
+		for _, id := range quorum.Voters {
+			if voter, exists := p.confirmations[id]; exists && voter.firstRound <= round && round <= voter.lastRound {
+				expiries = append(expiries, voter.grantExpiry)
+			}
 		}
+		if len(expiries) < quorum.Count {
+			return unknownTime
+		}
+		slices.Sort(expiries)
+		expiry = slices.Max(append(expiries[:quorum.Count], expiry))
 	}
-	if len(expiries) < p.quorum {
-		return unknownTime
+	return expiry
+}
+
+// replaceQuorums discards the confirmations, whose IDs may now belong to other processes. A known expiry remains valid.
+func (p *pendingFence) replaceQuorums(quorums []lease.Quorum) {
+	if p != nil {
+		p.quorums = quorums
+		clear(p.confirmations)
 	}
-	slices.Sort(expiries)
-	return expiries[p.quorum-1]
 }
 
 func (p *pendingFence) isConfirmed() bool { return p != nil && p.expiry != unknownTime }

@@ -43,7 +43,7 @@ type Answer struct {
 func (m *Machine) buildDirectory() *Directory {
 	directory := &Directory{
 		view: lease.View{Version: m.version}, names: map[uint64]string{}, viewReaders: map[string]bool{},
-		permitExpiry: m.snapshotRequestedAt + m.witnesses.permitDuration,
+		permitExpiry: m.snapshotRequestedAt + m.config.OutageDuration,
 	}
 	newest := map[string]Member{}
 	for _, member := range m.members {

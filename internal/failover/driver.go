@@ -1,15 +1,18 @@
 package failover
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/lease/leasewire"
 	"github.com/galewood-learning/galemeet/internal/node"
@@ -48,6 +51,8 @@ type Callbacks struct {
 	OnProbeTargets func(incarnations []uint64)
 	// OnResignation receives Effects.ResignationCause.
 	OnResignation func(cause error)
+	// OnRetired receives Effects.RetiringVersion.
+	OnRetired func(configVersion uint64)
 	// ListDraining returns the argument of Machine.SetDraining.
 	ListDraining func() map[uint64]bool
 	// OnLoad receives the load reports of active nodes, in order for each node.
@@ -61,8 +66,8 @@ type storeResult struct {
 }
 
 type controllerResponse struct {
-	controller lease.ControllerID
-	response   *clusterpb.SuperviseResponse
+	link     *controllerLink
+	response *clusterpb.SuperviseResponse
 }
 
 // Driver runs a Machine for one term of the global leader.
@@ -76,10 +81,13 @@ type Driver struct {
 	responses       chan controllerResponse
 	polls           chan queuedPoll
 	directory       atomic.Pointer[publishedDirectory]
+	contactErr      atomic.Pointer[error]
 
 	// The other fields belong to the goroutine of Run.
 	machine *Machine
-	links   map[lease.ControllerID]*controllerLink
+	// topology is that of machine and links.
+	topology *clusterpb.TopologyRecord
+	links    map[lease.ControllerID]*controllerLink
 	// loadSequences holds the sequence number of each node's last load report.
 	loadSequences map[uint64]int64
 	tasks         sync.WaitGroup
@@ -114,18 +122,11 @@ func (d *Driver) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer d.tasks.Wait()
 	defer cancel()
-	config := d.environment.Config.GetLeaseConfig()
-	for _, id := range lease.ListControllers(config.ListZones()...) {
-		address := d.environment.Config.GetControllerAddress(id).String()
-		connection, err := d.environment.Network.Dial(address, pki.RoleZoneController)
-		if err != nil {
-			return fmt.Errorf("dial zone controller %s: %w", address, err)
-		}
-		link := newControllerLink(id, connection, config.FormatSharedSettings(), d.responses)
-		d.links[id] = link
-		d.tasks.Go(func() { link.run(ctx, d.environment.Logger) })
+	topology := d.environment.GetTopology()
+	if err := d.linkControllers(ctx, topology); err != nil {
+		return err
 	}
-	d.machine = NewMachine(clock.ReadBootTime(), config)
+	d.machine = NewMachine(clock.ReadBootTime(), topology.GetLeaseConfig())
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	drainTicker := time.NewTicker(idleQueryInterval)
@@ -141,15 +142,58 @@ func (d *Driver) Run(ctx context.Context) error {
 		case <-ticker.C:
 		case <-drainTicker.C:
 			d.machine.SetDraining(d.callbacks.ListDraining())
+			d.contactErr.Store(new(d.machine.checkControllerContact(clock.ReadBootTime())))
 		case <-d.registryChanged:
 			d.machine.NotifyRegistryChange()
 		case result := <-d.storeResults:
-			d.handleStoreResult(result)
+			if err := d.handleStoreResult(ctx, result); err != nil {
+				return err
+			}
 		case received := <-d.responses:
-			d.handleResponse(received.controller, received.response)
+			if d.links[received.link.id] == received.link {
+				d.handleResponse(received.link.id, received.response)
+			}
 		}
 		d.applyEffects(ctx, d.machine.AdvanceClock(clock.ReadBootTime()))
 	}
+}
+
+// CheckControllerContact returns an error while too few zone controllers answer for any failover.
+func (d *Driver) CheckControllerContact() error {
+	if err := d.contactErr.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// linkControllers keeps a link to each controller of topology, and of the zones that it is removing.
+func (d *Driver) linkControllers(ctx context.Context, topology *config.StoredTopology) error {
+	controllers := map[lease.ControllerID]config.ZoneController{}
+	for _, zone := range slices.Concat(cmp.Or(topology.Previous, &topology.Topology).Zones, topology.Zones) {
+		for index, controller := range zone.Controllers {
+			controllers[lease.ControllerID{Zone: zone.Name, Index: index}] = controller
+		}
+	}
+	for id, link := range d.links {
+		if link.controller == controllers[id] {
+			delete(controllers, id)
+		} else {
+			link.stop()
+			delete(d.links, id)
+		}
+	}
+	for id, controller := range controllers {
+		connection, err := d.environment.Network.Dial(controller.Address, pki.RoleZoneController)
+		if err != nil {
+			return fmt.Errorf("dial zone controller %v: %w", controller, err)
+		}
+		linkContext, stop := context.WithCancel(ctx)
+		link := &controllerLink{id: id, controller: controller, connection: connection, queries: make(chan *clusterpb.SuperviseRequest, 1), responses: d.responses, stop: stop}
+		d.links[id] = link
+		d.tasks.Go(func() { link.run(linkContext) })
+	}
+	d.topology = topology.EncodeRecord()
+	return nil
 }
 
 func (d *Driver) applyEffects(ctx context.Context, effects Effects) {
@@ -157,7 +201,7 @@ func (d *Driver) applyEffects(ctx context.Context, effects Effects) {
 		d.tasks.Go(func() { d.storeResults <- d.executeStoreRequest(ctx, request) })
 	}
 	for _, query := range effects.Queries {
-		d.links[query.Controller].sendQuery(query)
+		d.links[query.Controller].sendQuery(query, d.topology)
 	}
 	if effects.Directory != nil {
 		d.publishDirectory(effects.Directory)
@@ -184,6 +228,9 @@ func (d *Driver) applyEffects(ctx context.Context, effects Effects) {
 	}
 	if effects.ResignationCause != nil {
 		d.callbacks.OnResignation(effects.ResignationCause)
+	}
+	if effects.RetiringVersion != 0 {
+		d.callbacks.OnRetired(effects.RetiringVersion)
 	}
 	if len(effects.Expired) > 0 {
 		d.environment.Logger.Info("fenced leases expired", "incarnations", effects.Expired)
@@ -212,14 +259,25 @@ func (d *Driver) logFence(fence *Fence) {
 	}
 }
 
-func (d *Driver) handleStoreResult(result storeResult) {
+func (d *Driver) handleStoreResult(ctx context.Context, result storeResult) error {
 	if result.err != nil {
 		d.environment.Logger.Warn("failover store request failed", "is_fence", result.fence != nil, "error", result.err)
 		d.machine.FailStoreRequest(clock.ReadBootTime())
-		return
+		return nil
+	}
+	if record := result.snapshot.Topology; record.GetVersion() > d.topology.GetVersion() {
+		topology, err := config.DecodeTopology(record)
+		if err == nil {
+			err = d.linkControllers(ctx, topology)
+		}
+		if err != nil {
+			return err
+		}
+		d.machine.SetConfig(clock.ReadBootTime(), topology.GetLeaseConfig())
 	}
 	d.machine.CompleteStoreRequest(clock.ReadBootTime(), result.snapshot)
 	maps.DeleteFunc(d.loadSequences, func(incarnation uint64, _ int64) bool { return d.machine.isFenced(incarnation) })
+	return nil
 }
 
 func (d *Driver) handleResponse(controller lease.ControllerID, response *clusterpb.SuperviseResponse) {

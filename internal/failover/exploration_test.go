@@ -53,7 +53,7 @@ func newExplorer(p protocol) *explorer {
 		},
 		leader: &automaton[*leaderModel, bool]{
 			create: func() *leaderModel {
-				return &leaderModel{protocol: p, now: startTime, round: 1, fence: newPendingFence(fencedVersion, voterCount)}
+				return &leaderModel{protocol: p, now: startTime, round: 1, fence: newPendingFence(fencedVersion, exploredConfig.ListZoneFenceQuorums()...)}
 			},
 			apply: (*leaderModel).apply, describe: (*leaderModel).describe,
 		},

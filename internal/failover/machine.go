@@ -56,6 +56,9 @@ type controllerState struct {
 type zoneState struct {
 	name        string
 	controllers []*controllerState
+	// isLeaving is set if only the previous Config has the zone.
+	isLeaving        bool
+	nodeFenceQuorums []lease.Quorum
 	// active is sorted and replaced, never modified: views alias it.
 	active []uint64
 	// restarted holds the active members whose name has registered again from the same machine, in ascending order.
@@ -72,10 +75,11 @@ type zoneState struct {
 
 // Machine is the failover state of one term of the global leader.
 type Machine struct {
-	zones             []*zoneState
-	zoneVoters        []*controllerState
-	nodeLeaseDuration time.Duration
-	zoneLeaseDuration time.Duration
+	config lease.Config
+	// retirement is nil unless config has a previous version whose leases may be valid.
+	retirement *retirement
+	zones      []*zoneState
+	zoneVoters []*controllerState
 	// removedZones have stored members, but are not in the configuration.
 	removedZones []*zoneState
 	// resumedAt is the start of the term or the end of the leader's last stall.
@@ -111,20 +115,11 @@ type Machine struct {
 // NewMachine returns the state of a leader that has just been elected.
 func NewMachine(now time.Duration, config lease.Config) *Machine {
 	machine := &Machine{
-		nodeLeaseDuration: config.NodeLeaseDuration, zoneLeaseDuration: config.ZoneLeaseDuration, resumedAt: now, lastTickAt: now, nextReadAt: now,
+		resumedAt: now, lastTickAt: now, nextReadAt: now,
 		members: map[uint64]*memberState{}, quarantines: map[string]quarantine{}, witnesses: newWitnessPool(now, config),
 		complaints: newComplaintState(),
 	}
-	for _, name := range config.ListZones() {
-		zone := &zoneState{name: name}
-		for _, id := range lease.ListControllers(name) {
-			zone.controllers = append(zone.controllers, &controllerState{id: id, queriedAt: now - idleQueryInterval})
-		}
-		machine.zones = append(machine.zones, zone)
-		if slices.Contains(config.HomeZones, name) {
-			machine.zoneVoters = append(machine.zoneVoters, zone.controllers...)
-		}
-	}
+	machine.SetConfig(now, config)
 	return machine
 }
 
@@ -183,7 +178,7 @@ func (z *zoneState) replaceMembers(now time.Duration, members []*memberState) {
 			z.active = append(z.active, member.Incarnation)
 		case !member.isExpired:
 			if member.fence == nil {
-				member.fence, member.fencedSince = newPendingFence(member.FencedVersion, lease.ControllersPerZone), now
+				member.fence, member.fencedSince = newPendingFence(member.FencedVersion, z.nodeFenceQuorums...), now
 				z.urgentUntil = now + urgentPeriod
 			}
 			z.pending = append(z.pending, member)
@@ -198,7 +193,7 @@ func (m *Machine) trackZoneFence(now time.Duration, zone *zoneState) {
 	case !slices.ContainsFunc(zone.pending, zone.coversMember):
 		zone.fence = nil
 	case zone.fence == nil || zone.fence.version != zone.fenceVersion:
-		zone.fence = newPendingFence(zone.fenceVersion, len(m.zoneVoters))
+		zone.fence = newPendingFence(zone.fenceVersion, m.config.ListZoneFenceQuorums()...)
 		zone.urgentUntil = now + urgentPeriod
 	}
 }
@@ -229,6 +224,9 @@ func (m *Machine) HandleReport(now time.Duration, id lease.ControllerID, round u
 			grantExpiry: now + lease.AddDriftMargin(remainingGrant),
 		})
 	}
+	if m.retirement != nil && report.ConfigVersion >= m.config.Version {
+		confirmFence(m.retirement.fence, m.config.Previous.ZoneLeaseDuration)
+	}
 	for _, member := range zone.pending {
 		if report.ViewVersion >= member.fence.version {
 			confirmFence(member.fence, report.GetRemainingGrant(member.Incarnation))
@@ -249,7 +247,7 @@ func (m *Machine) AdvanceClock(now time.Duration) Effects {
 	}
 	m.lastTickAt = now
 	m.updateIsolation(now)
-	var effects Effects
+	effects := Effects{RetiringVersion: m.completeRetirement(now)}
 	unavailable, silent := map[uint64]bool{}, map[uint64]bool{}
 	fence := m.assessRemovedZones(now, unavailable, &effects)
 	for _, zone := range m.zones {

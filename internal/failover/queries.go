@@ -11,7 +11,7 @@ import (
 func (m *Machine) buildQueries(now time.Duration) []Query {
 	awaitsZoneQuorum := slices.ContainsFunc(m.zones, func(zone *zoneState) bool {
 		return now < zone.urgentUntil && zone.fence != nil && !zone.fence.isConfirmed()
-	})
+	}) || m.retirement != nil && now < m.retirement.urgentUntil && !m.retirement.fence.isConfirmed()
 	var queries []Query
 	round := max(m.round+1, uint64(now))
 	for _, zone := range m.zones {
@@ -48,7 +48,7 @@ func (m *Machine) buildQuery(round uint64, zone *zoneState, controller *controll
 // needsView reports whether controller lacks a part of the newest snapshot. Its
 // zone fences can lag its view version after it has recovered from peers.
 func (m *Machine) needsView(controller *controllerState) bool {
-	return controller.report.ViewVersion < m.version || slices.ContainsFunc(controller.report.Zones,
+	return controller.report.ViewVersion < m.version || controller.report.ConfigVersion < m.config.Version || slices.ContainsFunc(controller.report.Zones,
 		func(status lease.ZoneStatus) bool { return status.FenceVersion < m.zoneFences[status.Zone] })
 }
 

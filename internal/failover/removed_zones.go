@@ -13,7 +13,7 @@ func (m *Machine) trackRemovedZones(now time.Duration, membersByZone map[string]
 	m.removedZones = nil
 	for _, name := range slices.Sorted(maps.Keys(membersByZone)) {
 		if m.findZone(name) == nil {
-			zone := &zoneState{name: name}
+			zone := &zoneState{name: name, nodeFenceQuorums: m.config.ListNodeFenceQuorums(name)}
 			zone.replaceMembers(now, membersByZone[name])
 			m.removedZones = append(m.removedZones, zone)
 		}
@@ -22,8 +22,8 @@ func (m *Machine) trackRemovedZones(now time.Duration, membersByZone map[string]
 
 // assessRemovedZones adds their members to unavailable, and returns the fence for one zone's active members, or nil.
 //
-// No controller of such a zone can confirm a fence. The voters have restarted without the zone, so they do not
-// renew its lease, and every lease that its controllers grant ends within one zone lease duration.
+// No controller of such a zone can confirm a fence. The voters do not
+// renew its lease, so every lease that its controllers grant ends within one zone lease duration.
 func (m *Machine) assessRemovedZones(now time.Duration, unavailable map[uint64]bool, effects *Effects) (fence *Fence) {
 	for _, zone := range m.removedZones {
 		for _, incarnation := range zone.active {
@@ -31,7 +31,7 @@ func (m *Machine) assessRemovedZones(now time.Duration, unavailable map[uint64]b
 		}
 		zone.pending = slices.DeleteFunc(zone.pending, func(member *memberState) bool {
 			unavailable[member.Incarnation] = true
-			if now-member.fencedSince >= lease.AddDriftMargin(m.zoneLeaseDuration) && m.witnesses.isExpired(now, member.Member, member.fencedSince) {
+			if now-member.fencedSince >= lease.AddDriftMargin(m.config.ZoneLeaseDuration) && m.witnesses.isExpired(now, member.Member, member.fencedSince) {
 				member.fence, member.isExpired = nil, true
 				effects.Expired = append(effects.Expired, member.Incarnation)
 			}

@@ -2,6 +2,7 @@ package failover
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/lease"
@@ -40,7 +41,7 @@ func (m *Machine) findResignationCause(now time.Duration) (cause error) {
 		return nil
 	case m.complaints.leaderUnreachableFor >= sharedComplaintDuration:
 		cause = errLeaderUnreachable
-	case now-max(m.isolation.lastConnectedAt, m.resumedAt) > m.zoneLeaseDuration && m.areForwardersLeasedByControllers(now):
+	case now-max(m.isolation.lastConnectedAt, m.resumedAt) > m.config.ZoneLeaseDuration && m.areForwardersLeasedByControllers(now):
 		cause = errControllersUnreachable
 	default:
 		return nil
@@ -54,4 +55,12 @@ func (m *Machine) findResignationCause(now time.Duration) (cause error) {
 func (m *Machine) areForwardersLeasedByControllers(now time.Duration) bool {
 	pool := m.witnesses
 	return now-pool.lastPollAt < reportTimeout && now-pool.pollsResumedAt >= partitionSettlingPeriod && 2*len(pool.holderSeenAt) < len(pool.witnesses)
+}
+
+// checkControllerContact returns an error while too few zone controllers answer for any failover.
+func (m *Machine) checkControllerContact(now time.Duration) error {
+	if now-max(m.isolation.lastConnectedAt, m.resumedAt) < reportTimeout {
+		return nil
+	}
+	return fmt.Errorf("failover is suspended: only %d of the home zones' %d controllers answer the leader", countReports(now, m.zoneVoters, reportTimeout), len(m.zoneVoters))
 }

@@ -59,6 +59,9 @@ func (m *Machine) assessZone(now time.Duration, zone *zoneState, unavailable map
 	if countReports(now, zone.controllers, reportTimeout) >= lease.GetHoldQuorum(lease.ControllersPerZone) {
 		zone.suspicion.reachableAt = now
 	}
+	if zone.isLeaving && len(zone.active) > 0 {
+		return &Fence{Incarnations: zone.active}
+	}
 	if m.needsZoneFence(now, zone) {
 		// A forwarder that holds a lease from witnesses has lost only its controllers, and keeps its meetings.
 		lost := slices.DeleteFunc(slices.Clone(zone.active), m.witnesses.isHolder)
@@ -160,7 +163,7 @@ func (m *Machine) needsZoneFence(now time.Duration, zone *zoneState) bool {
 	}
 	quorum := lease.GetFenceQuorum(len(m.zoneVoters))
 	// A zone that keeps its lease but has lost the leader can neither admit anyone nor fail over.
-	isCutOff := now-max(zone.suspicion.reachableAt, m.resumedAt, m.isolation.lastIsolatedAt) > m.zoneLeaseDuration
+	isCutOff := now-max(zone.suspicion.reachableAt, m.resumedAt, m.isolation.lastIsolatedAt) > m.config.ZoneLeaseDuration
 	if overdueCount < quorum && !isCutOff {
 		return false
 	}

@@ -11,6 +11,7 @@ package failover
 import (
 	"time"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/lease"
 )
 
@@ -41,6 +42,8 @@ type Snapshot struct {
 	ZoneFences map[string]uint64
 	// Committees is in the order of their commits.
 	Committees []Committee
+	// Topology is for the Driver, which passes it to Machine.SetConfig.
+	Topology *clusterpb.TopologyRecord
 }
 
 // Fence is a decision to commit. Committing it twice is harmless.
@@ -96,6 +99,8 @@ type Effects struct {
 	ProbeTargets []uint64
 	// ResignationCause, unless nil, says why the leader must transfer its leadership.
 	ResignationCause error
+	// RetiringVersion, unless zero, is the lease.Config.Version before which no lease is valid any longer.
+	RetiringVersion uint64
 	// Directory is nil if unchanged.
 	Directory *Directory
 }

@@ -56,6 +56,7 @@ type witnessState struct {
 
 // witnessPool selects the witnesses and collects their confirmations. Its maps are indexed by forwarder name.
 type witnessPool struct {
+	// permitDuration is that of the longest permit that may be valid.
 	permitDuration time.Duration
 	seatsPerZone   map[string]int
 	witnesses      map[string]witnessState
@@ -73,13 +74,30 @@ type witnessPool struct {
 
 func newWitnessPool(now time.Duration, config lease.Config) *witnessPool {
 	pool := &witnessPool{
-		permitDuration: config.OutageDuration, seatsPerZone: map[string]int{}, witnesses: map[string]witnessState{},
-		seats: map[string]Member{}, seatsChangedAt: now, supersededAt: map[uint64]time.Duration{}, holderSeenAt: map[uint64]time.Duration{},
+		witnesses: map[string]witnessState{},
+		seats:     map[string]Member{}, seatsChangedAt: now, supersededAt: map[uint64]time.Duration{}, holderSeenAt: map[uint64]time.Duration{},
+	}
+	pool.setConfig(config)
+	return pool
+}
+
+func (p *witnessPool) setConfig(config lease.Config) {
+	p.permitDuration, p.seatsPerZone = config.OutageDuration, map[string]int{}
+	if config.Previous != nil {
+		p.permitDuration = max(p.permitDuration, config.Previous.OutageDuration)
 	}
 	for _, zone := range config.HomeZones {
-		pool.seatsPerZone[zone] = (committeeSeatCount + len(config.HomeZones) - 1) / len(config.HomeZones)
+		if config.OutageDuration > 0 {
+			p.seatsPerZone[zone] = (committeeSeatCount + len(config.HomeZones) - 1) / len(config.HomeZones)
+		}
 	}
-	return pool
+	seatCounts := map[string]int{}
+	for _, name := range slices.Sorted(maps.Keys(p.seats)) {
+		zone := p.seats[name].Zone
+		if seatCounts[zone]++; seatCounts[zone] > p.seatsPerZone[zone] {
+			delete(p.seats, name)
+		}
+	}
 }
 
 func (p *witnessPool) replaceCommittees(now time.Duration, committees []Committee) {
@@ -132,7 +150,7 @@ func (p *witnessPool) recordPoll(now time.Duration, member Member, poll Poll) (i
 	}
 	// A new leader first leaves the seats to the stored committee, so that an election does not change it.
 	isReserved := now-p.seatsChangedAt < reportTimeout && p.hasAbsentMember() && !slices.Contains(p.getCurrentNames(), member.Name)
-	if p.permitDuration == 0 || isReserved || !p.hasFreeSeat(member) {
+	if isReserved || !p.hasFreeSeat(member) {
 		return false
 	}
 	p.seats[member.Name], p.seatsChangedAt = member, now

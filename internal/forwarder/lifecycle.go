@@ -48,7 +48,7 @@ func (f *forwarder) handleMembershipEvent(event membership.Event) {
 	case membership.Fenced:
 		f.registry.endIncarnation()
 	case membership.Acquired, membership.Expired:
-		f.environment.SetStatus(node.Status{Ready: event.Kind == membership.Acquired})
+		f.environment.SetStatus(node.Status{Ready: event.Kind == membership.Acquired, Reason: "neither the zone controllers nor the witnesses grant a lease"})
 	}
 }
 

@@ -237,7 +237,7 @@ func (g *gateway) newHandler(providers *providerexchange.Monitor) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(signaling.Path, g.endpoint)
 	mux.Handle(httpapi.PathPrefix, httpapi.NewHandler(httpapi.Services{
-		Cluster: g.environment.Config, Keyring: g.router.keyring, CheckRevocation: g.checkRevocation, PublicURL: g.options.PublicURL,
+		GetCluster: g.environment.GetCluster, Keyring: g.router.keyring, CheckRevocation: g.checkRevocation, PublicURL: g.options.PublicURL,
 		Admin: g.admin, Providers: providers, Logger: g.environment.Logger,
 	}))
 	downloads := httpapi.NewTeacherDownloadHandler(g.admin, g.router.verifyToken)

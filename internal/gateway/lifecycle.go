@@ -43,7 +43,7 @@ func (g *gateway) handleMembershipEvent(ctx context.Context, event membership.Ev
 
 // publishStatus does not read the lease, whose short lapse may have no event that would correct the status.
 func (g *gateway) publishStatus(isReady bool) {
-	g.environment.SetStatus(node.Status{Ready: isReady, PublicURL: g.options.PublicURL})
+	g.environment.SetStatus(node.Status{Ready: isReady, Reason: "the gateway holds no lease, has no assignments from the global leader, or is stopping", PublicURL: g.options.PublicURL})
 }
 
 func (g *gateway) collectLoad() *clusterpb.LoadReport {

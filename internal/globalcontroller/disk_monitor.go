@@ -14,6 +14,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/clusternet"
+	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/store"
@@ -50,13 +51,19 @@ func (m *diskMonitor) ProbeDisk(ctx context.Context, _ *clusterpb.ProbeDiskReque
 
 // monitorDisk probes the disk whenever member leads, until ctx ends.
 func (m *diskMonitor) monitorDisk(ctx context.Context, member *store.Member) error {
+	return node.RunPerTopology(ctx, m.environment, m.environment.ListGlobalControllers, func(ctx context.Context, controllers []config.GlobalController) error {
+		return m.compareWithFollowers(ctx, member, controllers)
+	})
+}
+
+func (m *diskMonitor) compareWithFollowers(ctx context.Context, member *store.Member, controllers []config.GlobalController) error {
 	followers := map[string]*grpc.ClientConn{}
 	defer func() {
 		for _, connection := range followers {
 			_ = connection.Close() // It fails only if it is already closed.
 		}
 	}()
-	for _, controller := range m.environment.Config.GlobalControllers {
+	for _, controller := range controllers {
 		if controller.Name == m.environment.Name {
 			continue
 		}

@@ -153,6 +153,11 @@ func decodeSnapshot(version uint64, pairs []*mvccpb.KeyValue) (failover.Snapshot
 			snapshot.ZoneFences[zone] = keyVersion
 		} else if strings.HasPrefix(key, store.NodeFencePrefix) {
 			fenceVersions[key] = keyVersion
+		} else if key == store.TopologyKey {
+			snapshot.Topology = &clusterpb.TopologyRecord{}
+			if err := store.DecodeRecord(pair.Value, snapshot.Topology); err != nil {
+				return failover.Snapshot{}, fmt.Errorf("store key %q: %w", key, err)
+			}
 		} else if strings.HasPrefix(key, store.CommitteePrefix) {
 			var record clusterpb.CommitteeRecord
 			if err := store.DecodeRecord(pair.Value, &record); err != nil {

@@ -70,7 +70,7 @@ func (t *term) advanceRestoreHold(now time.Duration) bool {
 	if len(hold.unexpired) > 0 && now >= max(hold.permitsEndAt+restoreWarningInterval, hold.nextWarningAt) {
 		hold.nextWarningAt = now + restoreWarningInterval
 		t.replica.environment.Logger.Warn("the restored store cannot fence nodes of an earlier generation; start their zone's controllers, "+
-			"or stop that zone and remove it from the cluster file", "node_count", len(hold.unexpired))
+			"or stop that zone and remove it with galemeet cluster apply --lost", "node_count", len(hold.unexpired))
 	}
 	if now < max(hold.endsAt, hold.permitsEndAt) {
 		return true

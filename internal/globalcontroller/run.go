@@ -46,10 +46,11 @@ type Options struct {
 
 type replica struct {
 	clusterpb.UnimplementedGlobalControllerServer
-	environment *node.Environment
-	member      *store.Member
-	mirror      *mirror
-	shards      *store.Shards
+	environment  *node.Environment
+	storeManager *recovery.Manager
+	member       *store.Member
+	mirror       *mirror
+	shards       *store.Shards
 	// shardMirrors starts with shard 1.
 	shardMirrors [sharding.MaxShardCount]*mirror
 	provisioner  provision.Provisioner
@@ -95,14 +96,15 @@ func (r *replica) run(ctx context.Context, address string, options Options) erro
 	if options.Bootstrap {
 		memberOptions.Mode = store.StartModeBootstrap
 	}
-	group, serve := r.environment, r.serveWithMember
-	_, shardNumber := r.environment.Config.FindStoreMember(r.environment.Name)
-	if shardNumber != sharding.GlobalGroup {
-		group, serve = r.environment.SelectShardGroup(shardNumber), r.serveShardMember
-	}
 	storeManager, err := recovery.New(r.environment, memberOptions)
 	if err != nil {
 		return err
+	}
+	r.storeManager = storeManager
+	group, start, serve := r.environment, r.startGlobalMember, r.serveUntilRemoved
+	_, shardNumber := r.environment.Config.FindStoreMember(r.environment.Name)
+	if shardNumber != sharding.GlobalGroup {
+		group, start, serve = r.environment.SelectShardGroup(shardNumber), storeManager.StartMember, r.serveShardMember
 	}
 	server := r.environment.Network.NewServer(pki.RoleGlobalController, pki.RoleGateway, pki.RoleForwarder, pki.RoleOperator)
 	clusterpb.RegisterGlobalControllerServer(server, r)
@@ -111,13 +113,14 @@ func (r *replica) run(ctx context.Context, address string, options Options) erro
 	disk := &diskMonitor{environment: group, prober: diskprobe.Prober{Directory: options.DataDirectory}}
 	clusterpb.RegisterStoreDiskServer(server, disk)
 	storeManager.Register(server)
+	r.registerTopologyServices(server)
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return server.Serve(listener) })
 	tasks.Go(func() error {
 		defer storeManager.Close()
 		defer server.Stop() // It ends the exports, which would keep the database open.
-		member, err := storeManager.StartMember(ctx)
+		member, err := start(ctx)
 		if err != nil {
 			return err
 		}
@@ -175,6 +178,9 @@ func (r *replica) checkStore() error {
 	}
 	if err := r.writeProbeErr.Load(); err != nil {
 		return *err
+	}
+	if current := r.term.Load(); current != nil {
+		return current.driver.CheckControllerContact()
 	}
 	return nil
 }

@@ -116,8 +116,11 @@ func (r *replica) RegisterNode(ctx context.Context, request *clusterpb.RegisterN
 		current.update(func(time.Duration) { current.leader.ConfirmLease(incarnation) })
 		return &clusterpb.RegisterNodeResponse{Incarnation: incarnation}, nil
 	}
-	if err := core.ValidateRegistration(r.environment.Config, request.Node); err != nil {
+	if err := core.ValidateRegistration(request.Node); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	if r.environment.GetTopology().FindZone(request.Node.Zone) == nil {
+		return nil, status.Errorf(codes.FailedPrecondition, "the stored topology has no zone %q; galemeet cluster apply adds it", request.Node.Zone)
 	}
 	if length := len(request.RequestId); length == 0 || length > maxRequestIDBytes {
 		return nil, status.Errorf(codes.InvalidArgument, "request_id has %d bytes; expected 1 to %d", length, maxRequestIDBytes)

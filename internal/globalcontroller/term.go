@@ -50,6 +50,7 @@ type term struct {
 	isAddingShard atomic.Bool
 	driver        *failover.Driver
 	tasks         sync.WaitGroup
+	topology      *topologyEditor
 	// restoreHold is nil once the term serves assignments. The mutex protects its fields.
 	restoreHold atomic.Pointer[restoreHold]
 	// scheduleSearchMutex serializes the searches by prefix. It is locked before mutex.
@@ -126,6 +127,9 @@ func (t *term) start() error {
 	t.epoch, t.guards = result.Version, store.GuardVersion(store.LeaderKey, result.Version)
 	t.writers = map[int]*shardWriter{sharding.GlobalGroup: {t.ctx, t.end, t.committer, t.guards, t.epoch}}
 	t.events.add(&clusterpb.ClusterEvent{Kind: eventLeaderElected, Subject: environment.Name})
+	if t.topology, err = newTopologyEditor(t); err != nil {
+		return err
+	}
 	t.driver = failover.NewDriver(environment, (*registry)(t), failover.Callbacks{
 		OnUnavailable: func(incarnations map[uint64]bool) {
 			t.update(func(time.Duration) { t.leader.SetUnavailable(incarnations) })
@@ -138,6 +142,7 @@ func (t *term) start() error {
 		},
 		OnAbandoned:    t.abandonNodes,
 		OnExpired:      t.expireNodes,
+		OnRetired:      t.topology.retiredVersion.Store,
 		OnProbeTargets: t.setProbeTargets,
 		OnResignation:  func(cause error) { t.tasks.Go(func() { t.replica.resignLeadership(cause) }) },
 		ListDraining: func() (incarnations map[uint64]bool) {
@@ -154,6 +159,7 @@ func (t *term) start() error {
 	}
 	t.startShards()
 	t.tasks.Go(func() { t.end(t.driver.Run(t.ctx)) })
+	t.tasks.Go(t.topology.run)
 	return nil
 }
 
@@ -169,10 +175,10 @@ func (t *term) restoreLeader(entries map[string]store.Entry, attendance map[stri
 	}
 	t.isAddingShard.Store(entries[store.ShardAdditionKey].Version != 0)
 	_, isRestorePending := entries[store.RestoreHoldKey]
-	t.restoreHold.Store(newRestoreHold(clock.ReadBootTime(), t.replica.environment.Config.Lease, store.GetGeneration(t.epoch), state.Nodes, isRestorePending))
+	t.restoreHold.Store(newRestoreHold(clock.ReadBootTime(), t.replica.environment.GetTopology().GetLongestLease(), store.GetGeneration(t.epoch), state.Nodes, isRestorePending))
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	state.WallTime = time.Now()
-	t.leader = core.NewLeader(clock.ReadBootTime(), t.replica.environment.Config, random, state)
+	t.leader = core.NewLeader(clock.ReadBootTime(), t.replica.environment.GetCluster(), random, state)
 	return t.setMemberCount, nil
 }
 

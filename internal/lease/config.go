@@ -13,7 +13,6 @@
 package lease
 
 import (
-	"fmt"
 	"slices"
 	"time"
 )
@@ -36,8 +35,12 @@ const (
 	zoneRenewalsPerLease = 10
 )
 
-// Config holds the lease parameters. All nodes of a cluster use equal values.
+// Config holds the voters and durations of one version of the topology.
 type Config struct {
+	// Version identifies the other fields, except Previous. Only grants with equal versions form a quorum.
+	Version uint64
+	// Previous is nil once no lease of an earlier version can be valid.
+	Previous *PreviousConfig
 	// NodeLeaseDuration is the lower bound of a silent forwarder's failover time.
 	NodeLeaseDuration time.Duration
 	// GatewayLeaseDuration replaces NodeLeaseDuration for gateways if it is longer.
@@ -68,12 +71,6 @@ func (c Config) GetNodeRenewalInterval() time.Duration {
 // GetMaxNodeLeaseDuration returns the longest node lease that a voter grants.
 func (c Config) GetMaxNodeLeaseDuration() time.Duration {
 	return max(c.NodeLeaseDuration, c.GatewayLeaseDuration)
-}
-
-// FormatSharedSettings returns the values on which a leader and its voters must agree. Releases compare the results, so the format is fixed.
-func (c Config) FormatSharedSettings() string {
-	return fmt.Sprintf("node_duration=%v gateway_duration=%v zone_duration=%v outage_duration=%v home_zones=%v",
-		c.NodeLeaseDuration, c.GetMaxNodeLeaseDuration(), c.ZoneLeaseDuration, c.OutageDuration, slices.Sorted(slices.Values(c.HomeZones)))
 }
 
 // ListZones returns the home zones followed by the overflow zones.

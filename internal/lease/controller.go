@@ -15,6 +15,7 @@ import (
 type Controller struct {
 	id         ControllerID
 	bootID     uint64
+	bootTime   time.Duration
 	config     Config
 	nodeVoter  *nodeVoter
 	zoneHolder *Holder
@@ -23,7 +24,7 @@ type Controller struct {
 	lastZoneRequestAt time.Duration
 	leaderContact     leaderContact
 
-	// hasNodeFences and hasZoneFences never return to false.
+	// hasNodeFences and hasZoneFences never return to false once the controller has recovered.
 	hasNodeFences bool
 	hasZoneFences bool
 	// nodeFencePeers and zoneFencePeers hold the recovered peers whose state
@@ -35,21 +36,19 @@ type Controller struct {
 // NewController starts a boot of controller id. bootID must be nonzero and
 // differ from that of every other boot in the cluster.
 func NewController(now time.Duration, config Config, id ControllerID, bootID uint64) *Controller {
-	zoneVoters := config.ListZoneVoters()
 	controller := &Controller{
-		id: id, bootID: bootID, config: config,
-		nodeVoter:         newNodeVoter(now, id.Index, config),
-		zoneHolder:        newZoneHolder(id.Zone, bootID, len(zoneVoters)),
+		id: id, bootID: bootID, bootTime: now,
+		nodeVoter:         newNodeVoter(now),
+		zoneHolder:        newZoneHolder(id.Zone, bootID),
 		lastZoneRequestAt: now - config.ZoneLeaseDuration,
-		leaderContact:     leaderContact{queryTime: now - leaderContactTimeout, voterTimes: make([]time.Duration, len(zoneVoters))},
-		nodeFencePeers:    map[ControllerID]bool{},
-		zoneFencePeers:    map[ControllerID]bool{},
+		leaderContact:     leaderContact{queryTime: now - leaderContactTimeout},
 	}
-	if voterIndex := slices.Index(zoneVoters, id); voterIndex >= 0 {
-		controller.zoneVoter = newZoneVoter(now, voterIndex, config)
-	}
+	controller.setConfig(now, config, id.Index)
 	return controller
 }
+
+// isListed reports whether the controller's Config has this process.
+func (c *Controller) isListed() bool { return c.id.Index >= 0 }
 
 // HandleMessage processes one authenticated datagram. If hasResponse is true,
 // the caller sends response to the datagram's source.
@@ -61,10 +60,11 @@ func (c *Controller) HandleMessage(now time.Duration, message Message) (response
 		response, hasResponse = buildResponse(message, NodeFenced, 0, 0), true
 	case message.Type == ZoneRequest && c.zoneVoter != nil:
 		response, hasResponse = c.zoneVoter.handleRequest(now, message, c.hasZoneFences)
-	case message.Type == ZoneGrant && message.Session == c.bootID:
+	case message.Type == ZoneGrant && message.Session == c.bootID && message.ConfigVersion == c.config.Version:
 		c.zoneHolder.HandleResponse(message)
 		c.leaderContact.recordGrant(message)
 	}
+	response.ConfigVersion = c.config.Version
 	c.setGrantFlags(now, &response)
 	return response, hasResponse
 }
@@ -72,7 +72,7 @@ func (c *Controller) HandleMessage(now time.Duration, message Message) (response
 // getNodeGrantDuration returns the longest node grant at now, which
 // ends within the zone lease, or zero if the controller must not grant.
 func (c *Controller) getNodeGrantDuration(now time.Duration) time.Duration {
-	if !c.hasNodeFences || !c.zoneHolder.HoldsLease(now) {
+	if !c.hasNodeFences || !c.isListed() || !c.zoneHolder.HoldsLease(now) {
 		return 0
 	}
 	return min(c.config.GetMaxNodeLeaseDuration(), SubtractDriftMargin(c.zoneHolder.GetExpiry()-now))
@@ -103,7 +103,7 @@ func (c *Controller) AdvanceClock(now time.Duration) (request Message, isDue boo
 		// Retry as often as a node does.
 		interval = min(interval, c.config.GetNodeRenewalInterval())
 	}
-	if now-c.lastZoneRequestAt < interval {
+	if now-c.lastZoneRequestAt < interval || !c.isListed() {
 		return Message{}, false
 	}
 	c.lastZoneRequestAt = now
@@ -145,7 +145,7 @@ func (c *Controller) ListRecoveryPeers() []ControllerID {
 
 // GetPeerState returns the state that a restarted peer recovers from.
 func (c *Controller) GetPeerState() PeerState {
-	state := PeerState{View: c.nodeVoter.view, HasNodeFences: c.hasNodeFences}
+	state := PeerState{ConfigVersion: c.config.Version, View: c.nodeVoter.view, HasNodeFences: c.hasNodeFences && c.isListed()}
 	if c.zoneVoter != nil {
 		state.View.ZoneFences, state.HasZoneFences = c.zoneVoter.listFences(), c.hasZoneFences
 	}
@@ -155,6 +155,9 @@ func (c *Controller) GetPeerState() PeerState {
 // ApplyPeerState merges the response of peer, one of ListRecoveryPeers, to a
 // request that this boot sent.
 func (c *Controller) ApplyPeerState(now time.Duration, peer ControllerID, state PeerState) {
+	if state.ConfigVersion != c.config.Version || !c.isListed() || peer == c.id {
+		return
+	}
 	if state.HasNodeFences && peer.Zone == c.id.Zone {
 		c.nodeVoter.applyView(now, state.View)
 		c.nodeFencePeers[peer] = true
@@ -170,7 +173,7 @@ func (c *Controller) ApplyPeerState(now time.Duration, peer ControllerID, state 
 // BuildReport returns the controller's confirmations and suspicions at now.
 func (c *Controller) BuildReport(now time.Duration) Report {
 	c.nodeVoter.detector.advanceClock(now)
-	report := Report{BootID: c.bootID, IsRecovered: c.IsRecovered(), CanGrant: c.getNodeGrantDuration(now) > 0}
+	report := Report{BootID: c.bootID, ConfigVersion: c.config.Version, IsRecovered: c.IsRecovered(), CanGrant: c.getNodeGrantDuration(now) > 0}
 	c.nodeVoter.fillReport(now, &report)
 	if c.zoneVoter != nil {
 		c.zoneVoter.fillReport(now, c.nodeVoter.detector.silenceCountsFrom, &report)

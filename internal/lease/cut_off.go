@@ -53,9 +53,9 @@ func (c *Controller) setGrantFlags(now time.Duration, response *Message) {
 // GetCutOffExpiry returns until when a hold quorum of grants says that the zone is cut off, or zero.
 func (h *Holder) GetCutOffExpiry() time.Duration {
 	var expiries [ControllersPerZone]time.Duration
-	for index, isCutOff := range h.isVoterCutOff {
-		if isCutOff {
-			expiries[index] = h.grantExpiries[index]
+	for index, grant := range h.newestGrants {
+		if grant.IsPartitioned {
+			expiries[index] = grant.SentAt + grant.Duration
 		}
 	}
 	slices.Sort(expiries[:])

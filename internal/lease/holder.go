@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
@@ -13,30 +14,34 @@ type Holder struct {
 	duration    time.Duration
 	requestType MessageType
 	grantType   MessageType
-	// grantExpiries is indexed by voter. Each entry only increases.
-	grantExpiries []time.Duration
-	// expiry is the latest time that a hold quorum of grantExpiries covers, or
+	voterCount  int
+	// grantExpiries is indexed by Config.Version and voter. Each entry only increases.
+	grantExpiries map[uint64][]time.Duration
+	// expiry is the latest time that a hold quorum of one version covers, or
 	// zero once isFenced is set.
 	expiry   time.Duration
 	isFenced bool
-	// isVoterCutOff is set for each voter whose newest grant has Message.IsPartitioned.
-	isVoterCutOff [ControllersPerZone]bool
+	// newestGrants has each voter's node grant with the latest request.
+	newestGrants [ControllersPerZone]Message
 }
 
 // NewNodeHolder returns the holder of a node lease of duration, with no grant yet.
 func NewNodeHolder(zone string, incarnation uint64, duration time.Duration) *Holder {
 	return &Holder{
 		zone: zone, session: incarnation, duration: duration, requestType: NodeRequest, grantType: NodeGrant,
-		grantExpiries: make([]time.Duration, ControllersPerZone),
+		voterCount: ControllersPerZone, grantExpiries: map[uint64][]time.Duration{},
 	}
 }
 
-func newZoneHolder(zone string, bootID uint64, voterCount int) *Holder {
+func newZoneHolder(zone string, bootID uint64) *Holder {
 	return &Holder{
 		zone: zone, session: bootID, requestType: ZoneRequest, grantType: ZoneGrant,
-		grantExpiries: make([]time.Duration, voterCount),
+		grantExpiries: map[uint64][]time.Duration{},
 	}
 }
+
+// SetDuration changes the lease duration that later requests ask for.
+func (h *Holder) SetDuration(duration time.Duration) { h.duration = duration }
 
 // BuildRequest returns the renewal request to send to every voter.
 func (h *Holder) BuildRequest(now time.Duration) Message {
@@ -47,7 +52,7 @@ func (h *Holder) BuildRequest(now time.Duration) Message {
 // other sessions. A grant counts from the time of its request, so a delayed,
 // duplicated or replayed one never extends the lease.
 func (h *Holder) HandleResponse(response Message) {
-	if h.isFenced || response.Zone != h.zone || response.Session != h.session || response.SenderIndex >= len(h.grantExpiries) {
+	if h.isFenced || response.Zone != h.zone || response.Session != h.session || response.SenderIndex >= h.voterCount {
 		return
 	}
 	switch {
@@ -55,9 +60,15 @@ func (h *Holder) HandleResponse(response Message) {
 		// One notice suffices: a voter learns only committed fences.
 		h.isFenced, h.expiry = true, 0
 	case response.Type == h.grantType:
-		h.expiry = addGrant(h.grantExpiries, response, GetHoldQuorum(len(h.grantExpiries)))
-		if response.Type == NodeGrant && response.SentAt+response.Duration == h.grantExpiries[response.SenderIndex] {
-			h.isVoterCutOff[response.SenderIndex] = response.IsPartitioned
+		expiries := h.grantExpiries[response.ConfigVersion]
+		if expiries == nil {
+			maps.DeleteFunc(h.grantExpiries, func(_ uint64, other []time.Duration) bool { return slices.Max(other) <= response.SentAt })
+			expiries = make([]time.Duration, h.voterCount)
+			h.grantExpiries[response.ConfigVersion] = expiries
+		}
+		h.expiry = max(h.expiry, addGrant(expiries, response, GetHoldQuorum(len(expiries))))
+		if response.Type == NodeGrant && response.SentAt >= h.newestGrants[response.SenderIndex].SentAt {
+			h.newestGrants[response.SenderIndex] = response
 		}
 	}
 }

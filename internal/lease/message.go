@@ -46,6 +46,8 @@ type Message struct {
 	Duration time.Duration
 	// ViewVersion is, in a ZoneRequest, the version of the holder's [View].
 	ViewVersion uint64
+	// ConfigVersion is, in a controller's response, the version of its [Config].
+	ConfigVersion uint64
 	// IsHolding reports, in a request, whether the holder's lease was valid.
 	IsHolding bool
 	// IsPartitioned reports, in a NodeGrant, that the controller does not reach the other zones or the leader that those reach.
@@ -66,10 +68,10 @@ const (
 	// MaxDatagramBytes is the size of a receive buffer that fits every message.
 	MaxDatagramBytes = headerBytes + math.MaxUint8 + 8*MaxSuspectCount + MaxPayloadBytes + tagBytes
 
-	formatVersion = 1
+	formatVersion = 2
 	flagCount     = 3
-	// headerBytes covers six one-byte fields and four 64-bit fields.
-	headerBytes = 6 + 4*8
+	// headerBytes covers six one-byte fields and five 64-bit fields.
+	headerBytes = 6 + 5*8
 	tagBytes    = 16
 	keyLabel    = "galemeet lease datagram"
 )
@@ -114,7 +116,7 @@ func (c *Codec) Encode(buffer []byte, message Message) ([]byte, error) {
 	}
 	buffer = append(buffer[:0], formatVersion, byte(message.Type), flags,
 		byte(message.SenderIndex), byte(len(message.Zone)), byte(len(message.Suspects)))
-	for _, field := range [...]uint64{message.Session, uint64(message.SentAt), uint64(message.Duration), message.ViewVersion} {
+	for _, field := range [...]uint64{message.Session, uint64(message.SentAt), uint64(message.Duration), message.ViewVersion, message.ConfigVersion} {
 		buffer = binary.BigEndian.AppendUint64(buffer, field)
 	}
 	buffer = append(buffer, message.Zone...)
@@ -152,13 +154,14 @@ func parseBody(body []byte) (Message, error) {
 		return Message{}, ErrMalformed
 	}
 	message := Message{
-		Type:        messageType,
-		SenderIndex: int(body[3]),
-		Session:     binary.BigEndian.Uint64(body[6:]),
-		SentAt:      time.Duration(binary.BigEndian.Uint64(body[14:])),
-		Duration:    time.Duration(binary.BigEndian.Uint64(body[22:])),
-		ViewVersion: binary.BigEndian.Uint64(body[30:]),
-		Zone:        string(body[headerBytes : headerBytes+zoneLength]),
+		Type:          messageType,
+		SenderIndex:   int(body[3]),
+		Session:       binary.BigEndian.Uint64(body[6:]),
+		SentAt:        time.Duration(binary.BigEndian.Uint64(body[14:])),
+		Duration:      time.Duration(binary.BigEndian.Uint64(body[22:])),
+		ViewVersion:   binary.BigEndian.Uint64(body[30:]),
+		ConfigVersion: binary.BigEndian.Uint64(body[38:]),
+		Zone:          string(body[headerBytes : headerBytes+zoneLength]),
 	}
 	for bitIndex, isSet := range message.listFlags() {
 		*isSet = body[2]&(1<<bitIndex) != 0

@@ -91,16 +91,14 @@ type nodeVoter struct {
 	lastDelayed *nodeRecord
 }
 
-func newNodeVoter(now time.Duration, index int, config Config) *nodeVoter {
-	leaseDuration := config.NodeLeaseDuration
-	return &nodeVoter{
-		index:           index,
-		leaseDuration:   leaseDuration,
-		bootGrantExpiry: now + AddDriftMargin(config.GetMaxNodeLeaseDuration()),
-		nodes:           map[uint64]*nodeRecord{},
-		complaints:      map[complaintKey]complaintRecord{},
-		detector:        failureDetector{leaseDuration: leaseDuration, lastTickAt: now},
-	}
+func newNodeVoter(now time.Duration) *nodeVoter {
+	return &nodeVoter{nodes: map[uint64]*nodeRecord{}, complaints: map[complaintKey]complaintRecord{}, detector: failureDetector{lastTickAt: now}}
+}
+
+func (v *nodeVoter) setConfig(index int, leaseDuration, bootGrantExpiry time.Duration) {
+	// A controller without an index still announces fences.
+	v.index, v.leaseDuration, v.detector.leaseDuration = max(0, index), leaseDuration, leaseDuration
+	v.bootGrantExpiry = max(v.bootGrantExpiry, bootGrantExpiry)
 }
 
 // handleRequest answers request with a grant of grantDuration, unless that is

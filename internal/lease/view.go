@@ -27,7 +27,8 @@ func (v View) IsFenced(incarnation uint64) bool {
 
 // PeerState is what a controller tells a restarted peer.
 type PeerState struct {
-	View View
+	ConfigVersion uint64
+	View          View
 	// HasNodeFences reports that View covers every node fence that the sender
 	// confirmed in any of its boots. HasZoneFences does so for zone fences.
 	HasNodeFences bool
@@ -38,6 +39,8 @@ type PeerState struct {
 // sorted, so equal states give equal reports.
 type Report struct {
 	BootID uint64
+	// ConfigVersion confirms that the controller grants under no earlier Config.
+	ConfigVersion uint64
 	// ViewVersion confirms every node fence up to this version.
 	ViewVersion uint64
 	// IsRecovered reports that the controller needs no linearizable view.

@@ -1,6 +1,9 @@
 package lease
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// zoneTimeoutShare of the zone lease makes a silent zone overdue. The rest
@@ -38,16 +41,23 @@ type zoneVoter struct {
 	zones         []*zoneRecord
 }
 
-func newZoneVoter(now time.Duration, index int, config Config) *zoneVoter {
-	voter := &zoneVoter{index: index, leaseDuration: config.ZoneLeaseDuration}
+// setConfig assumes a grant of longestGrant just before bootTime, or just before now for a zone without a record.
+func (v *zoneVoter) setConfig(now, bootTime time.Duration, index int, config Config, longestGrant time.Duration) {
+	previous := v.zones
+	v.index, v.leaseDuration, v.zones = index, config.ZoneLeaseDuration, nil
 	for _, zone := range config.ListZones() {
-		record := &zoneRecord{name: zone, grantExpiry: now + AddDriftMargin(config.ZoneLeaseDuration)}
+		record := &zoneRecord{name: zone, grantExpiry: now + AddDriftMargin(longestGrant)}
+		if recordIndex := slices.IndexFunc(previous, func(known *zoneRecord) bool { return known.name == zone }); recordIndex >= 0 {
+			record = previous[recordIndex]
+			bootGrantExpiry := bootTime + AddDriftMargin(longestGrant)
+			record.grantExpiry, record.fencedGrantExpiry = max(record.grantExpiry, bootGrantExpiry), max(record.fencedGrantExpiry, bootGrantExpiry)
+		}
+		// The zone's last renewal may be older than the timeout of a shorter lease.
 		for controllerIndex := range record.heardAt {
 			record.heardAt[controllerIndex] = now
 		}
-		voter.zones = append(voter.zones, record)
+		v.zones = append(v.zones, record)
 	}
-	return voter
 }
 
 func (v *zoneVoter) handleRequest(now time.Duration, request Message, canGrant bool) (Message, bool) {

@@ -26,7 +26,9 @@ import (
 type Zone struct {
 	Name string
 	// Overflow zones run no process until the global controller requests them.
-	Overflow       bool
+	Overflow bool
+	// A Spare zone is absent from the cluster file until Cluster.ChangeTopology adds it.
+	Spare          bool
 	ForwarderCount int
 	// DeferredForwarderCount of the forwarders do not run until Process.Start is called.
 	DeferredForwarderCount int
@@ -42,6 +44,8 @@ type Options struct {
 	Zones     []Zone
 	// ShardCount shards store the meetings from the start. The cluster file lists DeferredShardCount further ones, for AddShards.
 	ShardCount, DeferredShardCount int
+	// SpareControllerCount global controllers, and as many zone controllers, are available in each zone for Cluster.ChangeTopology.
+	SpareControllerCount int
 	// Configure, if set, adjusts the cluster file before it is written.
 	Configure func(*config.Cluster)
 	// WriteClusterFile, if set, replaces config.Cluster.Write, for a Binary that does not know every setting.
@@ -85,6 +89,7 @@ type Cluster struct {
 	addresses *addressPlan
 	network   networkState
 	overflow  overflowSupervisor
+	changes   topologyChanges
 	stopOnce  sync.Once
 	// disk is nil without Options.VolatileDisks.
 	disk *volatiledisk.Disk
@@ -123,7 +128,7 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if err := cluster.mountDisk(); err != nil {
 		return nil, err
 	}
-	homeProcesses := cluster.Select(func(process *Process) bool { return !process.isDeferred && !process.zone.Overflow })
+	homeProcesses := cluster.Select(func(process *Process) bool { return !process.isDeferred && !process.isSpare && !process.zone.Overflow })
 	controllers := slices.DeleteFunc(slices.Clone(homeProcesses), (*Process).holdsLease)
 	leaseHolders := slices.DeleteFunc(homeProcesses, func(process *Process) bool { return !process.holdsLease() })
 	for _, processes := range [][]*Process{controllers, leaseHolders} {
@@ -225,7 +230,7 @@ func (c *Cluster) findFirst(matches func(*Process) bool) *Process {
 func (c *Cluster) GetGatewayURLs(zone string) []string {
 	var urls []string
 	for _, gateway := range c.SelectRole(pki.RoleGateway) {
-		if gateway.Zone == zone || (zone == "" && !gateway.zone.Overflow) {
+		if gateway.Zone == zone || (zone == "" && !gateway.zone.Overflow && !gateway.isSpare) {
 			urls = append(urls, gateway.PublicURL)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/localcluster/networkpath"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
@@ -36,11 +37,16 @@ type Process struct {
 	// CPUs is the affinity, or nil.
 	CPUs []int
 
-	cluster              *Cluster
-	zone                 *Zone
-	zoneIndex            int
-	arguments            []string
-	isDeferred           bool
+	cluster    *Cluster
+	zone       *Zone
+	zoneIndex  int
+	arguments  []string
+	isDeferred bool
+	// isSpare is set if the first cluster file omits the process or its zone.
+	isSpare bool
+	// globalController or zoneController is a controller's entry for the cluster file.
+	globalController     config.GlobalController
+	zoneController       config.ZoneController
 	startsAtIdlePriority bool
 	unpinnedCoreCount    int
 	// sharedCoreCount, if positive, is the process's part of CPUs that others also use.
@@ -48,6 +54,8 @@ type Process struct {
 
 	mutex  sync.Mutex
 	binary string
+	// spareArguments replace the name and the cluster file once a spare process is in use.
+	spareArguments []string
 	// child is nil while the process does not run.
 	child          *child
 	startCount     int
@@ -118,8 +126,8 @@ func (p *Process) Start() error {
 }
 
 func (p *Process) newCommand() *exec.Cmd {
-	arguments := slices.Concat(p.arguments, []string{"--config", p.cluster.ConfigPath})
-	if p.Role == pki.RoleGlobalController && p.startCount == 0 {
+	arguments := slices.Concat(p.arguments, []string{"--config", p.cluster.ConfigPath}, p.spareArguments)
+	if p.Role == pki.RoleGlobalController && p.startCount == 0 && !p.isSpare {
 		arguments = append(arguments, "--bootstrap")
 	}
 	if getExtraArguments := p.cluster.options.ExtraArguments; getExtraArguments != nil {

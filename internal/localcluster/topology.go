@@ -27,7 +27,7 @@ func (c *Cluster) planTopology() error {
 		if zone.ForwarderCount+zone.GatewayCount+config.ZoneControllerCount+globalControllerCount*(1+shardCount) > maxZoneProcessCount {
 			return fmt.Errorf("zone %s has more than %d processes", zone.Name, maxZoneProcessCount)
 		}
-		if !zone.Overflow {
+		if !zone.Overflow && !zone.Spare {
 			homeZoneIndexes = append(homeZoneIndexes, index)
 		}
 	}
@@ -48,6 +48,7 @@ func (c *Cluster) planTopology() error {
 		planner.addZoneControllers(zoneIndex)
 		planner.addGateways(zoneIndex)
 		planner.addForwarders(zoneIndex)
+		planner.addSpareControllers(zoneIndex)
 	}
 	// An unpinned forwarder would start one event loop per core of the machine.
 	for _, forwarder := range c.SelectRole(pki.RoleForwarder) {
@@ -105,6 +106,7 @@ func (p *topologyPlanner) addProcess(role pki.Role, name string, zoneIndex int) 
 		cluster:           p.Cluster,
 		zone:              zone,
 		zoneIndex:         zoneIndex,
+		isSpare:           zone.Spare,
 		binary:            p.options.Binary,
 		unpinnedCoreCount: min(runtime.NumCPU(), 4),
 	}
@@ -125,12 +127,29 @@ func (p *topologyPlanner) addStoreMember(name string, zoneIndex int) (*Process, 
 	process := p.addProcess(pki.RoleGlobalController, name, zoneIndex)
 	process.DataDirectory = filepath.Join(p.getDataDirectory(), process.Name)
 	process.arguments = append(process.arguments, "--data-directory", process.DataDirectory)
-	return process, config.GlobalController{
+	process.globalController = config.GlobalController{
 		Name:               process.Name,
 		Zone:               process.Zone,
 		Address:            p.addresses.allocatePort(process.Address),
 		StoreClientAddress: p.addresses.allocatePort(process.Address),
 		StorePeerAddress:   p.addresses.allocatePort(process.Address),
+	}
+	return process, process.globalController
+}
+
+func (p *topologyPlanner) addZoneController(name string, zoneIndex int) *Process {
+	process := p.addProcess(pki.RoleZoneController, name, zoneIndex)
+	process.zoneController = config.ZoneController{Name: name, Address: p.addresses.allocatePort(process.Address)}
+	return process
+}
+
+func (p *topologyPlanner) addSpareControllers(zoneIndex int) {
+	for index := range p.options.SpareControllerCount {
+		prefix := fmt.Sprintf("%s-spare-%d", p.options.Zones[zoneIndex].Name, index+1)
+		global, _ := p.addStoreMember(prefix+"-global", zoneIndex)
+		for _, process := range []*Process{global, p.addZoneController(prefix+"-controller", zoneIndex)} {
+			process.isSpare, p.changes.spareControllers = true, append(p.changes.spareControllers, process)
+		}
 	}
 }
 
@@ -141,10 +160,14 @@ func (p *topologyPlanner) addZoneControllers(zoneIndex int) {
 		zone.Provisioner = p.getProvisioner(zone.Name)
 	}
 	for index := range config.ZoneControllerCount {
-		process := p.addProcess(pki.RoleZoneController, fmt.Sprintf("%s-controller-%d", zone.Name, index+1), zoneIndex)
-		zone.Controllers = append(zone.Controllers, config.ZoneController{Name: process.Name, Address: p.addresses.allocatePort(process.Address)})
+		process := p.addZoneController(fmt.Sprintf("%s-controller-%d", zone.Name, index+1), zoneIndex)
+		zone.Controllers = append(zone.Controllers, process.zoneController)
 	}
-	p.Config.Zones = append(p.Config.Zones, zone)
+	if p.options.Zones[zoneIndex].Spare {
+		p.changes.spareZones = append(p.changes.spareZones, zone)
+	} else {
+		p.Config.Zones = append(p.Config.Zones, zone)
+	}
 }
 
 func (p *topologyPlanner) addGateways(zoneIndex int) {

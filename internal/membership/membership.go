@@ -7,10 +7,10 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
 	"net"
-	"net/netip"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -79,12 +79,10 @@ type Options struct {
 // Membership is one process's registration and lease. Its methods are safe for
 // concurrent use.
 type Membership struct {
-	environment     *node.Environment
-	options         Options
-	leaseDuration   time.Duration
-	renewalInterval time.Duration
-	voterAddresses  []netip.AddrPort
-	eventCounter    *prometheus.CounterVec
+	environment  *node.Environment
+	options      Options
+	settings     atomic.Pointer[leaseSettings]
+	eventCounter *prometheus.CounterVec
 
 	// expiry is the holder's expiry, or zero without a holder.
 	expiry      atomic.Int64
@@ -107,12 +105,10 @@ type Membership struct {
 
 // New returns the membership of the process of environment. Run starts it.
 func New(environment *node.Environment, options Options) *Membership {
-	metrics, config := promauto.With(environment.Metrics), environment.Config.GetLeaseConfig()
+	metrics := promauto.With(environment.Metrics)
 	membership := &Membership{
 		environment:        environment,
 		options:            options,
-		leaseDuration:      config.NodeLeaseDuration,
-		renewalInterval:    config.GetNodeRenewalInterval(),
 		loadReportRequests: make(chan struct{}, 1),
 		probeSender:        leasewire.NewSender(environment, options.RelaySocket),
 		witness: witness{
@@ -123,12 +119,7 @@ func New(environment *node.Environment, options Options) *Membership {
 			Name: "galemeet_lease_events_total", Help: "Registrations, acquisitions, expiries and fences of this node's lease.",
 		}, []string{"kind"}),
 	}
-	if membership.isGateway() {
-		membership.leaseDuration = config.GetMaxNodeLeaseDuration()
-	}
-	for _, id := range lease.ListControllers(environment.Zone) {
-		membership.voterAddresses = append(membership.voterAddresses, environment.Config.GetControllerAddress(id))
-	}
+	membership.updateSettings()
 	return membership
 }
 
@@ -180,7 +171,7 @@ func (m *Membership) RequestLoadReport() {
 func (m *Membership) Run(ctx context.Context) error {
 	if runtime.GOOS == "linux" {
 		// The leader takes a registration for proof that the previous process with that name and address has ended.
-		identity := sha256.Sum256(fmt.Append(nil, m.voterAddresses, m.environment.Identity))
+		identity := sha256.Sum256(fmt.Append(nil, m.environment.Secrets.ClusterKey, m.environment.Identity))
 		lock, err := net.Listen("unix", fmt.Sprintf("@galemeet-%x", identity))
 		if err != nil {
 			return fmt.Errorf("lock the name %q at %v, which fails if such a %s already runs: %w", m.environment.Name, m.environment.Address, m.environment.Role, err)
@@ -222,9 +213,10 @@ func (m *Membership) registerNode(ctx context.Context, request *clusterpb.Regist
 		case code == codes.InvalidArgument || code == codes.PermissionDenied:
 			return 0, fmt.Errorf("register node %q: %w", m.environment.Name, err)
 		case time.Now().After(warningTime):
-			m.environment.Logger.Warn("registration failed; retrying", "error", err)
+			m.environment.Logger.Warn("registration failed; retrying", "error", errors.Join(err, m.environment.DiscoverTopology(ctx)))
 			warningTime = time.Now().Add(registrationWarningDelay)
 		}
+		m.environment.SetStatus(node.Status{Reason: "registration failed: " + status.Convert(err).Message()})
 		clock.Sleep(ctx, retryInterval/2+mathrand.N(retryInterval/2))
 		retryInterval = min(2*retryInterval, maxRegistrationRetryInterval)
 	}
@@ -236,7 +228,7 @@ func (m *Membership) reportUnreachableLeader(ctx context.Context) {
 	complaint := lease.Message{Type: lease.NodeRequest, Zone: m.environment.Zone, Session: lease.UnregisteredSession, Suspects: []uint64{lease.LeaderSuspect}}
 	for clock.Sleep(ctx, maxRegistrationRetryInterval) {
 		if m.environment.GlobalLeader.ReachesFollower() {
-			m.requestSender.SendMessage(complaint, m.voterAddresses...)
+			m.requestSender.SendMessage(complaint, m.settings.Load().voterAddresses...)
 		}
 	}
 }

@@ -74,8 +74,8 @@ func verifyBlockedRelayPortIsReported(t *testing.T, hasWitness bool) {
 	require.NoError(t, err)
 	defer leaseSocket.Close()
 	m.receiver, m.requestSender = leasewire.NewReceiver(environment, leaseSocket), leasewire.NewSender(environment, leaseSocket)
-	m.voterAddresses = []netip.AddrPort{voterSocket.GetAddress()}
-	s := &session{membership: m, holder: &lease.WitnessedHolder{Holder: lease.NewNodeHolder("north", incarnation, m.leaseDuration)}}
+	m.settings.Load().voterAddresses = []netip.AddrPort{voterSocket.GetAddress()}
+	s := &session{membership: m, holder: &lease.WitnessedHolder{Holder: lease.NewNodeHolder("north", incarnation, m.settings.Load().leaseDuration)}}
 	if hasWitness {
 		s.permit.Store(&receivedPermit{lease.Permit{Witnesses: []lease.Peer{{Name: "witness", Address: witnessSocket.GetAddress().String()}}}, clock.ReadBootTime()})
 	}
@@ -84,7 +84,7 @@ func verifyBlockedRelayPortIsReported(t *testing.T, hasWitness bool) {
 			m.receiver.HandleQueuedMessages(s.handleResponse)
 			m.ReportSuspicion(peerIncarnation)
 			return s.sendRequest() && isIsolationReported.Load() == isExpected
-		}, 20*time.Second, m.renewalInterval)
+		}, 20*time.Second, m.settings.Load().renewalInterval)
 	}
 	waitForReport(true)
 	isRelayPortOpen.Store(true)

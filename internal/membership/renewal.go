@@ -25,24 +25,27 @@ func (s *session) renewLease(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var nextRequestAt time.Duration
-	hasPolledEarly := false
+	settings, hasPolledEarly := m.settings.Load(), false
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
+		case <-settings.outdated:
+			settings, nextRequestAt = m.updateSettings(), 0
+			s.holder.SetDuration(settings.leaseDuration)
 		}
 		m.receiver.HandleQueuedMessages(s.handleResponse)
 		now := clock.ReadBootTime()
 		isSent := false
 		if now >= nextRequestAt {
-			nextRequestAt, isSent = now+m.renewalInterval, s.sendRequest()
+			nextRequestAt, isSent = now+settings.renewalInterval, s.sendRequest()
 		}
 		if s.isHolding.Load() != m.HoldsLeaseAt(now) {
 			s.signalChange()
 		}
 		delay := nextRequestAt - now
-		if m.HoldsLeaseAt(nextRequestAt + m.renewalInterval/2) {
+		if m.HoldsLeaseAt(nextRequestAt + settings.renewalInterval/2) {
 			hasPolledEarly = false
 		} else if isSent && !hasPolledEarly {
 			delay, hasPolledEarly = earlyPollDelay, true
@@ -66,7 +69,7 @@ func (s *session) sendRequest() bool {
 	if len(request.Suspects) > 0 && s.probeWitnesses(request.SentAt) && len(request.Suspects) < lease.MaxSuspectCount {
 		request.Suspects = append(request.Suspects, lease.WitnessesSuspect)
 	}
-	m.requestSender.SendMessage(request, m.voterAddresses...)
+	m.requestSender.SendMessage(request, m.settings.Load().voterAddresses...)
 	s.sendWitnessRequests(request.SentAt)
 	return true
 }

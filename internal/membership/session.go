@@ -46,7 +46,7 @@ type session struct {
 func (m *Membership) runSession(ctx context.Context, registration *clusterpb.RegisterNodeRequest, incarnation uint64) {
 	s := &session{
 		membership: m, incarnation: incarnation, registration: registration, stateChanged: make(chan struct{}, 1),
-		holder: &lease.WitnessedHolder{Holder: lease.NewNodeHolder(m.environment.Zone, incarnation, m.leaseDuration)},
+		holder: &lease.WitnessedHolder{Holder: lease.NewNodeHolder(m.environment.Zone, incarnation, m.updateSettings().leaseDuration)},
 	}
 	m.incarnation.Store(incarnation)
 	s.emitEvent(Registered)
@@ -129,7 +129,7 @@ func (s *session) emitEvent(kind EventKind) {
 // controllers that answer, so a controller that cannot reach the global leader
 // loses only a third of them.
 func (s *session) sendLoadReport() {
-	m := s.membership
+	m, settings := s.membership, s.membership.settings.Load()
 	if m.options.CollectLoad == nil || !s.isHolding.Load() {
 		return
 	}
@@ -145,11 +145,11 @@ func (s *session) sendLoadReport() {
 	}
 	for range lease.ControllersPerZone {
 		s.loadVoterIndex = (s.loadVoterIndex + 1) % lease.ControllersPerZone
-		if now-time.Duration(s.grantedAt[s.loadVoterIndex].Load()) < m.leaseDuration {
+		if now-time.Duration(s.grantedAt[s.loadVoterIndex].Load()) < settings.leaseDuration {
 			break
 		}
 	}
 	for _, fragment := range fragments {
-		m.loadSender.SendMessage(fragment, m.voterAddresses[s.loadVoterIndex])
+		m.loadSender.SendMessage(fragment, settings.voterAddresses[s.loadVoterIndex])
 	}
 }

@@ -53,7 +53,7 @@ func (s *session) probeWitnesses(now time.Duration) bool {
 	if s.membership.isProbeAnswered.Swap(false) {
 		s.holder.RecordProbeAnswer()
 	}
-	probes, isIsolated := s.holder.BuildPeerProbes(now, listRemoteAddresses(s.membership.voterAddresses, s.membership.environment.Network.Address))
+	probes, isIsolated := s.holder.BuildPeerProbes(now, listRemoteAddresses(s.membership.settings.Load().voterAddresses, s.membership.environment.Network.Address))
 	sendToWitnesses(s.membership.probeSender, probes)
 	return isIsolated
 }

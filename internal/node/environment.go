@@ -2,12 +2,14 @@
 package node
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -30,6 +32,7 @@ type Identity struct {
 // on SIGTERM; the role then drains and returns nil.
 type Environment struct {
 	Identity
+	// Config is the cluster file. GetTopology supersedes its Topology.
 	Config  *config.Cluster
 	Secrets *pki.Secrets
 	Network *clusternet.Network
@@ -37,19 +40,28 @@ type Environment struct {
 	GlobalLeader *clusternet.LeaderConnection
 	Logger       *slog.Logger
 	Metrics      *prometheus.Registry
-	// StatusOutput, if set, gets one JSON Status line per call of SetStatus.
+	// StatusOutput, if set, gets one JSON Status line per change.
 	StatusOutput io.Writer
 	// Version is that of the binary.
 	Version string
 
-	isReady        atomic.Bool
+	status         atomic.Pointer[Status]
 	readinessCheck atomic.Pointer[func() error]
+	topology       atomic.Pointer[topologyUpdate]
+	// topologyMutex serializes AdoptTopology.
+	topologyMutex sync.Mutex
+	// parent is nil unless SelectShardGroup has returned the environment.
+	parent *Environment
+	// stopFollowing is nil before FollowTopology.
+	stopFollowing func()
 }
 
 // Status is what a node tells its supervisor and its readiness endpoint.
 type Status struct {
 	// Ready means that the node serves its role.
 	Ready bool `json:"ready"`
+	// Reason says why the node is not ready, and is ignored otherwise.
+	Reason string `json:"-"`
 	// Leader is set on the global controller that leads.
 	Leader bool `json:"leader,omitempty"`
 	// ShardLeader is set on the member that leads its shard.
@@ -91,27 +103,31 @@ func NewEnvironment(identity Identity, cluster *config.Cluster, emulation *clust
 // SelectShardGroup returns the environment in which the members of shardNumber replace the global controllers.
 // It shares the connections of e, and must not be closed.
 func (e *Environment) SelectShardGroup(shardNumber int) *Environment {
-	return &Environment{Identity: e.Identity, Config: e.Config.SelectShardGroup(shardNumber), Secrets: e.Secrets, Network: e.Network, Logger: e.Logger.With("shard", shardNumber)}
+	return &Environment{parent: e, Identity: e.Identity, Config: e.Config.SelectShardGroup(shardNumber), Secrets: e.Secrets, Network: e.Network, Logger: e.Logger.With("shard", shardNumber)}
 }
 
 // SetStatus publishes the node's status. A role calls it when it becomes ready, and on each change.
 func (e *Environment) SetStatus(status Status) {
-	e.isReady.Store(status.Ready)
-	if e.StatusOutput != nil {
+	e = cmp.Or(e.parent, e)
+	previous := e.status.Swap(&status)
+	if e.StatusOutput != nil && (previous == nil || *previous != status) {
 		// A supervisor that has exited also closes standard input, which ends the process.
 		_ = json.NewEncoder(e.StatusOutput).Encode(status)
 	}
 }
 
 // IsReady returns the last Status.Ready.
-func (e *Environment) IsReady() bool { return e.isReady.Load() }
+func (e *Environment) IsReady() bool {
+	status := e.status.Load()
+	return status != nil && status.Ready
+}
 
 // SetReadinessCheck makes /readyz fail while check returns an error, whatever the last Status says.
 func (e *Environment) SetReadinessCheck(check func() error) { e.readinessCheck.Store(&check) }
 
 func (e *Environment) checkReadiness() error {
-	if !e.IsReady() {
-		return errors.New("not ready")
+	if status := cmp.Or(e.status.Load(), &Status{}); !status.Ready {
+		return errors.New(cmp.Or(status.Reason, "not ready"))
 	}
 	if check := e.readinessCheck.Load(); check != nil {
 		return (*check)()
@@ -120,4 +136,9 @@ func (e *Environment) checkReadiness() error {
 }
 
 // Close releases the environment's connections.
-func (e *Environment) Close() error { return e.GlobalLeader.Close() }
+func (e *Environment) Close() error {
+	if e.stopFollowing != nil {
+		e.stopFollowing()
+	}
+	return e.GlobalLeader.Close()
+}

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/clock"
-	"github.com/galewood-learning/galemeet/internal/lease"
+	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/media/providergroup"
 	"github.com/galewood-learning/galemeet/internal/node"
 )
@@ -21,10 +21,9 @@ const fleetTotalsLifetime = 700 * time.Millisecond
 
 // Client is a forwarder's end of the exchange. Its methods are safe for concurrent use.
 type Client struct {
-	networks *providergroup.Networks
-	source   string
-	// controllers are the zone's. They are used in order, so that one of them has all forwarders.
-	controllers []*peer
+	networks    *providergroup.Networks
+	source      string
+	environment *node.Environment
 	activity    activity
 
 	mutex       sync.Mutex
@@ -39,7 +38,7 @@ func NewClient(environment *node.Environment) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{networks: networks, source: rand.Text(), controllers: listZoneControllers(environment), activity: newActivity()}, nil
+	return &Client{networks: networks, source: rand.Text(), environment: environment, activity: newActivity()}, nil
 }
 
 func loadNetworks(environment *node.Environment) (*providergroup.Networks, error) {
@@ -59,15 +58,27 @@ func loadNetworks(environment *node.Environment) (*providergroup.Networks, error
 	return networks, nil
 }
 
-func listZoneControllers(environment *node.Environment) []*peer {
-	var controllers []*peer
-	if zone := environment.Config.FindZone(environment.Zone); zone != nil {
-		for index := range zone.Controllers {
-			address := environment.Config.GetControllerAddress(lease.ControllerID{Zone: zone.Name, Index: index})
-			controllers = append(controllers, &peer{network: environment.Network, address: address.String()})
-		}
+func newPeers(environment *node.Environment, controllers []config.ZoneController) (peers []*peer) {
+	for _, controller := range controllers {
+		peers = append(peers, &peer{network: environment.Network, address: controller.Address})
 	}
-	return controllers
+	return peers
+}
+
+// runWithPeers calls run again whenever the result of listControllers changes, until ctx ends.
+func runWithPeers(ctx context.Context, environment *node.Environment, listControllers func() []config.ZoneController, run func(context.Context, []*peer)) {
+	_ = node.RunPerTopology(ctx, environment, listControllers, func(ctx context.Context, controllers []config.ZoneController) error {
+		if peers := newPeers(environment, controllers); len(peers) > 0 {
+			defer closePeers(peers)
+			run(ctx, peers)
+		}
+		<-ctx.Done()
+		return nil
+	})
+}
+
+func listZoneControllers(environment *node.Environment) []config.ZoneController {
+	return environment.GetTopology().ListControllersOfZone(environment.Zone)
 }
 
 // FindKey returns the provider group of a client address.
@@ -92,18 +103,19 @@ func (c *Client) ExchangeSummaries(loopIndex int, summaries []providergroup.Summ
 
 // Run exchanges the loops' summaries with a zone controller until ctx ends.
 func (c *Client) Run(ctx context.Context) {
-	if len(c.controllers) == 0 {
-		return
-	}
-	defer closePeers(c.controllers)
+	runWithPeers(ctx, c.environment, func() []config.ZoneController { return listZoneControllers(c.environment) }, c.exchangeWithControllers)
+}
+
+// exchangeWithControllers uses controllers in order, so that one of them has all forwarders.
+func (c *Client) exchangeWithControllers(ctx context.Context, controllers []*peer) {
 	controllerIndex := 0
 	c.activity.runWhileSignaled(ctx, func() {
 		c.mutex.Lock()
 		local := c.loops.SumTotals(clock.ReadBootTime())
 		c.mutex.Unlock()
-		summaries, err := c.controllers[controllerIndex].exchangeSummaries(ctx, c.source, local)
+		summaries, err := controllers[controllerIndex].exchangeSummaries(ctx, c.source, local)
 		if err != nil {
-			controllerIndex = (controllerIndex + 1) % len(c.controllers)
+			controllerIndex = (controllerIndex + 1) % len(controllers)
 			return
 		}
 		totals := providergroup.Totals{}

@@ -25,9 +25,11 @@ type GroupStatus struct {
 
 // Monitor reads the fleet's totals for an operator. It is safe for concurrent use.
 type Monitor struct {
-	networks *providergroup.Networks
+	networks    *providergroup.Networks
+	environment *node.Environment
 
-	mutex       sync.Mutex
+	mutex sync.Mutex
+	// controllers has every address that the monitor has used.
 	controllers []*peer
 }
 
@@ -39,14 +41,14 @@ func NewMonitor(environment *node.Environment) *Monitor {
 		environment.Logger.Warn("provider groups have no names", "error", err)
 		networks = &providergroup.Networks{}
 	}
-	return &Monitor{networks: networks, controllers: listZoneControllers(environment)}
+	return &Monitor{networks: networks, environment: environment}
 }
 
 // ListGroups asks the zone's controllers in turn, and returns the largest group first.
 func (m *Monitor) ListGroups(ctx context.Context) ([]GroupStatus, error) {
 	var failure error
-	for _, controller := range m.controllers {
-		totals, err := m.readTotals(ctx, controller)
+	for _, controller := range listZoneControllers(m.environment) {
+		totals, err := m.readTotals(ctx, controller.Address)
 		if err != nil {
 			failure = errors.Join(failure, err)
 			continue
@@ -63,9 +65,13 @@ func (m *Monitor) ListGroups(ctx context.Context) ([]GroupStatus, error) {
 	return nil, fmt.Errorf("no zone controller answered: %w", failure)
 }
 
-func (m *Monitor) readTotals(ctx context.Context, controller *peer) ([]providergroup.Summary, error) {
+func (m *Monitor) readTotals(ctx context.Context, address string) ([]providergroup.Summary, error) {
 	m.mutex.Lock()
-	client, err := controller.connect()
+	index := slices.IndexFunc(m.controllers, func(known *peer) bool { return known.address == address })
+	if index < 0 {
+		index, m.controllers = len(m.controllers), append(m.controllers, &peer{network: m.environment.Network, address: address})
+	}
+	client, err := m.controllers[index].connect()
 	m.mutex.Unlock()
 	if err != nil {
 		return nil, err

@@ -2,13 +2,14 @@ package providerexchange
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/clusternet"
-	"github.com/galewood-learning/galemeet/internal/lease"
+	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/media/providergroup"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
@@ -21,12 +22,12 @@ const sumLifetime = providergroup.ExchangeInterval / 4
 // every other zone controller, so each forwarder is counted once.
 type Server struct {
 	clusterpb.UnimplementedProviderGroupsServer
-	name  string
-	peers []*peer
-	// activities holds one activity per peer, so that an unreachable zone delays no other.
-	activities []activity
+	name        string
+	environment *node.Environment
 
-	mutex                   sync.Mutex
+	mutex sync.Mutex
+	// activities holds one activity per peer, so that an unreachable zone delays no other.
+	activities              []activity
 	forwarders, controllers providergroup.Table
 	// localTotals and fleetTotals are valid until sumExpiry, and are replaced rather than modified.
 	localTotals, fleetTotals providergroup.Totals
@@ -35,18 +36,7 @@ type Server struct {
 
 // NewServer returns the server of the zone controller environment.
 func NewServer(environment *node.Environment) *Server {
-	server := &Server{name: environment.Name}
-	for _, zone := range environment.Config.Zones {
-		for index, controller := range zone.Controllers {
-			if controller.Name == environment.Name {
-				continue
-			}
-			address := environment.Config.GetControllerAddress(lease.ControllerID{Zone: zone.Name, Index: index})
-			server.peers = append(server.peers, &peer{network: environment.Network, address: address.String()})
-			server.activities = append(server.activities, newActivity())
-		}
-	}
-	return server
+	return &Server{name: environment.Name, environment: environment}
 }
 
 // ExchangeSummaries implements clusterpb.ProviderGroupsServer.
@@ -105,11 +95,23 @@ func (s *Server) refreshSums(now time.Duration) {
 
 // Run passes the forwarders' sums to the other zone controllers until ctx ends.
 func (s *Server) Run(ctx context.Context) {
-	defer closePeers(s.peers)
+	listOthers := func() []config.ZoneController {
+		return slices.DeleteFunc(s.environment.GetTopology().ListZoneControllers(), func(controller config.ZoneController) bool { return controller.Name == s.name })
+	}
+	runWithPeers(ctx, s.environment, listOthers, s.sendSums)
+}
+
+func (s *Server) sendSums(ctx context.Context, peers []*peer) {
 	var group sync.WaitGroup
-	for index, p := range s.peers {
+	defer group.Wait()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.activities = nil
+	for _, p := range peers {
+		a := newActivity()
+		s.activities = append(s.activities, a)
 		group.Go(func() {
-			s.activities[index].runWhileSignaled(ctx, func() {
+			a.runWhileSignaled(ctx, func() {
 				s.mutex.Lock()
 				s.refreshSums(clock.ReadBootTime())
 				local := s.localTotals
@@ -119,5 +121,4 @@ func (s *Server) Run(ctx context.Context) {
 			})
 		})
 	}
-	group.Wait()
 }

@@ -90,9 +90,13 @@ func (p CommandProvisioner) StopZone(ctx context.Context, zoneName string) error
 }
 
 func (p CommandProvisioner) runCommand(ctx context.Context, zoneName string, selectCommand func(config.Provisioner) []string) error {
+	// The commands never come from the stored topology, because gateways can write to the store.
 	zone := p.Cluster.FindZone(zoneName)
+	if current, err := config.Load(p.Cluster.Path); err == nil {
+		zone = cmp.Or(current.FindZone(zoneName), zone)
+	}
 	if zone == nil || zone.Role != config.ZoneRoleOverflow {
-		return fmt.Errorf("zone %q is not an overflow zone", zoneName)
+		return fmt.Errorf("zone %q is not an overflow zone in this global controller's cluster file", zoneName)
 	}
 	arguments, timeout := selectCommand(zone.Provisioner), cmp.Or(zone.Provisioner.CommandTimeout, DefaultCommandTimeout)
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("command_timeout of %v elapsed", timeout))

@@ -17,12 +17,12 @@ import (
 )
 
 func newCommandProvisioner(t *testing.T, startScript string, timeout time.Duration) provision.CommandProvisioner {
-	return provision.CommandProvisioner{Cluster: &config.Cluster{Directory: t.TempDir(), Zones: []config.Zone{{
+	return provision.CommandProvisioner{Cluster: &config.Cluster{Directory: t.TempDir(), Topology: config.Topology{Zones: []config.Zone{{
 		Name: "spare", Role: config.ZoneRoleOverflow,
 		Provisioner: config.Provisioner{
 			StartCommand: []string{"sh", "-c", startScript}, StopCommand: []string{"rm", "started"}, CommandTimeout: timeout,
 		},
-	}}}}
+	}}}}}
 }
 
 func TestCommandsRunInClusterDirectoryWithZoneName(t *testing.T) {

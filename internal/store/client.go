@@ -6,7 +6,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,7 +49,7 @@ type ClientOptions struct {
 // Client sends requests to one member at a time, preferably the leader, and
 // changes the member after a failure. It is safe for concurrent use.
 type Client struct {
-	members      []*clientv3.Client
+	members      atomic.Pointer[memberSet]
 	shards       *Shards
 	currentIndex atomic.Int32
 	// leader is nil until a probe has found one. The client of an embedded member makes no probes.
@@ -56,8 +58,10 @@ type Client struct {
 	failureStartTime atomic.Pointer[time.Time]
 	requestTimeout   time.Duration
 	probeRequests    chan struct{}
-	cancel           context.CancelFunc
-	prober           sync.WaitGroup
+	// lifetime ends with Close, which waits for prober.
+	lifetime context.Context
+	cancel   context.CancelFunc
+	prober   sync.WaitGroup
 }
 
 // NewClient returns a client without waiting for a connection.
@@ -106,7 +110,12 @@ func newEtcdClientConfig(address string, options ClientOptions) clientv3.Config 
 func newClient(members []*clientv3.Client, options ClientOptions) *Client {
 	requestTimeout := cmp.Or(options.RequestTimeout, DefaultRequestTimeout)
 	ctx, cancel := context.WithCancel(context.Background())
-	client := &Client{members: members, requestTimeout: requestTimeout, probeRequests: make(chan struct{}, 1), cancel: cancel}
+	client := &Client{requestTimeout: requestTimeout, probeRequests: make(chan struct{}, 1), lifetime: ctx, cancel: cancel}
+	initial := &memberSet{clientsByIndex: map[int32]*clientv3.Client{}}
+	for _, member := range members {
+		initial.addMember(member)
+	}
+	client.members.Store(initial)
 	client.shards = NewShards(client, options)
 	if members[0].ActiveConnection() != nil {
 		client.prober.Go(func() { client.trackLeader(ctx) })
@@ -118,7 +127,7 @@ func newClient(members []*clientv3.Client, options ClientOptions) *Client {
 func (c *Client) Close() error {
 	c.cancel()
 	c.prober.Wait()
-	return errors.Join(closeMembers(c.members), c.shards.Close())
+	return errors.Join(closeMembers(slices.Collect(maps.Values(c.getMembers()))), c.shards.Close())
 }
 
 func closeMembers(members []*clientv3.Client) error {
@@ -135,13 +144,14 @@ func closeMembers(members []*clientv3.Client) error {
 // member is still the leader and answers probes. After an error, later attempts go to another member.
 // A write that returned an error may still be applied.
 func (c *Client) Attempt(ctx context.Context, request func(context.Context, *clientv3.Client) error) error {
-	index, leader := c.currentIndex.Load(), c.leader.Load()
+	index, member := c.getCurrentMember()
+	leader := c.leader.Load()
 	boundedContext, release := context.WithTimeout(clientv3.WithRequireLeader(ctx), max(c.requestTimeout, maxAttemptTimeout))
 	defer release()
 	attemptContext, cancel := context.WithCancelCause(boundedContext)
 	defer cancel(nil)
 	defer time.AfterFunc(c.requestTimeout/2, func() { c.superviseAttempt(attemptContext, cancel, index, leader) }).Stop()
-	err := request(attemptContext, c.members[index])
+	err := request(attemptContext, member)
 	if errors.Is(err, context.Canceled) {
 		err = cmp.Or(context.Cause(attemptContext), err)
 	}
@@ -177,6 +187,6 @@ func (c *Client) Retry(ctx context.Context, request func(context.Context, *clien
 }
 
 func (c *Client) abandonMember(index int32) {
-	c.currentIndex.CompareAndSwap(index, (index+1)%int32(len(c.members)))
+	c.currentIndex.CompareAndSwap(index, (index+1)%c.members.Load().indexCount)
 	c.requestProbe()
 }

@@ -51,3 +51,8 @@ func (c *Client) ReadReportedTime(ctx context.Context) (time.Time, error) {
 	slices.Sort(unixMs)
 	return time.UnixMilli(unixMs[max(0, len(unixMs)-2)]), nil
 }
+
+// NewClockDeletion returns the operation that deletes the report of a removed global controller.
+func NewClockDeletion(controllerName string) clientv3.Op {
+	return clientv3.OpDelete(clockPrefix + controllerName)
+}

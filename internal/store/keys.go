@@ -51,6 +51,8 @@ const (
 	MeetingTokenCutoffKey = RevocationPrefix + "meeting-issued-before"
 	// LeaderKey holds the global leader's name. Its version is the leader epoch.
 	LeaderKey = ControlPrefix + "leader"
+	// TopologyKey holds a clusterpb.TopologyRecord. One of an earlier generation counts as absent.
+	TopologyKey = MembershipPrefix + "topology"
 	// RestoreHoldKey has an empty value. A restore writes it, and the leader deletes it once all earlier leases have expired.
 	RestoreHoldKey = ControlPrefix + "restore-hold"
 	// defragmentationKey holds the name of the member that is defragmenting.

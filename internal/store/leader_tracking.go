@@ -50,7 +50,7 @@ func (c *Client) requestProbe() {
 // trackLeader directs requests to the leader until ctx ends.
 func (c *Client) trackLeader(ctx context.Context) {
 	for ctx.Err() == nil {
-		if !c.selectLeader(ctx) && len(c.members) > 1 {
+		if !c.selectLeader(ctx) && len(c.getMembers()) > 1 {
 			clock.Sleep(ctx, 2*retryInterval)
 			continue
 		}
@@ -100,20 +100,25 @@ func (c *Client) recordStall(leader leaderRecord, startTime time.Time) bool {
 func (c *Client) ReachesQuorum(ctx context.Context) bool {
 	var answerCount atomic.Int32
 	var pings sync.WaitGroup
-	for index := range c.members {
+	members := c.getMembers()
+	for index := range members {
 		pings.Go(func() {
-			if c.pingMember(ctx, int32(index)) {
+			if c.pingMember(ctx, index) {
 				answerCount.Add(1)
 			}
 		})
 	}
 	pings.Wait()
-	return int(answerCount.Load()) > len(c.members)/2
+	return int(answerCount.Load()) > len(members)/2
 }
 
 // pingMember reports whether the member with index runs. The member answers from memory.
 func (c *Client) pingMember(ctx context.Context, index int32) bool {
-	_, err := etcdserverpb.NewClusterClient(c.members[index].ActiveConnection()).MemberList(ctx, &etcdserverpb.MemberListRequest{})
+	member := c.getMembers()[index]
+	if member == nil {
+		return false
+	}
+	_, err := etcdserverpb.NewClusterClient(member.ActiveConnection()).MemberList(ctx, &etcdserverpb.MemberListRequest{})
 	return err == nil
 }
 
@@ -127,7 +132,8 @@ func (c *Client) probeMembers(ctx context.Context) probeResult {
 	var mutex sync.Mutex
 	result, answerCount := probeResult{leaderIndex: -1}, 0
 	var probes sync.WaitGroup
-	for index, member := range c.members {
+	members := c.getMembers()
+	for index, member := range members {
 		probes.Go(func() {
 			status, err := etcdserverpb.NewMaintenanceClient(member.ActiveConnection()).Status(ctx, &etcdserverpb.StatusRequest{})
 			if err != nil || status.IsLearner {
@@ -141,11 +147,11 @@ func (c *Client) probeMembers(ctx context.Context) probeResult {
 			switch {
 			case status.RaftTerm < result.term || status.Leader == 0:
 			case status.Leader == status.Header.MemberId:
-				result.leaderIndex = int32(index)
+				result.leaderIndex = index
 			default:
-				result.followerIndexes = append(result.followerIndexes, int32(index))
+				result.followerIndexes = append(result.followerIndexes, index)
 			}
-			if answerCount++; result.leaderIndex >= 0 && answerCount > len(c.members)/2 {
+			if answerCount++; result.leaderIndex >= 0 && answerCount > len(members)/2 {
 				cancel()
 			}
 		})

@@ -132,6 +132,8 @@ func newEtcdConfig(options MemberOptions) (*embed.Config, error) {
 	// Package checkpoint decides when to compact the database and to delete log segments.
 	config.MaxWalFiles = 0
 	config.CompactionBatchLimit, config.CompactionSleepInterval = compactionBatchKeyCount, compactionPause
+	// etcd would refuse a learner while one of three members is down. The global leader probes the members instead.
+	config.StrictReconfigCheck = false
 	config.EnableGRPCGateway = false
 	config.SocketOpts.ReuseAddress = true
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(options.Logger))

@@ -136,8 +136,8 @@ type prefixWatch struct {
 
 func (w *prefixWatch) run(ctx context.Context) error {
 	for {
-		index := w.client.currentIndex.Load()
-		if err := w.watchMember(ctx, w.client.members[index]); err != nil {
+		index, member := w.client.getCurrentMember()
+		if err := w.watchMember(ctx, member); err != nil {
 			return err
 		}
 		w.client.abandonMember(index)

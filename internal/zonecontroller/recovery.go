@@ -10,8 +10,10 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/clusternet"
+	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/lease/leasewire"
+	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
@@ -30,31 +32,41 @@ func (c *zoneController) GetFences(ctx context.Context, _ *clusterpb.GetFencesRe
 	state := c.leases.GetPeerState()
 	return &clusterpb.GetFencesResponse{
 		View: leasewire.EncodeView(state.View), HasNodeFences: state.HasNodeFences, HasZoneFences: state.HasZoneFences,
+		Topology: c.topology.EncodeRecord(), Zone: c.environment.Zone, ControllerIndex: int32(c.findOwnIndex(c.topology)),
 	}, nil
 }
 
 // recoverFromPeers polls the other controllers until this one has recovered its
 // fences, from them or from the global leader, or until ctx is canceled.
 func (c *zoneController) recoverFromPeers(ctx context.Context) error {
-	c.mutex.Lock()
-	peers := c.leases.ListRecoveryPeers()
-	c.mutex.Unlock()
-	var group errgroup.Group
-	for _, peer := range peers {
-		group.Go(func() error { return c.pollPeer(ctx, peer) })
-	}
-	return group.Wait()
+	return node.RunPerTopology(ctx, c.environment, c.listRecoveryAddresses, func(ctx context.Context, addresses []string) error {
+		var group errgroup.Group
+		for _, address := range addresses {
+			group.Go(func() error { return c.pollPeer(ctx, address) })
+		}
+		return group.Wait()
+	})
 }
 
-func (c *zoneController) pollPeer(ctx context.Context, peer lease.ControllerID) error {
-	address := c.environment.Config.GetControllerAddress(peer).String()
+func (c *zoneController) listRecoveryAddresses() (addresses []string) {
+	for _, zone := range c.environment.GetTopology().Zones {
+		for _, controller := range zone.Controllers {
+			if controller != c.self && (zone.Role == config.ZoneRoleHome || zone.Name == c.environment.Zone) {
+				addresses = append(addresses, controller.Address)
+			}
+		}
+	}
+	return addresses
+}
+
+func (c *zoneController) pollPeer(ctx context.Context, address string) error {
 	connection, err := c.environment.Network.Dial(address, pki.RoleZoneController)
 	if err != nil {
 		return fmt.Errorf("dial zone controller %s: %w", address, err)
 	}
 	defer connection.Close()
 	client := clusterpb.NewZoneControllerClient(connection)
-	for !c.requestFences(ctx, peer, client) {
+	for !c.requestFences(ctx, client) {
 		if !clock.Sleep(ctx, peerRetryInterval) {
 			return nil
 		}
@@ -64,15 +76,18 @@ func (c *zoneController) pollPeer(ctx context.Context, peer lease.ControllerID) 
 
 // requestFences merges the state of peer, if it answers, and reports whether
 // this controller has recovered.
-func (c *zoneController) requestFences(ctx context.Context, peer lease.ControllerID, client clusterpb.ZoneControllerClient) bool {
+func (c *zoneController) requestFences(ctx context.Context, client clusterpb.ZoneControllerClient) bool {
 	ctx, cancel := context.WithTimeout(ctx, peerRequestTimeout)
 	defer cancel()
 	response, err := client.GetFences(ctx, &clusterpb.GetFencesRequest{})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err == nil {
+	topology, decodeErr := config.DecodeTopology(response.GetTopology())
+	if err == nil && decodeErr == nil && c.applyTopology(response.GetTopology(), c.leases.ApplyPeerConfig) == nil {
+		peer := lease.ControllerID{Zone: response.GetZone(), Index: int(response.GetControllerIndex())}
 		c.leases.ApplyPeerState(clock.ReadBootTime(), peer, lease.PeerState{
-			View: leasewire.DecodeView(response.GetView()), HasNodeFences: response.GetHasNodeFences(), HasZoneFences: response.GetHasZoneFences(),
+			ConfigVersion: topology.VoterVersion,
+			View:          leasewire.DecodeView(response.GetView()), HasNodeFences: response.GetHasNodeFences(), HasZoneFences: response.GetHasZoneFences(),
 		})
 	}
 	return c.leases.IsRecovered()

@@ -14,16 +14,19 @@ import (
 	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
-func TestControllersRefuseALeaderWithOtherLeaseSettings(t *testing.T) {
+func TestControllersRefuseALeaderThatTakesThemForOthers(t *testing.T) {
 	z := startTestZone(t)
 	original, changed := z.cluster, *z.cluster
-	changed.Lease.OutageDuration /= 2
+	changed.Topology = *changed.Clone()
+	for index := range changed.Zones[0].Controllers {
+		changed.Zones[0].Controllers[index].Name += "-replacement"
+	}
 	z.stopLeader()
 	z.update(func() { z.cluster, z.loads = &changed, nil })
 	z.startLeader()
 	time.Sleep(3 * membership.LoadReportInterval)
 	z.stopLeader()
-	require.Empty(t, z.loads, "that leader would declare permits of the previous one expired too early")
+	require.Empty(t, z.loads, "that leader would count their confirmations for other voters")
 
 	z.cluster = original
 	z.startLeader()

@@ -42,8 +42,8 @@ func (c *zoneController) Supervise(stream clusterpb.ZoneController_SuperviseServ
 	if err != nil {
 		return err
 	}
-	if own, other := c.environment.Config.GetLeaseConfig().FormatSharedSettings(), firstQuery.LeaseSettings; other != "" && other != own {
-		return status.Errorf(codes.FailedPrecondition, "the cluster files differ: the leader has %s, and the zone controller has %s", other, own)
+	if name := firstQuery.GetControllerName(); name != c.self.Name {
+		return status.Errorf(codes.FailedPrecondition, "controller_name is %q; expected %q", name, c.self.Name)
 	}
 	leader := &supervisor{wakeup: make(chan struct{}, 1)}
 	c.mutex.Lock()
@@ -72,6 +72,10 @@ func (c *zoneController) Supervise(stream clusterpb.ZoneController_SuperviseServ
 func (c *zoneController) receiveQueries(stream clusterpb.ZoneController_SuperviseServer, leader *supervisor, request *clusterpb.SuperviseRequest) (err error) {
 	for ; err == nil; request, err = stream.Recv() {
 		c.mutex.Lock()
+		if err := c.applyTopology(request.GetTopology(), c.leases.ApplyConfig); err != nil {
+			c.mutex.Unlock()
+			return err
+		}
 		if request.GetView() != nil {
 			c.leases.ApplyView(clock.ReadBootTime(), leasewire.DecodeView(request.GetView()), request.GetRecoveredBootId())
 		}

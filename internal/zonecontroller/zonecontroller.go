@@ -28,31 +28,34 @@ import (
 // tickInterval bounds the delay of a grant and of a suspicion.
 const tickInterval = 10 * time.Millisecond
 
-// Options configures Run. The cluster file holds all settings of this role.
+// Options configures Run. The topology holds all settings of this role.
 type Options struct{}
 
 type zoneController struct {
 	clusterpb.UnimplementedZoneControllerServer
 	environment *node.Environment
+	self        config.ZoneController
 	receiver    *leasewire.Receiver
 	sender      *leasewire.Sender
 	metrics     *metrics
 
 	// mutex guards the fields below. The clock is read while it is held, so that
 	// the state machine never sees time decrease.
-	mutex       sync.Mutex
-	leases      *lease.Controller
+	mutex  sync.Mutex
+	leases *lease.Controller
+	// topology is the one under which leases votes. It can be older than the environment's.
+	topology    *config.StoredTopology
 	loads       *loadQueue
 	supervisors map[*supervisor]bool
 }
 
 // Run serves as the zone controller that environment names, until ctx is canceled.
 func Run(ctx context.Context, environment *node.Environment, _ Options) error {
-	id, err := findControllerID(environment)
-	if err != nil {
-		return err
+	self, zone := environment.Config.FindZoneController(environment.Name)
+	if zone == nil {
+		return fmt.Errorf("the cluster file has no zone controller with the name %q", environment.Name)
 	}
-	address := environment.Config.GetControllerAddress(id)
+	id, address := lease.ControllerID{Zone: zone.Name, Index: slices.Index(zone.Controllers, *self)}, config.ParseAddress(self.Address)
 	// Binding comes before the boot time is read: it proves that the previous boot has ended.
 	socket, err := environment.Network.ListenPolled(address.Port())
 	if err != nil {
@@ -65,6 +68,8 @@ func Run(ctx context.Context, environment *node.Environment, _ Options) error {
 	}
 	controller := &zoneController{
 		environment: environment,
+		self:        *self,
+		topology:    &config.StoredTopology{Topology: environment.Config.Topology},
 		receiver:    leasewire.NewReceiver(environment, socket),
 		sender:      leasewire.NewSender(environment, socket),
 		metrics:     newMetrics(environment.Metrics),
@@ -74,6 +79,7 @@ func Run(ctx context.Context, environment *node.Environment, _ Options) error {
 	}
 	server := environment.Network.NewServer(pki.RoleGlobalController, pki.RoleZoneController, pki.RoleForwarder, pki.RoleOperator, pki.RoleGateway)
 	clusterpb.RegisterZoneControllerServer(server, controller)
+	environment.RegisterTopologySource(server)
 	providers := providerexchange.NewServer(environment)
 	clusterpb.RegisterProviderGroupsServer(server, providers)
 
@@ -89,15 +95,6 @@ func Run(ctx context.Context, environment *node.Environment, _ Options) error {
 	return nil
 }
 
-func findControllerID(environment *node.Environment) (lease.ControllerID, error) {
-	_, zone := environment.Config.FindZoneController(environment.Name)
-	if zone == nil {
-		return lease.ControllerID{}, fmt.Errorf("the cluster file has no zone controller with the name %q", environment.Name)
-	}
-	index := slices.IndexFunc(zone.Controllers, func(entry config.ZoneController) bool { return entry.Name == environment.Name })
-	return lease.ControllerID{Zone: zone.Name, Index: index}, nil
-}
-
 // generateBootID returns a random nonzero number.
 func generateBootID() uint64 {
 	var random [8]byte
@@ -108,22 +105,21 @@ func generateBootID() uint64 {
 // runClock answers datagrams, renews the zone lease, and publishes suspicions, loads and the
 // node's status, until ctx is canceled.
 func (c *zoneController) runClock(ctx context.Context) {
-	var zoneVoters []netip.AddrPort
-	for _, id := range c.environment.Config.GetLeaseConfig().ListZoneVoters() {
-		zoneVoters = append(zoneVoters, c.environment.Config.GetControllerAddress(id))
-	}
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	var previous lease.Report
-	wasReady := false
+	var previousStatus node.Status
 	for {
 		c.answerDatagrams()
 		c.mutex.Lock()
 		now := clock.ReadBootTime()
 		request, isDue := c.leases.AdvanceClock(now)
 		report := c.leases.BuildReport(now)
-		// Operators restart the next controller once this one is ready, so its grants must outlast lost renewals by then.
-		isReady := report.CanGrant && (wasReady || c.leases.CanGrantFullLease(now))
+		reason := c.findUnreadyReason(now, report)
+		var zoneVoters []netip.AddrPort
+		if isDue {
+			zoneVoters = c.listZoneVoterAddresses()
+		}
 		c.notifySupervisors(report.HasOtherVotes(previous), c.loads.takeDue(now, c.environment.Network.Emulation.GetLoadReportDelay()))
 		c.metrics.observeReport(report, c.leases.GetSuspicionTimeout())
 		c.mutex.Unlock()
@@ -134,10 +130,11 @@ func (c *zoneController) runClock(ctx context.Context) {
 		if report.CanGrant != previous.CanGrant {
 			c.environment.Logger.Info("voting state changed", "can_grant", report.CanGrant, "is_recovered", report.IsRecovered)
 		}
-		if isReady != wasReady {
-			c.environment.SetStatus(node.Status{Ready: isReady})
+		if status := (node.Status{Ready: reason == "", Reason: reason}); status != previousStatus {
+			c.environment.SetStatus(status)
+			previousStatus = status
 		}
-		previous, wasReady = report, isReady
+		previous = report
 		select {
 		case <-ctx.Done():
 			return

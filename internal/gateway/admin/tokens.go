@@ -23,9 +23,9 @@ const (
 
 // TokenIssuer issues meeting tokens, and audits those of teachers.
 type TokenIssuer struct {
-	Client  *Client
-	Cluster *config.Cluster
-	Keyring *auth.Keyring
+	Client     *Client
+	GetCluster func() *config.Cluster
+	Keyring    *auth.Keyring
 	// PublicURL starts every link. If it is empty, a token has no link.
 	PublicURL string
 }
@@ -133,7 +133,7 @@ func (i TokenIssuer) validateOptions(options TokenOptions) error {
 		return fmt.Errorf("lifetime_s is %d; expected at least 1", *seconds)
 	case seconds != nil && *seconds > maxSeconds:
 		return fmt.Errorf("lifetime_s is %d; the limit is %d", *seconds, maxSeconds)
-	case options.Zone != "" && i.Cluster.FindZone(options.Zone) == nil:
+	case options.Zone != "" && i.GetCluster().FindZone(options.Zone) == nil:
 		return fmt.Errorf("zone %.40q is not in the cluster file", options.Zone)
 	}
 	return nil

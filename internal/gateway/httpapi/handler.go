@@ -54,8 +54,8 @@ var statusCodes = map[signaling.ErrorCode]int{
 
 // Services is what the API uses of its gateway.
 type Services struct {
-	Cluster *config.Cluster
-	Keyring *auth.Keyring
+	GetCluster func() *config.Cluster
+	Keyring    *auth.Keyring
 	// CheckRevocation is admin.Revocations.CheckToken.
 	CheckRevocation func(*auth.Caller) error
 	// PublicURL starts every meeting link.

@@ -63,7 +63,7 @@ func startTestServerOn(t testing.TB, cluster *config.Cluster) testServer {
 	adminClient := admin.NewClient(environment, client)
 	t.Cleanup(adminClient.Close)
 	return testServer{NewHandler(Services{
-		Cluster: config.NewCluster(), Keyring: keyring, CheckRevocation: revocations.CheckToken, PublicURL: "https://meet.example",
+		GetCluster: config.NewCluster, Keyring: keyring, CheckRevocation: revocations.CheckToken, PublicURL: "https://meet.example",
 		Admin: adminClient, Logger: slog.New(slog.NewTextHandler(log, nil)),
 	}), keyring, log, client, stopIngester}
 }

@@ -3,7 +3,7 @@ package httpapi
 import "github.com/galewood-learning/galemeet/internal/gateway/admin"
 
 func (h *handler) newTokenIssuer() admin.TokenIssuer {
-	return admin.TokenIssuer{Client: h.Admin, Cluster: h.Cluster, Keyring: h.Keyring, PublicURL: h.PublicURL}
+	return admin.TokenIssuer{Client: h.Admin, GetCluster: h.GetCluster, Keyring: h.Keyring, PublicURL: h.PublicURL}
 }
 
 func (h *handler) issueToken(request *apiRequest) (any, error) {

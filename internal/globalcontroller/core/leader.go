@@ -60,6 +60,8 @@ type Leader struct {
 	random   *rand.Rand
 	fleet    *placement.Fleet
 	overflow *provision.Machine
+	// leavingZones are drained, because the topology's target omits them.
+	leavingZones []string
 
 	nodes map[uint64]*node
 	// nodesByIdentity holds the unexpired incarnations of each node in ascending order.

@@ -26,6 +26,8 @@ type node struct {
 	isTerminating bool
 	// isSuperseded is set while a later incarnation of the same name is registered.
 	isSuperseded bool
+	// hasOutlivedRegistration is set if the process asked to be drained while it was superseded.
+	hasOutlivedRegistration bool
 	// isExpired is set from ExpireNodes on, while the meetings leave the node.
 	isExpired bool
 	// isAwaitingLease is set from a registration in this term until the node reports its first lease.
@@ -34,6 +36,7 @@ type node struct {
 	suspicion *suspicion
 	// isUnavailable and isDraining are derived by updateNodeState.
 	isUnavailable, isDraining bool
+	unavailableReason         string
 
 	// ownedMeetings and ownedMemberCount include a gateway's uncommitted assignments.
 	ownedMeetings    map[string]*meeting
@@ -51,16 +54,13 @@ func (n *node) isGateway() bool { return n.registration.Role == clusterpb.NodeRo
 func (n *node) isActive() bool { return !n.isUnavailable && !n.isDraining }
 
 // ValidateRegistration returns an error if registration can never be accepted.
-func ValidateRegistration(cluster *config.Cluster, registration *clusterpb.Node) error {
+func ValidateRegistration(registration *clusterpb.Node) error {
 	role := registration.GetRole()
 	if role != clusterpb.NodeRole_NODE_ROLE_FORWARDER && role != clusterpb.NodeRole_NODE_ROLE_GATEWAY {
 		return fmt.Errorf("node role is %v; expected a forwarder or gateway", role)
 	}
 	if err := config.ValidateName(registration.Name); err != nil {
 		return err
-	}
-	if cluster.FindZone(registration.Zone) == nil {
-		return fmt.Errorf("zone %q is not in the global controller's cluster file", registration.Zone)
 	}
 	if role == clusterpb.NodeRole_NODE_ROLE_FORWARDER && registration.CapacityKbps == 0 {
 		return fmt.Errorf("capacity_kbps of forwarder %q is 0", registration.Name)
@@ -126,7 +126,7 @@ func (l *Leader) ListDraining() map[uint64]bool {
 	return incarnations
 }
 
-// findZoneOrPlaceholder returns an excluded zone for a stored name that the cluster file no longer has.
+// findZoneOrPlaceholder returns an excluded zone for a stored name that the topology no longer has.
 func (l *Leader) findZoneOrPlaceholder(name string) *placement.Zone {
 	zone := l.fleet.FindZone(name)
 	if zone == nil {
@@ -139,12 +139,14 @@ func (l *Leader) findZoneOrPlaceholder(name string) *placement.Zone {
 func (l *Leader) updateNodeState(target *node) {
 	wasDraining := target.isDraining
 	registration := target.registration
-	target.isUnavailable = target.isExpired || target.isSuperseded || target.isAwaitingLease || l.unavailable[registration.Incarnation] || l.quarantinedNames[registration.Name]
+	target.unavailableReason = l.findUnavailableReason(target)
+	target.isUnavailable = target.unavailableReason != ""
 	target.isDraining = target.isTerminating || target.isExcludedAsUnreachable() || l.drains[DrainTarget{NodeName: registration.Name}] ||
 		l.findZoneOrPlaceholder(registration.Zone).IsExcluded()
 	if target.forwarder != nil {
 		// A superseded incarnation that still renews its lease runs on another machine with the same name.
-		hasEnded := target.isExpired || target.isSuperseded && l.unavailable[registration.Incarnation]
+		hasEnded := target.isExpired || target.isSuperseded && l.unavailable[registration.Incarnation] &&
+			(!target.hasOutlivedRegistration || l.hasAvailableForwarder(registration.Zone))
 		target.forwarder.SetState(placement.ForwarderState{
 			IsUnavailable: target.isUnavailable, IsDraining: target.isDraining, IsStandby: l.isStandby(target),
 			MayHandOver: target.isDraining && !hasEnded && !l.silent[registration.Incarnation],
@@ -152,6 +154,16 @@ func (l *Leader) updateNodeState(target *node) {
 	} else if wasDraining != target.isDraining {
 		l.effects.AreGatewaysChanged = true
 	}
+}
+
+// hasAvailableForwarder is false for a zone whose controllers are down. Its nodes are then unavailable without being suspected.
+func (l *Leader) hasAvailableForwarder(zone string) bool {
+	for incarnation, candidate := range l.nodes {
+		if !candidate.isGateway() && candidate.registration.Zone == zone && !l.unavailable[incarnation] {
+			return true
+		}
+	}
+	return false
 }
 
 // isStandby reports whether target is drained although it is healthy and keeps running.
@@ -217,7 +229,7 @@ func (l *Leader) RelieveForwarder(now time.Duration, load *clusterpb.ForwarderLo
 // DrainIncarnation moves all meetings off a terminating process.
 func (l *Leader) DrainIncarnation(now time.Duration, incarnation uint64) {
 	if target := l.nodes[incarnation]; target != nil && !target.isTerminating {
-		target.isTerminating = true
+		target.isTerminating, target.hasOutlivedRegistration = true, target.isSuperseded
 		l.updateNodeState(target)
 		l.startDrains(now)
 	}

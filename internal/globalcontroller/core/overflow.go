@@ -40,7 +40,7 @@ func (l *Leader) observeZone(now time.Duration, name string) provision.Observati
 	})
 	return provision.Observation{
 		UsableKbps: l.fleet.GetUsableKbps(zone), HasForwarders: zone.HasAvailableForwarder(),
-		HasMeetings: zone.HasMeetings() || ownsMeetings || l.RequireLoaded("") != nil, IsDisabled: l.drains[DrainTarget{Zone: name}],
+		HasMeetings: zone.HasMeetings() || ownsMeetings || l.RequireLoaded("") != nil, IsDisabled: l.isZoneDrained(name),
 		HasPinnedDemand: zone.HasPinnedDemand(now),
 	}
 }
@@ -51,7 +51,7 @@ func (l *Leader) getZoneState(zone *config.Zone) provision.State {
 	if zone.Role == config.ZoneRoleOverflow {
 		state = l.overflow.GetState(zone.Name)
 	}
-	if state == provision.StateRunning && l.drains[DrainTarget{Zone: zone.Name}] {
+	if state == provision.StateRunning && l.isZoneDrained(zone.Name) {
 		return provision.StateDraining
 	}
 	return state

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 func TestNodeTakesMeetingsAgainAfterTheDuplicatesOfItsNameExpire(t *testing.T) {
@@ -35,17 +33,15 @@ func TestSupersededForwarderIsDrainedUnlessItIsSuspected(t *testing.T) {
 }
 
 func TestSupersededForwarderIsDrainedInZoneWithoutControllers(t *testing.T) {
-	knownbug.ExpectFailure(t, "superseded-forwarder-cannot-drain", "the meeting does not move", func(t *testing.T) {
-		leader := newTestLeader(t, 0)
-		original := leader.register(forwarderRole, "forwarder", "north")
-		gateway := leader.register(gatewayRole, "gateway", "north")
-		require.Equal(t, []uint64{original}, listIncarnations(leader.createMeeting("class", 2)))
-		duplicate := leader.register(forwarderRole, "forwarder", "north")
-		leader.register(forwarderRole, "south-forwarder", "south")
-		// Every node of a zone without controllers is unavailable.
-		leader.SetUnavailable(map[uint64]bool{original: true, duplicate: true, gateway: true})
-		leader.DrainIncarnation(leader.now, original)
-		leader.commitAll()
-		require.True(t, leader.assignments["class"].Forwarders[0].Leaving, "the meeting does not move")
-	})
+	leader := newTestLeader(t, 0)
+	original := leader.register(forwarderRole, "forwarder", "north")
+	gateway := leader.register(gatewayRole, "gateway", "north")
+	require.Equal(t, []uint64{original}, listIncarnations(leader.createMeeting("class", 2)))
+	duplicate := leader.register(forwarderRole, "forwarder", "north")
+	leader.register(forwarderRole, "south-forwarder", "south")
+	// Every node of a zone without controllers is unavailable.
+	leader.SetUnavailable(map[uint64]bool{original: true, duplicate: true, gateway: true})
+	leader.DrainIncarnation(leader.now, original)
+	leader.commitAll()
+	require.True(t, leader.assignments["class"].Forwarders[0].Leaving, "the meeting does not move")
 }

@@ -95,7 +95,7 @@ func (n *node) getStatus() *clusterpb.NodeStatus {
 		Node: n.registration, State: NodeStateActive, MeetingCount: uint32(len(n.ownedMeetings)), MemberCount: uint32(n.ownedMemberCount),
 	}
 	if n.isUnavailable {
-		status.State = NodeStateUnavailable
+		status.State, status.UnavailableReason = NodeStateUnavailable, n.unavailableReason
 	} else if n.isDraining {
 		status.State = NodeStateDraining
 	}
@@ -115,4 +115,23 @@ func (n *node) getStatus() *clusterpb.NodeStatus {
 		status.PresentKbps, status.ReservedKbps = uint64(forwarder.GetLoad().Present), uint64(forwarder.GetLoad().Reserved)
 	}
 	return status
+}
+
+// findUnavailableReason returns "" if target is available.
+func (l *Leader) findUnavailableReason(target *node) string {
+	switch incarnation := target.registration.Incarnation; {
+	case target.isExpired:
+		return "it is fenced, and its lease has expired"
+	case target.isSuperseded:
+		return "a later process has registered with its name"
+	case target.isAwaitingLease:
+		return "it has not received its first lease"
+	case l.quarantinedNames[target.registration.Name]:
+		return "other nodes recently could not reach it"
+	case l.unavailable[incarnation] && l.silent[incarnation]:
+		return "its zone's controllers do not answer the global leader"
+	case l.unavailable[incarnation]:
+		return "its lease is not being renewed, or it has failed paths to other nodes"
+	}
+	return ""
 }

@@ -22,7 +22,7 @@ func DecodeView(view *clusterpb.FenceView) lease.View {
 // EncodeReport returns the wire form of report.
 func EncodeReport(report lease.Report) *clusterpb.VoterReport {
 	encoded := &clusterpb.VoterReport{
-		BootId: report.BootID, ViewVersion: report.ViewVersion, Recovered: report.IsRecovered,
+		BootId: report.BootID, ConfigVersion: report.ConfigVersion, ViewVersion: report.ViewVersion, Recovered: report.IsRecovered,
 		CanGrant: report.CanGrant, BootGrantRemainingNs: int64(report.BootGrantRemaining), SilentIncarnations: report.SilentIncarnations,
 	}
 	for _, grant := range report.FencedGrants {
@@ -49,7 +49,7 @@ func EncodeReport(report lease.Report) *clusterpb.VoterReport {
 // DecodeReport is the inverse of EncodeReport.
 func DecodeReport(encoded *clusterpb.VoterReport) lease.Report {
 	report := lease.Report{
-		BootID: encoded.GetBootId(), ViewVersion: encoded.GetViewVersion(), IsRecovered: encoded.GetRecovered(),
+		BootID: encoded.GetBootId(), ConfigVersion: encoded.GetConfigVersion(), ViewVersion: encoded.GetViewVersion(), IsRecovered: encoded.GetRecovered(),
 		CanGrant: encoded.GetCanGrant(), BootGrantRemaining: time.Duration(encoded.GetBootGrantRemainingNs()),
 		SilentIncarnations: encoded.GetSilentIncarnations(),
 	}

@@ -66,7 +66,7 @@ func (r *run) driveLocalCluster(ctx context.Context) (err error) {
 	}
 	r.browsers.SetStartTime(r.start)
 	err = r.recordStoreLog(ctx, storeClient, func() error {
-		return r.runWorkers(ctx, r.injectFaults, r.startDeferredForwarders, r.sampleNodes,
+		return r.runWorkers(ctx, r.injectFaults, r.changeCluster, r.startDeferredForwarders, r.sampleNodes,
 			func(ctx context.Context) { r.probeOverflowZones(ctx, overflowRequests) })
 	})
 	r.reportError(errors.Join(r.cluster.GetUnexpectedExits(), r.browsers.GetUnexpectedExits(), r.veth.CheckDelivery()))
@@ -100,6 +100,7 @@ func (r *run) startCluster(ctx context.Context, overflowRequests chan<- overflow
 		}),
 		ShardCount: planned.ShardCount, DeferredShardCount: r.plan.Scenario.CountAddedShards(),
 		ControlCPUs: r.cores.control, GetForwarderCPUs: r.cores.getForwarderCPUs,
+		SpareControllerCount: addedGlobalControllerCount * len(r.plan.Scenario.ClusterChanges),
 		Configure: func(cluster *config.Cluster) {
 			cluster.Forwarder.EgressLimitMbps, cluster.Placement.Rebalancing = planned.ForwarderEgressLimitMbps, planned.Rebalancing
 			cluster.Placement.Policy = cmp.Or(r.PlacementPolicy, cluster.Placement.Policy)
@@ -115,7 +116,7 @@ func (r *run) startCluster(ctx context.Context, overflowRequests chan<- overflow
 	forwarderCount := 0
 	for _, zone := range planned.Zones {
 		options.Zones = append(options.Zones, localcluster.Zone{
-			Name: zone.Name, Overflow: zone.Role == scenario.RoleOverflow, GatewayCount: cmp.Or(zone.GatewayCount, defaultGatewayCount),
+			Name: zone.Name, Spare: r.plan.Scenario.IsZoneAdded(zone.Name), Overflow: zone.Role == scenario.RoleOverflow, GatewayCount: cmp.Or(zone.GatewayCount, defaultGatewayCount),
 			ForwarderCount: zone.ForwarderCount, DeferredForwarderCount: zone.ForwarderCount - zone.InitialForwarderCount,
 		})
 		forwarderCount += zone.ForwarderCount

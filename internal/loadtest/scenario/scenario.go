@@ -33,6 +33,7 @@ type Scenario struct {
 	LinkChanges    []LinkChange    `key:"link_changes"`
 	Events         []Event         `key:"events"`
 	Faults         []Fault         `key:"faults"`
+	ClusterChanges []ClusterChange `key:"cluster_changes"`
 	PassCriteria   []NamedValue    `key:"pass_criteria,named"`
 
 	// Source holds the input from which Parse builds this scenario again.

@@ -91,6 +91,7 @@ func (v *validator) validate() {
 		v.validateEvent(indexPath("events", index), &s.Events[index])
 	}
 	v.validateShards()
+	v.validateClusterChanges()
 	for index := range s.Faults {
 		v.validateFault(indexPath("faults", index), index)
 	}

@@ -34,6 +34,9 @@ type injection struct {
 
 func (c *cluster) scheduleFaults() {
 	c.writer.WriteRun(&history.Node{At: c.GetTime(), Name: leaderName, Role: history.RoleGlobalController, Zone: c.zones[0].Name})
+	if len(c.options.Scenario.ClusterChanges) > 0 {
+		c.faults.notes = append(c.faults.notes, "cluster_changes are not simulated, and all zones run throughout")
+	}
 	for index, fault := range c.options.Scenario.Faults {
 		c.Schedule(fault.At-c.GetTime(), func() {
 			if !(&injection{c, fault, index}).injectFault() {

@@ -5,9 +5,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"google.golang.org/protobuf/proto"
@@ -80,14 +82,15 @@ func (p *participant) runStep(ctx context.Context) error {
 	if found.marker.GetMarkerId() != p.vote.GetMarkerId() {
 		return p.computeVote(ctx, found.marker)
 	}
+	voterIDs := p.listVoterIDs()
 	isPending := found.marker.GetRevision() > found.result.GetRevision()
-	if voteKey := votePrefix + p.server.Cfg.Name; isPending && p.voteErr == nil && !proto.Equal(found.votes[voteKey], p.vote) {
+	if voteKey := votePrefix + p.server.Cfg.Name; isPending && p.voteErr == nil && slices.Contains(voterIDs, p.server.MemberID()) && !proto.Equal(found.votes[voteKey], p.vote) {
 		return p.putRecord(ctx, voteKey, p.vote)
 	}
 	if !p.member.IsLeader() {
 		return nil
 	}
-	switch majorityVote := found.findMajorityVote(len(p.server.Cluster().Members())); {
+	switch majorityVote := found.findMajorityVote(len(voterIDs)); {
 	case majorityVote.GetRevision() > found.result.GetRevision():
 		return p.commitResult(ctx, majorityVote)
 	case time.Since(p.markerTime) < p.Interval:
@@ -100,6 +103,16 @@ func (p *participant) runStep(ctx context.Context) error {
 			"revision", found.marker.GetRevision())
 	}
 	return p.proposeMarker(ctx, found.marker)
+}
+
+// listVoterIDs omits learners, which may never have started.
+func (p *participant) listVoterIDs() (ids []types.ID) {
+	for _, member := range p.server.Cluster().Members() {
+		if !member.IsLearner {
+			ids = append(ids, member.ID)
+		}
+	}
+	return ids
 }
 
 // acceptResult returns ErrCorrupt if result contradicts this member's vote. The other members then have a quorum without it.
@@ -149,6 +162,7 @@ func (p *participant) proposeMarker(ctx context.Context, previous *clusterpb.Sto
 }
 
 func (p *participant) commitResult(ctx context.Context, result *clusterpb.StoreCheckpoint) error {
+	result.Membership = p.member.GetMembership()
 	if err := p.putRecord(ctx, resultKey, result); err != nil || result.CompactRevision <= max(0, p.server.KV().FirstRev()) {
 		return err
 	}

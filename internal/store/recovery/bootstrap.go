@@ -28,12 +28,16 @@ func (m *Manager) AllowBootstrap(ctx context.Context, _ *clusterpb.AllowBootstra
 }
 
 func (m *Manager) allowsBootstrap() bool {
-	return m.options.Mode == store.StartModeBootstrap || clock.ReadBootTime() < time.Duration(m.bootstrapDeadline.Load())
+	isRequested := m.options.Mode == store.StartModeBootstrap || clock.ReadBootTime() < time.Duration(m.bootstrapDeadline.Load())
+	return isRequested && m.environment.Config.CheckResolved() == nil
 }
 
 // Bootstrap lets the running global controllers create an empty store, and waits until it has a leader.
 // It changes nothing and returns false if one of them has a store, with an error if that store is unusable.
 func Bootstrap(ctx context.Context, environment *node.Environment) (isCreated bool, err error) {
+	if err := environment.Config.CheckResolved(); err != nil {
+		return false, err
+	}
 	peers, closePeers, err := dialPeers(environment, "")
 	if err != nil {
 		return false, err

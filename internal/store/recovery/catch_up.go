@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// statusTimeout allows a peer to read its whole write-ahead log.
+	// statusTimeout allows a running peer to read the end of its log. A stopped one keeps its result for the next request.
 	statusTimeout = 5 * time.Second
 	// transferIdleTimeout abandons a source that has stopped sending.
 	transferIdleTimeout = 15 * time.Second
@@ -38,6 +38,7 @@ func (m *Manager) prepareDirectory(ctx context.Context, peers []peer) (store.Sta
 	m.corruptSourceName = ""
 	var own memberStatus
 	var others []memberStatus
+	var group clusterIdentity
 	decide := func(request *clusterpb.GetLogStatusRequest) (decision, error) {
 		// A member with a stalled disk keeps its status. To omit it is as safe as to lose its response.
 		candidates := slices.DeleteFunc(slices.Clone(peers), func(other peer) bool { return slices.Contains(m.failedSourceNames, other.name) })
@@ -53,14 +54,18 @@ func (m *Manager) prepareDirectory(ctx context.Context, peers []peer) (store.Sta
 		if m.directory.isRestoreRejected() && !slices.ContainsFunc(others, hasSameOrLaterRestore) {
 			return decision{}, errRestoreSuperseded
 		}
-		return decideStart(own, others, len(m.options.Peers), m.allowsBootstrap())
+		var err error
+		if group, others, err = m.selectVoters(own, others, peers); err != nil {
+			return decision{}, err
+		}
+		return decideStart(own, others, len(group.getConfState().Voters), m.allowsBootstrap())
 	}
 	choice, err := decide(&clusterpb.GetLogStatusRequest{})
 	if err != nil && len(m.failedSourceNames) > 0 {
 		m.failedSourceNames = nil
 		choice, err = decide(&clusterpb.GetLogStatusRequest{})
 	}
-	if (choice.action == actionCopyHighestLog || choice.action == actionMigrate) && len(others) < len(peers) {
+	if (choice.action == actionCopyHighestLog || choice.action == actionMigrate) && len(others)+1 < len(group.getConfState().Voters) {
 		m.absentMemberDeadline = cmp.Or(m.absentMemberDeadline, time.Now().Add(absentMemberTimeout))
 		if time.Now().Before(m.absentMemberDeadline) && !slices.ContainsFunc(others, func(status memberStatus) bool { return status.isRunning }) {
 			return 0, fmt.Errorf("one global controller does not answer, and the others wait %v for it", absentMemberTimeout)
@@ -68,7 +73,7 @@ func (m *Manager) prepareDirectory(ctx context.Context, peers []peer) (store.Sta
 		// A member that does not answer may be a paused leader that still counts
 		// this member's lost acknowledgements. The running members must leave its
 		// term before their positions are final.
-		choice, err = decide(&clusterpb.GetLogStatusRequest{MinTerm: choice.term, MemberId: m.identity.memberID})
+		choice, err = decide(&clusterpb.GetLogStatusRequest{MinTerm: choice.term, MemberId: group.memberID})
 	}
 	switch {
 	case errors.Is(err, errRestoreSuperseded):
@@ -135,6 +140,7 @@ func collectStatuses(ctx context.Context, peers []peer, request *clusterpb.GetLo
 				name: peers[index].name, isRunning: response.GetRunning(), hasLeader: response.GetHasLeader(),
 				last: position{term: response.GetLastTerm(), index: response.GetLastIndex()}, currentTerm: response.GetCurrentTerm(),
 				isUnusable: response.GetUnusable(), restoreID: response.GetRestoreId(), unmigratedRevision: response.GetUnmigratedRevision(),
+				membership: response.GetMembership(),
 			}
 			if age := time.Duration(response.GetLogAgeNs()); response.LogAgeNs != nil {
 				status.writeTime = timeInterval{earliest: requestTime.Add(-age), latest: time.Now().Add(-age)}
@@ -165,7 +171,8 @@ func (m *Manager) copyState(ctx context.Context, own memberStatus, choice decisi
 		}
 		return receiveExport(ctx, findPeer(peers, choice.source.name).client, choice.action == actionCopyAfterBarrier, send)
 	})
-	if err = cmp.Or(err, m.identity.checkClusterID(state.clusterID)); err != nil {
+	identity, identityErr := m.findIdentity(state)
+	if err = cmp.Or(err, identityErr); err != nil {
 		return err
 	}
 	last := state.getLastPosition()
@@ -178,7 +185,7 @@ func (m *Manager) copyState(ctx context.Context, own memberStatus, choice decisi
 		return fmt.Errorf("its copy ends at %+v, before its position %+v or commit index %d", last, choice.source.last, state.commitIndex)
 	}
 	state.currentTerm = max(state.currentTerm, last.term, choice.term)
-	if err := m.directory.completeStaging(m.identity, state); err != nil {
+	if err := m.directory.completeStaging(identity, state); err != nil {
 		return err
 	}
 	if last.isRestored() {

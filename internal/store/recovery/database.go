@@ -90,7 +90,8 @@ func decodeBase(value []byte) (*clusterpb.StoreBase, error) {
 
 // databaseSummary is the result of the verification of a stopped member's database.
 type databaseSummary struct {
-	restoreID uint64
+	membership *clusterpb.StoreMembership
+	restoreID  uint64
 	// unmigratedRevision is as in memberStatus.
 	unmigratedRevision int64
 }

@@ -8,8 +8,11 @@ import (
 	"path/filepath"
 
 	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/store"
@@ -122,7 +125,14 @@ func writeRaftMetadata(path string, identity clusterIdentity, base position, ent
 		metadataEntry{schema.Meta, schema.MetaTermKeyName, binary.BigEndian.AppendUint64(nil, base.term)},
 		metadataEntry{schema.Meta, schema.MetaConsistentIndexKeyName, binary.BigEndian.AppendUint64(nil, base.index)},
 	)
-	for _, member := range identity.members {
+	for _, id := range identity.membership.RemovedIds {
+		entries = append(entries, metadataEntry{schema.MembersRemoved, schema.BackendMemberKey(types.ID(id)), []byte("removed")})
+	}
+	for _, record := range identity.membership.Members {
+		member := membership.Member{
+			ID: types.ID(record.Id), Attributes: membership.Attributes{Name: record.Name},
+			RaftAttributes: membership.RaftAttributes{PeerURLs: []string{record.PeerUrl}, IsLearner: record.Learner},
+		}
 		value, err := json.Marshal(member)
 		if err != nil {
 			return err
@@ -136,7 +146,9 @@ func writeRaftMetadata(path string, identity clusterIdentity, base position, ent
 
 // writeBase completes the database at path, which has the content of state.checkpoint.
 func writeBase(path string, identity clusterIdentity, state raftState) error {
-	value, err := store.EncodeRecord(state.encodeBase())
+	base := proto.CloneOf(state.encodeBase())
+	base.Checkpoint.Membership = identity.membership
+	value, err := store.EncodeRecord(base)
 	if err != nil {
 		return err
 	}

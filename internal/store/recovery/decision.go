@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 )
 
 const (
@@ -49,6 +51,8 @@ type memberStatus struct {
 	writeTime timeInterval
 	// unmigratedRevision is the revision after last if the store needs a migration, and otherwise zero.
 	unmigratedRevision int64
+	// membership is that after last, or nil if the log has none.
+	membership *clusterpb.StoreMembership
 }
 
 // newUnusableStatus returns a status that counts as a lost disk, but prevents a bootstrap.

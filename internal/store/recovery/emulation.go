@@ -80,7 +80,7 @@ func followConditions(ctx context.Context, environment *node.Environment, member
 	wasBlocked := map[string]bool{}
 	for {
 		rule := clusternet.Rule{Peers: netip.PrefixFrom(environment.Address, 0)}
-		for _, peer := range environment.Config.GlobalControllers {
+		for _, peer := range environment.ListGlobalControllers() {
 			path := environment.Network.Emulation.GetPath(netip.MustParseAddrPort(peer.StorePeerAddress).Addr())
 			rule.OutboundDelay = max(rule.OutboundDelay, path.OutboundDelay)
 			// Blocking is repeated, because etcd may add the peer after the first call.

@@ -1,17 +1,16 @@
 package recovery
 
 import (
-	"context"
+	"errors"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
-	"github.com/galewood-learning/galemeet/internal/clock"
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 func TestStoppedMemberParsesUnchangedLogOnce(t *testing.T) {
@@ -39,18 +38,28 @@ func TestStoppedMemberParsesUnchangedLogOnce(t *testing.T) {
 	require.True(t, manager.readStoppedStatus(false).isUnusable)
 }
 
-// slowStatusClient answers as a running member without a leader whose log takes over statusTimeout to parse.
-type slowStatusClient struct{ clusterpb.StoreRecoveryClient }
+func TestStatusOfRunningMemberOmitsAppliedLogSegments(t *testing.T) {
+	s := startTestStore(t, 3, (*testStore).disableCheckpoints)
+	directory := dataDirectory(s.getDirectory(0))
+	var segmentNames []string
+	for len(segmentNames) < 2 {
+		s.applyOperations(clientv3.OpDelete(strings.Repeat("x", 4<<20)))
+		segmentNames, _ = directory.listSegmentNames(memberDirectory)
+	}
+	s.writeKeys(2)
+	s.requireKeysOn(0)
+	s.killMembers(1, 2)
+	// A status that depends on this segment fails, however long reading it would take.
+	file, err := os.OpenFile(directory.getPath(memberDirectory, "wal", segmentNames[0]), os.O_WRONLY, fileMode)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("invalid record content"), 8)
+	require.NoError(t, errors.Join(err, file.Close()))
 
-func (slowStatusClient) GetLogStatus(ctx context.Context, _ *clusterpb.GetLogStatusRequest, _ ...grpc.CallOption) (*clusterpb.GetLogStatusResponse, error) {
-	clock.Sleep(ctx, statusTimeout+time.Second)
-	return &clusterpb.GetLogStatusResponse{Running: true}, ctx.Err()
-}
-
-func TestStatusOfRunningMemberWithLargeLogIsCollected(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "large-log-blocks-start", "no status was collected", func(t *testing.T) {
-		peers := []peer{{name: "survivor", client: slowStatusClient{}}}
-		require.NotEmpty(t, collectStatuses(t.Context(), peers, &clusterpb.GetLogStatusRequest{}), "no status was collected")
-	})
+	peers, closePeers, err := dialPeers(s.operator, "")
+	require.NoError(t, err)
+	defer closePeers()
+	for hasPosition := false; !hasPosition; require.NoError(t, waitForPoll(s.ctx)) {
+		statuses := collectStatuses(s.ctx, peers[:1], &clusterpb.GetLogStatusRequest{})
+		hasPosition = len(statuses) == 1 && statuses[0].last.index > uint64(s.acknowledgedCount) && len(statuses[0].membership.GetMembers()) == 3
+	}
 }

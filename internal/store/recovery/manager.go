@@ -12,7 +12,7 @@
 //     four of five, and adopts the highest log, which may be its own.
 //
 // Each member decides alone, keeps its Raft ID, verifies the copy and installs it with a
-// rename. The set of voters never changes, so a crash at any point is harmless.
+// rename. A start never changes the set of voters, so a crash at any point is harmless.
 // A copy is a checkpoint and the log after it (see package checkpoint). A corrupt database counts as a lost disk.
 //
 // Replaying that log must depend on the keys alone. The store's clients therefore use no etcd leases
@@ -134,13 +134,19 @@ func (m *Manager) Register(server *grpc.Server) { clusterpb.RegisterStoreRecover
 // StartMember waits until it is safe to vote, starts the member, and returns once
 // it serves. Close stops it.
 func (m *Manager) StartMember(ctx context.Context) (*store.Member, error) {
-	peers, closePeers, err := dialPeers(m.environment, m.options.Name)
-	if err != nil {
-		return nil, err
-	}
-	defer closePeers()
-	logTime := time.Now().Add(logInterval)
+	var peers []peer
+	var recorded []config.GlobalController
+	closePeers, logTime := func() {}, time.Now().Add(logInterval)
+	defer func() { closePeers() }()
 	for {
+		if current := m.directory.readRecordedPeers(); peers == nil || !slices.Equal(current, recorded) {
+			newPeers, closeNewPeers, err := dialPeers(m.environment, m.options.Name, current...)
+			if err != nil {
+				return nil, err
+			}
+			closePeers()
+			peers, closePeers, recorded = newPeers, closeNewPeers, current
+		}
 		mode, err := m.prepareDirectory(ctx, peers)
 		if err == nil {
 			err = m.directory.makeRoomForCopy()
@@ -158,6 +164,7 @@ func (m *Manager) StartMember(ctx context.Context) (*store.Member, error) {
 			}
 			return member, nil
 		}
+		m.environment.SetStatus(node.Status{Reason: "the store member cannot start yet: " + err.Error()})
 		if time.Now().After(logTime) {
 			logTime = time.Now().Add(logInterval)
 			m.environment.Logger.Warn("store member cannot start yet", "reason", err)
@@ -227,8 +234,10 @@ func (m *Manager) Close() {
 
 // peer is the manager of another member.
 type peer struct {
-	name   string
-	client clusterpb.StoreRecoveryClient
+	// name is unique among a member's peers and the member itself.
+	name        string
+	peerAddress string
+	client      clusterpb.StoreRecoveryClient
 }
 
 // findPeer returns the one of peers that has name.
@@ -236,16 +245,18 @@ func findPeer(peers []peer, name string) peer {
 	return peers[slices.IndexFunc(peers, func(candidate peer) bool { return candidate.name == name })]
 }
 
-// dialPeers returns a client for every global controller except excludedName.
-func dialPeers(environment *node.Environment, excludedName string) (peers []peer, closePeers func(), err error) {
+// dialPeers returns a client for every global controller of the cluster file except excludedName, and for each of further.
+func dialPeers(environment *node.Environment, excludedName string, further ...config.GlobalController) (peers []peer, closePeers func(), err error) {
 	var connections []*grpc.ClientConn
 	closePeers = func() {
 		for _, connection := range connections {
 			_ = connection.Close() // It fails only if it is already closed.
 		}
 	}
-	for _, controller := range environment.Config.GlobalControllers {
-		if controller.Name == excludedName {
+	for index, controller := range config.MergeGlobalControllers(environment.Config.GlobalControllers, further) {
+		if index >= len(environment.Config.GlobalControllers) {
+			controller.Name += " at " + controller.Address // A moved controller keeps its name.
+		} else if controller.Name == excludedName {
 			continue
 		}
 		connection, err := environment.Network.Dial(controller.Address, pki.RoleGlobalController)
@@ -254,7 +265,7 @@ func dialPeers(environment *node.Environment, excludedName string) (peers []peer
 			return nil, nil, fmt.Errorf("dial global controller %q: %w", controller.Name, err)
 		}
 		connections = append(connections, connection)
-		peers = append(peers, peer{name: controller.Name, client: clusterpb.NewStoreRecoveryClient(connection)})
+		peers = append(peers, peer{name: controller.Name, peerAddress: controller.StorePeerAddress, client: clusterpb.NewStoreRecoveryClient(connection)})
 	}
 	return peers, closePeers, nil
 }

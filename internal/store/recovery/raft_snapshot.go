@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -56,6 +57,8 @@ func (m *Manager) writeSnapshot(ctx context.Context, member *store.Member, index
 	if state.base = state.getLastPosition(); state.base.index != index {
 		return fmt.Errorf("the log ends at index %d, and the snapshot has index %d", state.base.index, index)
 	}
+	// Raft takes the voters from the snapshot's message, so the database must not have later ones.
+	identity := clusterIdentity{membership: cmp.Or(state.getLastMembership(), m.identity.membership)}
 	// The receiver's log will lack the last marker, so this checkpoint must outlast that marker's compaction.
 	var compactRevision int64
 	err = replayEntries(ctx, path, state.entries, func(keys mvcc.KV) (err error) {
@@ -68,7 +71,7 @@ func (m *Manager) writeSnapshot(ctx context.Context, member *store.Member, index
 	if state.checkpoint, err = computeCheckpoint(ctx, path, compactRevision); err != nil {
 		return err
 	}
-	return writeBase(path, m.identity, state)
+	return writeBase(path, identity, state)
 }
 
 // temporaryFile is deleted by Close.

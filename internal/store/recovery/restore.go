@@ -71,7 +71,7 @@ func Restore(ctx context.Context, environment *node.Environment, options Restore
 		return 0, err
 	}
 	identity, err := computeIdentity(memberOptions)
-	if err != nil {
+	if err = errors.Join(err, environment.Config.CheckResolved()); err != nil {
 		return 0, err
 	}
 	if err := requireStoppedControllers(ctx, environment); err != nil {

@@ -62,7 +62,7 @@ func (m *Manager) GetLogStatus(ctx context.Context, request *clusterpb.GetLogSta
 	case server == nil:
 		status = m.readStoppedStatus(true)
 	case server.Leader() != 0:
-		status = memberStatus{isRunning: true, hasLeader: true, restoreID: readRestoreID(server)}
+		status = memberStatus{isRunning: true, hasLeader: true, restoreID: readRestoreID(server), membership: m.member.GetMembership()}
 	default:
 		status, err = m.readRunningStatus(ctx, server, request)
 	}
@@ -70,6 +70,7 @@ func (m *Manager) GetLogStatus(ctx context.Context, request *clusterpb.GetLogSta
 		Running: status.isRunning, HasLeader: status.hasLeader,
 		LastTerm: status.last.term, LastIndex: status.last.index, CurrentTerm: status.currentTerm,
 		Unusable: status.isUnusable, RestoreId: status.restoreID, UnmigratedRevision: status.unmigratedRevision,
+		Membership: status.membership,
 	}
 	if !status.writeTime.latest.IsZero() {
 		response.LogAgeNs = new(int64(time.Since(status.writeTime.latest)))
@@ -114,7 +115,9 @@ func (m *Manager) verifyDatabase(path string, log raftState) (summary databaseSu
 		if needsMigration(view) {
 			summary, err = m.prepareMigration(path, view, log)
 		} else if err = log.verifyCheckpoint(view); err == nil {
-			summary.restoreID, err = log.restoreID, m.identity.checkClusterID(log.clusterID)
+			if summary.restoreID, summary.membership = log.restoreID, log.getLastMembership(); m.findOwnMember(summary.membership) == nil {
+				err = errNotMember
+			}
 		}
 		return err
 	})
@@ -124,7 +127,7 @@ func (m *Manager) verifyDatabase(path string, log raftState) (summary databaseSu
 func (m *Manager) buildStatus(state raftState, summary databaseSummary) (memberStatus, error) {
 	writeTime, err := m.directory.readLogWriteTime()
 	return memberStatus{
-		name: m.options.Name, last: state.getLastPosition(), currentTerm: state.currentTerm,
+		name: m.options.Name, last: state.getLastPosition(), currentTerm: state.currentTerm, membership: summary.membership,
 		restoreID: summary.restoreID, unmigratedRevision: summary.unmigratedRevision, writeTime: timeInterval{earliest: writeTime, latest: writeTime},
 	}, err
 }
@@ -143,19 +146,21 @@ func readRestoreID(server *etcdserver.EtcdServer) uint64 {
 
 func (m *Manager) readRunningStatus(ctx context.Context, server *etcdserver.EtcdServer, request *clusterpb.GetLogStatusRequest) (memberStatus, error) {
 	for {
-		state, err := m.directory.readLogAfter(m.releasedIndex.Load())
+		// The segments of applied entries can take longer to read than the caller waits.
+		appliedIndex, membership := server.AppliedIndex(), m.member.GetMembership()
+		state, err := m.directory.readLogAfter(appliedIndex)
 		if err != nil {
 			return memberStatus{}, err
 		}
 		if state.currentTerm >= request.GetMinTerm() {
-			status, err := m.buildStatus(state, databaseSummary{restoreID: readRestoreID(server)})
+			status, err := m.buildStatus(state, databaseSummary{restoreID: readRestoreID(server), membership: applyMemberChanges(membership, state.entries[state.countEntriesUpTo(appliedIndex):])})
 			status.isRunning = true
 			return status, err
 		}
 		// Raft adopts the term of any message, and otherwise ignores this one.
 		err = server.Process(ctx, &raftpb.Message{
 			Type: raftpb.MsgHeartbeatResp.Enum(), Term: new(request.GetMinTerm()),
-			From: new(request.GetMemberId()), To: new(m.identity.memberID),
+			From: new(request.GetMemberId()), To: new(uint64(server.MemberID())),
 		})
 		if err = errors.Join(err, waitForPoll(ctx)); err != nil {
 			return memberStatus{}, err

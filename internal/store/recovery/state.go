@@ -1,19 +1,13 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sort"
 
-	"go.etcd.io/etcd/client/pkg/v3/types"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.uber.org/zap"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
-	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/checkpoint"
 )
 
@@ -72,6 +66,7 @@ func (s *raftState) advanceToCheckpoint(view checkpoint.View) error {
 		for index := 0; index < len(s.entries) && getPosition(s.entries[index]).hasNeverHadLeader(); index++ {
 			s.base = getPosition(s.entries[index])
 		}
+		s.checkpoint.Membership = s.getMembershipAt(s.base.index)
 	default:
 		return fmt.Errorf("%w: the log has no checkpoint up to its revision %d", checkpoint.ErrCorrupt, view.LastRevision)
 	}
@@ -92,41 +87,4 @@ func (s *raftState) verifyCheckpoint(view checkpoint.View) error {
 
 func (s *raftState) encodeBase() *clusterpb.StoreBase {
 	return &clusterpb.StoreBase{Checkpoint: s.checkpoint, Term: s.base.term, Index: s.base.index, RestoreId: s.restoreID}
-}
-
-// clusterIdentity holds the Raft IDs that etcd derives from the peer addresses.
-type clusterIdentity struct {
-	clusterID uint64
-	memberID  uint64
-	members   []*membership.Member
-}
-
-func computeIdentity(options store.MemberOptions) (clusterIdentity, error) {
-	peerURLs := types.URLsMap{}
-	for _, peer := range options.Peers {
-		peerURLs[peer.Name] = types.URLs{options.GetURL(peer.Address)}
-	}
-	cluster, err := membership.NewClusterFromURLsMap(zap.NewNop(), cmp.Or(options.ClusterToken, store.DefaultClusterToken), peerURLs)
-	if err != nil {
-		return clusterIdentity{}, fmt.Errorf("derive the store's member IDs: %w", err)
-	}
-	return clusterIdentity{
-		clusterID: uint64(cluster.ID()), memberID: uint64(cluster.MemberByName(options.Name).ID), members: cluster.Members(),
-	}, nil
-}
-
-func (c clusterIdentity) getConfState() *raftpb.ConfState {
-	var voters []uint64
-	for _, member := range c.members {
-		voters = append(voters, uint64(member.ID))
-	}
-	slices.Sort(voters)
-	return &raftpb.ConfState{Voters: voters}
-}
-
-func (c clusterIdentity) checkClusterID(clusterID uint64) error {
-	if clusterID != c.clusterID {
-		return fmt.Errorf("it has cluster ID %x, and the cluster file gives %x; changing global_controllers needs galemeet backup and restore", clusterID, c.clusterID)
-	}
-	return nil
 }

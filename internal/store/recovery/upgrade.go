@@ -38,8 +38,11 @@ func (m *Manager) prepareMigration(path string, view checkpoint.View, log raftSt
 	options := m.options
 	options.ClusterToken = migration.ClusterToken
 	identity, err := computeIdentity(options)
-	if err = cmp.Or(err, identity.checkClusterID(log.clusterID)); err != nil {
+	if err != nil {
 		return summary, err
+	}
+	if log.clusterID != identity.clusterID {
+		return summary, fmt.Errorf("it has cluster ID %x, and the cluster file gives %x; change global_controllers only after the upgrade", log.clusterID, identity.clusterID)
 	}
 	if err := replayUnmigratedCopy(context.Background(), path, view, log, m.directory.getPath(replayedFileName)); err != nil {
 		return summary, errors.Join(err, os.RemoveAll(m.directory.getPath(replayedFileName)))

@@ -1,0 +1,86 @@
+package config
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// resolveTimeout bounds the delay of a node's start by a DNS server that does not answer.
+const resolveTimeout = 5 * time.Second
+
+// namedAddressPattern requires a letter at the start of the last label, so that a mistyped IP address is no DNS name.
+var namedAddressPattern = regexp.MustCompile(`^(?:[\w-]+\.)*[A-Za-z][\w-]*\.?:(\d+)$`)
+
+// normalizeAddress returns the canonical form of a host:port, or "" unless it has a specific host and port.
+func normalizeAddress(address string) string {
+	if parsed, err := netip.ParseAddrPort(address); err == nil && parsed.Port() != 0 && !parsed.Addr().IsUnspecified() {
+		return parsed.String()
+	}
+	if match := namedAddressPattern.FindStringSubmatch(address); match != nil {
+		if port, err := strconv.ParseUint(match[1], 10, 16); err == nil && port != 0 {
+			return strings.ToLower(address)
+		}
+	}
+	return ""
+}
+
+// ParseAddress returns the ip:port of a controller. The result is invalid if its DNS name did not resolve.
+func ParseAddress(address string) netip.AddrPort {
+	parsed, _ := netip.ParseAddrPort(address)
+	return parsed
+}
+
+func (t *Topology) listAddresses() (addresses []*string) {
+	for index := range t.GlobalControllers {
+		controller := &t.GlobalControllers[index]
+		addresses = append(addresses, &controller.Address, &controller.StoreClientAddress, &controller.StorePeerAddress)
+	}
+	for _, zone := range t.Zones {
+		for index := range zone.Controllers {
+			addresses = append(addresses, &zone.Controllers[index].Address)
+		}
+	}
+	return addresses
+}
+
+// resolveHosts replaces each DNS name by its lowest IP address. The store holds only IP addresses: a changed DNS record
+// would otherwise let two processes cast one controller's vote. A name that does not resolve remains, so that the
+// deleted record of one controller prevents no other node's start.
+func (t *Topology) resolveHosts(lookUp func(ctx context.Context, network, host string) ([]netip.Addr, error)) {
+	ctx, cancel := context.WithTimeout(context.Background(), resolveTimeout)
+	defer cancel()
+	var lookups sync.WaitGroup
+	for _, address := range t.listAddresses() {
+		if ParseAddress(*address).IsValid() {
+			continue
+		}
+		lookups.Go(func() {
+			host, port, _ := net.SplitHostPort(*address) // Validate has accepted it.
+			if results, _ := lookUp(ctx, "ip", host); len(results) > 0 {
+				for index := range results {
+					results[index] = results[index].Unmap()
+				}
+				*address = net.JoinHostPort(slices.MinFunc(results, netip.Addr.Compare).String(), port)
+			}
+		})
+	}
+	lookups.Wait()
+}
+
+// CheckResolved returns an error for the first address whose DNS name did not resolve.
+func (t *Topology) CheckResolved() error {
+	for _, address := range t.listAddresses() {
+		if !ParseAddress(*address).IsValid() {
+			return fmt.Errorf("the DNS name in the controller address %q does not resolve", *address)
+		}
+	}
+	return nil
+}
