@@ -25,7 +25,8 @@ func (g *stopGuard) isStopping() bool {
 	case <-server.StoppingNotify():
 		return true
 	default:
-		return false
+		// A removed member runs for another second, in which its status handler panics.
+		return !server.IsMemberExist(server.MemberID())
 	}
 }
 
