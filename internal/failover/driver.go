@@ -146,7 +146,10 @@ func (d *Driver) Run(ctx context.Context) error {
 		case <-d.registryChanged:
 			d.machine.NotifyRegistryChange()
 		case result := <-d.storeResults:
-			if err := d.handleStoreResult(ctx, result); err != nil {
+			if result.err != nil {
+				d.environment.Logger.Warn("failover store request failed", "is_fence", result.fence != nil, "error", result.err)
+				d.machine.FailStoreRequest(clock.ReadBootTime())
+			} else if err := d.handleSnapshot(ctx, result.snapshot); err != nil {
 				return err
 			}
 		case received := <-d.responses:
@@ -259,13 +262,8 @@ func (d *Driver) logFence(fence *Fence) {
 	}
 }
 
-func (d *Driver) handleStoreResult(ctx context.Context, result storeResult) error {
-	if result.err != nil {
-		d.environment.Logger.Warn("failover store request failed", "is_fence", result.fence != nil, "error", result.err)
-		d.machine.FailStoreRequest(clock.ReadBootTime())
-		return nil
-	}
-	if record := result.snapshot.Topology; record.GetVersion() > d.topology.GetVersion() {
+func (d *Driver) handleSnapshot(ctx context.Context, snapshot Snapshot) error {
+	if record := snapshot.Topology; record.GetVersion() > d.topology.GetVersion() {
 		topology, err := config.DecodeTopology(record)
 		if err == nil {
 			err = d.linkControllers(ctx, topology)
@@ -275,7 +273,7 @@ func (d *Driver) handleStoreResult(ctx context.Context, result storeResult) erro
 		}
 		d.machine.SetConfig(clock.ReadBootTime(), topology.GetLeaseConfig())
 	}
-	d.machine.CompleteStoreRequest(clock.ReadBootTime(), result.snapshot)
+	d.machine.CompleteStoreRequest(clock.ReadBootTime(), snapshot)
 	maps.DeleteFunc(d.loadSequences, func(incarnation uint64, _ int64) bool { return d.machine.isFenced(incarnation) })
 	return nil
 }
