@@ -17,7 +17,19 @@ It also fails [two of three runs](school-hour-bottlenecks.md#1b3e0ba-against-1ba
 
 **Cause.** Three of the population's cases were traced. In two, on aggregating Wi-Fi, the layers had fitted and then rose again; in one of them the reported estimate doubled for 90 ms. In the third, the viewer took 2.9 s to yield to a download. Base layers are also kept up to 106% of an uncertain estimate, by design.
 
-**Fix.** None.
+**Causes on the school hour's links.** A reduced school hour in which every link steps gives 200 downshifts per seed. In all traced violations the layers had fitted, and then rose again.
+
+1. The precise samples of the queue left the estimator's window after 0.8 s, and short bursts then overestimated the link by 10%.
+2. One outlier started a new window. The rule "two consecutive lower bounds" passed, because both windows contained it.
+3. After a change of speaker or page, a suspended tile finished its picture while its replacement had started.
+
+| Change, cumulative | Violations | Downshifts | Remark |
+|---|---|---|---|
+| None | 14 | 23,711 | |
+| The estimate stays below its lowest upper bound. A suspension pauses at once. A layer waits for the downshift that releases its bandwidth. Audio is always reserved | 6 | 39,246 | All 6 had cause 2. The full audio reserve cost speakers at 400 kbps a reference tile: 6 late downshifts |
+| A CUSUM test of independent samples lifts the bound | 2 | 59,453 | Varying links broke check 9 in 25 cases, against a limit of 8 |
+| The bound limits only upshifts | 4 | 49,426 | |
+| It also limits the tolerance above 96% (chosen) | 1 | 49,426 | Late upshifts 1.5%, before 1.4% |
 
 **Limit of the check.** It reads the layer from the packets that pass the link, so it cannot see a layer of which the link drops every packet.
 

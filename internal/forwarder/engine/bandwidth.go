@@ -101,16 +101,20 @@ func (s *session) allocateLayers() {
 	s.nextAllocationTime = now + congestion.UpdateInterval
 
 	var storage [signaling.MaxVideoSlotCount]allocation.Tile
+	var sentLayers [signaling.MaxVideoSlotCount]int8
 	tiles := storage[:len(s.viewing.tileSlots)]
 	for index, slot := range s.viewing.tileSlots {
+		sentLayers[index] = int8(slot.cursor.GetLayer())
 		// A layer counts as held until its downshift takes effect, so a brief fall of the estimate costs no keyframe.
 		tiles[index] = allocation.Tile{Rates: slot.source.rates, Layer: int8(max(slot.cursor.GetTargetLayer(), slot.cursor.GetLayer()))}
 	}
 	s.limitTiles(tiles)
 	s.loop.advanceProviderGroups()
 	limits := controller.GetLimits(now)
-	limits.EnhancementRaiseKbps -= s.sumUnrequestedKbps()
 	audioKbps := s.estimateAudioKbps()
+	if audioKbps == 0 {
+		limits = limits.CapTotal(controller.GetLimitBeforeSpeech(audioSlotKbps))
+	}
 	if s.viewing.hasScreen {
 		s.fitScreens(tiles, limits.RaiseKbps-audioKbps)
 	}
@@ -127,6 +131,7 @@ func (s *session) allocateLayers() {
 		s.allocateLayers()
 		return
 	}
+	allocation.DeferUpshifts(tiles, sentLayers[:], max(controller.GetSafeKbps(), result.AllocatedKbps)-audioKbps)
 	backlogBytes := s.sumBacklogBytes()
 	drainDelay := controller.ProjectDelay(now, backlogBytes, audioKbps)
 
@@ -134,7 +139,9 @@ func (s *session) allocateLayers() {
 	s.mainSlot, s.isCatchingUp = nil, false
 	for index, slot := range s.viewing.tileSlots {
 		slot.cursor.SetTargetLayer(int(tiles[index].Layer))
-		if layer := tiles[index].Layer; layer > 0 {
+		if layer := tiles[index].Layer; layer == allocation.Suspended {
+			slot.cursor.Pause()
+		} else if layer > 0 {
 			slot.cursor.SetLinkKbps(max(controller.EstimateKbps()-result.AllocatedKbps, 0) + int(tiles[index].Rates.CumulativeKbps[layer]))
 		}
 		// A downshift to the tile's limit comes from the viewer or from load shedding, and never pauses.
@@ -185,18 +192,6 @@ func reserveSilentSources(tiles []allocation.Tile, audioKbps int, limits *alloca
 		tiles[index].Rates.TopLayer = max(tiles[index].Rates.TopLayer, 0)
 	}
 	limits.EnhancementRaiseKbps -= max(audioSlotKbps-audioKbps, 0)
-}
-
-// sumUnrequestedKbps returns the rate of the layers that the viewer no longer requests, such as those of
-// the previous speaker. They use the link until their source's next keyframe.
-func (s *session) sumUnrequestedKbps() (totalKbps int) {
-	for _, slot := range s.viewing.tileSlots {
-		rates := &slot.source.rates
-		if layer := min(int8(slot.cursor.GetLayer()), rates.TopLayer); layer > slot.maxLayer {
-			totalKbps += int(rates.CumulativeKbps[layer] - rates.CumulativeKbps[slot.maxLayer])
-		}
-	}
-	return totalKbps
 }
 
 // estimateAudioKbps counts one speaker in full and smooths the others. A slot keeps its source for a

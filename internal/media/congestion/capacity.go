@@ -49,6 +49,7 @@ type capacityEstimator struct {
 	// provenRate is the lower of the last two values of lowerBound. The bound is tested after every
 	// sample, so a single one is too often wrong.
 	provenRate rate
+	bound capacityBound
 	// recent sums the samples since the last probe decision.
 	recent transfer
 	// pending sums samples until they have minSampleBytes.
@@ -59,7 +60,7 @@ type capacityEstimator struct {
 }
 
 func (e *capacityEstimator) reset(initial rate) {
-	*e = capacityEstimator{estimate: initial, lowerBound: initial, latest: initial, provenRate: initial}
+	*e = capacityEstimator{estimate: initial, lowerBound: initial, latest: initial, provenRate: initial, bound: capacityBound{rate: rateFromKbps(MaxKbps)}}
 }
 
 // addSample updates the estimate, and reports whether it used the sample. noiseSeconds is the standard
@@ -96,9 +97,10 @@ func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseS
 	if !isOverloadLikely && !isSignificant {
 		confirmed = max(confirmed, e.estimate*marginalDecay)
 	}
+	e.bound.addSample(now, sample, noiseSeconds, max(upperBound, confirmed))
 	e.estimate, e.latest = confirmed, latest
 	lowerBound = min(lowerBound, e.estimate)
-	e.lowerBound, e.provenRate = lowerBound, min(lowerBound, e.lowerBound)
+	e.lowerBound, e.provenRate = lowerBound, min(lowerBound, e.lowerBound, e.bound.rate)
 	return true
 }
 

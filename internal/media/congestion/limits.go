@@ -68,7 +68,7 @@ func (c *Controller) GetLimits(now time.Duration) allocation.Limits {
 func (c *Controller) getEnhancementLimits(current state) (keep, raise rate) {
 	switch current {
 	case stateSteady:
-		return c.estimate * keepShare, min(c.estimate*raiseShare, c.capacity.provenRate*boundShare)
+		return c.estimate * keepShare, min(min(c.estimate, c.capacity.bound.rate)*raiseShare, c.capacity.provenRate*boundShare)
 	case stateLate:
 		return c.estimate * sheddingShare, 0
 	case stateCollapsed:
@@ -84,7 +84,7 @@ func (c *Controller) getEnhancementLimits(current state) (keep, raise rate) {
 func (c *Controller) getBaseLimits(now time.Duration, current state) (keep, raise rate) {
 	oneTile := rateFromKbps(oneTileKbps)
 	// A viewer without video has too few samples for a tight lower bound, so its first tile needs none.
-	keep, raise = c.estimate*keepShare, min(c.estimate*baseRaiseShare, max(c.capacity.provenRate*maxBaseKeepShare, oneTile))
+	keep, raise = c.estimate*keepShare, min(c.estimate*baseRaiseShare, max(min(c.capacity.provenRate*maxBaseKeepShare, c.capacity.bound.rate*baseRaiseShare), oneTile))
 	hasOwnQueue := c.delay.ownQueueDelay > standingQueueDelay+c.delay.jitter
 	switch {
 	case c.isContended(now) && !c.ceiling.isActive():
@@ -101,7 +101,8 @@ func (c *Controller) getBaseLimits(now time.Duration, current state) (keep, rais
 	case current != stateSteady && c.delay.queueDelay > 2*standingQueueDelay:
 		keep = c.estimate * baseRaiseShare
 	case !hasOwnQueue && !c.ceiling.isActive():
-		keep = max(keep, c.estimate*min(c.capacity.getUncertainty()*keepShare-(1-keepShare), maxBaseKeepShare))
+		uncertainRate := c.estimate * min(c.capacity.getUncertainty()*keepShare-(1-keepShare), maxBaseKeepShare)
+		keep = max(keep, min(uncertainRate, c.capacity.bound.rate*keepShare))
 		if current == stateOverloaded && now-c.stateStart < lateQueueDelay {
 			// A fall that builds no queue may be the jitter's, and waiting for more samples delays no picture.
 			keep = max(keep, c.allocatedRate/keepShare)
@@ -109,4 +110,13 @@ func (c *Controller) getBaseLimits(now time.Duration, current state) (keep, rais
 	}
 	// Suspending the only tile saves no other, so it needs no margin.
 	return max(keep, min(c.estimate, oneTile)), raise
+}
+
+// GetSafeKbps returns the highest total of the sent layers while some of them await their downshift.
+func (c *Controller) GetSafeKbps() int { return (c.estimate * baseRaiseShare).toKbps() }
+
+// GetLimitBeforeSpeech returns the highest video rate while no audio is sent. Speech of audioKbps can start at any
+// time. It may use the margin of the other limits, but must fit the link.
+func (c *Controller) GetLimitBeforeSpeech(audioKbps int) int {
+	return max(c.estimate-rateFromKbps(audioKbps), c.estimate*baseRaiseShare).toKbps()
 }
