@@ -49,7 +49,7 @@ type capacityEstimator struct {
 	// provenRate is the lower of the last two values of lowerBound. The bound is tested after every
 	// sample, so a single one is too often wrong.
 	provenRate rate
-	bound capacityBound
+	bound      capacityBound
 	// recent sums the samples since the last probe decision.
 	recent transfer
 	// pending sums samples until they have minSampleBytes.
