@@ -24,8 +24,8 @@ type CrossTraffic struct{ RenoFlowCount, CubicFlowCount int }
 // CountFlows returns the total number of flows.
 func (c CrossTraffic) CountFlows() int { return c.RenoFlowCount + c.CubicFlowCount }
 
-// tcpFlow is a paced transfer with unlimited data. It reacts to drops by the link's queue, one
-// round trip after they happen, and not to the link's random loss.
+// tcpFlow is a paced transfer with unlimited data. It reacts to drops by the link's queue and to
+// random loss, one round trip after they happen.
 type tcpFlow struct {
 	windowSegments float64
 	isInSlowStart  bool
@@ -33,6 +33,8 @@ type tcpFlow struct {
 	// lossDetectionTime is when the sender learns of the pending drop. Zero means that there is none.
 	lossDetectionTime time.Duration
 	deliveredBytes    int64
+	// isLosing is separate from the link's, so that the flow does not shorten the loss bursts of the media.
+	isLosing bool
 	// cubic is nil for Reno.
 	cubic *cubic
 }
@@ -89,7 +91,11 @@ func (f *tcpFlow) sendSegment(l *Link) {
 	if f.lossDetectionTime != 0 && now >= f.lossDetectionTime {
 		f.reduceWindow(now)
 	}
-	if _, isQueued := l.enqueue(now, tcpSegmentBytes); isQueued {
+	isQueued := false
+	if !l.drawLoss(&f.isLosing) {
+		_, isQueued = l.enqueue(now, tcpSegmentBytes)
+	}
+	if isQueued {
 		f.deliveredBytes += tcpSegmentBytes
 		f.growWindow(now, roundTripTime)
 	} else if f.lossDetectionTime == 0 {

@@ -168,7 +168,7 @@ func (l *Link) setLossModel() {
 // outcome IsDelivered. Delivery times never decrease unless ReorderRate is positive.
 func (l *Link) Send(now time.Duration, ipBytes int) (deliveryTime time.Duration, outcome Outcome) {
 	l.advanceTime(now)
-	if l.isDown() || l.drawLoss() {
+	if l.isDown() || l.drawLoss(&l.isLosing) {
 		return 0, LostAtRandom
 	}
 	departure, isQueued := l.enqueue(l.now, ipBytes)
@@ -226,13 +226,14 @@ func (l *Link) enqueueOnTrace(now time.Duration, ipBytes int) (time.Duration, bo
 	return l.busyUntil, true
 }
 
-func (l *Link) drawLoss() bool {
+// drawLoss advances one flow's state of the Markov loss model, and returns it.
+func (l *Link) drawLoss(isLosing *bool) bool {
 	probability := l.enterLossProbability
-	if l.isLosing {
+	if *isLosing {
 		probability = l.stayLossProbability
 	}
-	l.isLosing = l.drawEvent(probability)
-	return l.isLosing
+	*isLosing = l.drawEvent(probability)
+	return *isLosing
 }
 
 // drawTransmissionTime adds the wait for the medium and the jitter to departure. An aggregate has one jitter.
