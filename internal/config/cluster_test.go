@@ -49,10 +49,10 @@ func TestParseNamesCauseOfError(t *testing.T) {
 		{"count: 50000", "count: '50000'", `gateway.max_connection_count: expected a number, got the quoted string "50000"`},
 		{"count: 50000", "count: 50.000", `gateway.max_connection_count: expected a whole decimal number without a period or comma, got "50.000"`},
 		{"gateway_duration: 1.6s", "gateway_duration: -1s", "lease.gateway_duration is -1s; expected 0s or more"},
-		{"max_padding_share: 0.09", "egress_limit_mbps: .inf", "forwarder.egress_limit_mbps is +Inf"},
+		{"max_padding_share: 0.2", "egress_limit_mbps: .inf", "forwarder.egress_limit_mbps is +Inf"},
 		{"count: 50000", "count: 50,000", `expected a whole decimal number`},
-		{"max_padding_share: 0.09", "egress_limit_mbps: 10.000", `"10.000" is ambiguous; write 10000`},
-		{"max_padding_share: 0.09", "<<: {egress_limit: 1}", `forwarder.egress_limit: unknown key`},
+		{"max_padding_share: 0.2", "egress_limit_mbps: 10.000", `"10.000" is ambiguous; write 10000`},
+		{"max_padding_share: 0.2", "<<: {egress_limit: 1}", `forwarder.egress_limit: unknown key`},
 		{"forwarder:\n", "forwarder: &loop\n    <<: *loop\n", `contains itself`},
 		{"    member_timeout", "\tmember_timeout", "is indented with a tab"},
 		{"    member_timeout", "\u00a0\u00a0member_timeout", "has a no-break space"},
@@ -70,7 +70,7 @@ func TestParseNamesCauseOfError(t *testing.T) {
 
 func TestParseReadsDecimalNumbersAndDays(t *testing.T) {
 	_, content := writeClusterFile(t)
-	cluster, err := Parse([]byte(strings.NewReplacer("count: 50000", "count: 050000", "max_padding_share: 0.09", "egress_limit_mbps: 01000",
+	cluster, err := Parse([]byte(strings.NewReplacer("count: 50000", "count: 050000", "max_padding_share: 0.2", "egress_limit_mbps: 01000",
 		"member_timeout: 15s", "member_timeout: 30d", "overflow_idle_timeout: 15m0s", "overflow_idle_timeout: 1d12h").Replace(content)))
 	require.NoError(t, err)
 	require.Equal(t, 50_000, cluster.Gateway.MaxConnectionCount)

@@ -25,7 +25,7 @@ type Forwarder struct {
 	DisableProviderGroups bool `yaml:"disable_provider_groups,omitempty"`
 }
 
-func getDefaultForwarder() Forwarder { return Forwarder{MaxPaddingShare: 0.09} }
+func getDefaultForwarder() Forwarder { return Forwarder{MaxPaddingShare: 0.2} }
 
 func (f Forwarder) validate() error {
 	if !(f.EgressLimitMbps >= 0) || math.IsInf(f.EgressLimitMbps, 1) {

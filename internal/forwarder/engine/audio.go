@@ -19,6 +19,8 @@ const (
 	// after one, the viewer's packets repeat the frames before them, if its link has room.
 	lateAudioRepairAge = 120 * time.Millisecond
 	redundancyDuration = 20 * time.Second
+	// Every request for a packet of a deferred service is that late, so any loss starts deferredRedundancyDuration.
+	deferredRedundancyDuration = 10 * time.Second
 	// lossReportPacketCount is the number of audio packets that one receiver report covers: a second of speech.
 	lossReportPacketCount = 50
 )
@@ -81,6 +83,7 @@ func (s *stream) forwardAudio(entry *packetlog.Packet, isInOrder bool) {
 		}
 		return
 	}
+	s.source.hasRepair = true
 	for _, slot := range s.source.subscribers {
 		if sequence, isAwaited := slot.cursor.FindAwaitedAudio(entry); isAwaited {
 			slot.sendAudioRepair(sequence)
@@ -132,7 +135,7 @@ func (s *slot) sendAudioRepair(sequence uint16) {
 	}
 	sentBytes := int(s.cursor.GetAudioRecord(packet.output.Index).DatagramBytes)
 	// A packet that was never sent was lost on the publisher's uplink, which says nothing about the viewer's link.
-	if sentBytes > 0 && loop.now-packet.output.Packet.ArrivalTime > lateAudioRepairAge && session.config.Parameters.RedPayloadType != 0 {
+	if sentBytes > 0 && loop.now-packet.output.Packet.ArrivalTime > lateAudioRepairAge {
 		session.redundancyEndTime = loop.now + redundancyDuration
 	}
 	packet.slot = s
@@ -146,7 +149,7 @@ func (s *slot) sendAudioRepair(sequence uint16) {
 // completeAudioPacket adds the frames that wait behind the packet, and on a slow and lossy path also those before it.
 func (s *slot) completeAudioPacket(now time.Duration, packet *burstPacket) {
 	s.cursor.JoinAudio(&packet.output, &packet.joinedAudio)
-	if session := s.session; now < session.redundancyEndTime && session.bandwidth.hasSpareCapacity {
+	if session := s.session; now < session.redundancyEndTime && session.redPayloadType != 0 && session.bandwidth.hasSpareCapacity {
 		s.cursor.AddRedundancy(&packet.output, &packet.joinedAudio, session.opusPayloadType)
 	}
 }
@@ -154,7 +157,7 @@ func (s *slot) completeAudioPacket(now time.Duration, packet *burstPacket) {
 // getAudioPayloadType returns the payload type of the audio packet with the index.
 func (s *slot) getAudioPayloadType(index uint64) uint8 {
 	if s.cursor.GetAudioRecord(index).RedundantCount > 0 {
-		return uint8(s.session.config.Parameters.RedPayloadType)
+		return s.session.redPayloadType
 	}
 	return s.session.opusPayloadType
 }

@@ -45,7 +45,7 @@ func TestAudioRepairIsExactCopyAndLateRequestAddsRedundancy(t *testing.T) {
 	s := newSimulation(1, 1, 4)
 	s.warmUp()
 	session, recorder := s.viewers[0].session, &audioRecorder{Socket: s.loop.socket, datagrams: map[uint16][][]byte{}}
-	s.loop.socket, session.config.Parameters.RedPayloadType = recorder, testREDPayloadType
+	s.loop.socket, session.redPayloadType = recorder, testREDPayloadType
 	for _, expectedType := range []uint8{session.opusPayloadType, testREDPayloadType} {
 		s.runTicks(300)
 		requested := recorder.newest

@@ -171,7 +171,7 @@ func (s *session) allocateLayers() {
 	s.selectProtectedLayers(tiles, limits.EnhancementRaiseKbps-result.AllocatedKbps)
 	s.bandwidth.hasSpareCapacity = result.NextKbps == 0 && !s.bandwidth.member.IsLimited() &&
 		float64(estimateKbps) > paddingHeadroom*float64(result.AllocatedKbps)
-	s.allowsPeriodicService = s.bandwidth.hasSpareCapacity && estimateKbps > periodicServiceHeadroom*result.AllocatedKbps
+	s.updateBatching(estimateKbps, result.AllocatedKbps)
 	if len(tiles) > 0 {
 		s.reportStatus(estimateKbps, result.AllocatedKbps)
 	}

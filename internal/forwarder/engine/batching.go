@@ -1,39 +1,43 @@
 package engine
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 )
 
-// A busy loop spends its viewers' bandwidth on padding, and a nearly saturated one also their delay on
-// larger bursts. Both save messages, so that the loop becomes cheaper instead of late (journal/send-path.md).
+// A busy loop spends its viewers' bandwidth on padding, and their delay on larger bursts. Both save
+// messages, so that the loop becomes cheaper instead of late (journal/service-batching.md).
 const (
 	// minMessageCostBytes of padding may always be spent to save a message: packets of one frame differ by a few bytes.
 	minMessageCostBytes = 16
 	// The limit rises from lowMessageCostBytes to maxMessageCostBytes between the two utilizations.
-	lowMessageCostBytes, maxMessageCostBytes      = 512, 1536
-	lowPaddingUtilization, highPaddingUtilization = 0.5, 0.7
-	// A session spends at most one part in paddingCreditRatio of its credit on a message, in
-	// steps of messageCostStepBytes. A steady price saves the most messages for a given budget.
-	paddingCreditRatio   = 8
-	messageCostStepBytes = 256
-	maxPaddingCredit     = paddingCreditRatio * (maxMessageCostBytes + messageCostStepBytes)
+	lowMessageCostBytes, maxMessageCostBytes      = 512, 3072
+	lowPaddingUtilization, highPaddingUtilization = 0.5, 0.75
+	// A session spends at most one part in paddingCreditRatio of its credit on a message.
+	// A steady price saves the most messages for a given budget.
+	paddingCreditRatio = 8
+	maxPaddingCredit   = paddingCreditRatio * maxMessageCostBytes * 5 / 4
+	// Padding takes at most paddedSpareShare of the rate that the layers leave of paddedEstimateShare of the estimate.
+	paddedEstimateShare, paddedSpareShare = 0.9, 0.5
 
-	// servicePeriod is the time between two periodic services: three audio packets, and nearly two pictures.
-	servicePeriod = 60 * time.Millisecond
-	// The share of meetings with periodic service rises from 0 to 1 between these utilizations.
-	lowPeriodicUtilization, highPeriodicUtilization = 0.72, 0.85
-	// periodicServiceHeadroom is how far the estimate must exceed the allocated rate for the pacer to allow a period's burst.
-	periodicServiceHeadroom = 4
+	// pictureInterval is that of a camera at 30 pictures per second.
+	pictureInterval = time.Second / 30
+	// The share of meetings whose services wait for a second picture rises from 0 to 1 between
+	// the first two utilizations, and the share that waits for a third between the other two.
+	lowPairUtilization, highPairUtilization     = 0.45, 0.6
+	lowTripleUtilization, highTripleUtilization = 0.88, 0.96
+	// deferralCredit lengthens the pacer's burst to one pictureInterval, with a margin for large pictures.
+	deferralCredit = shallowCreditedLateness
 )
 
 // batchingPolicy is what a loop trades for CPU at its current utilization.
 type batchingPolicy struct {
 	// messageCostBytes is the most padding that may be spent to save one message.
 	messageCostBytes int
-	// periodicShare is the share of meetings that are served every servicePeriod instead of at every picture.
-	periodicShare float64
+	// deferredPictureCount is the mean number of pictures, over all meetings, that wait for a later one.
+	deferredPictureCount float64
 }
 
 func selectBatching(governor *overload.Governor) (policy batchingPolicy) {
@@ -42,33 +46,68 @@ func selectBatching(governor *overload.Governor) (policy batchingPolicy) {
 		pressure := interpolate(lowPaddingUtilization, highPaddingUtilization)
 		policy.messageCostBytes = lowMessageCostBytes + int(pressure*(maxMessageCostBytes-lowMessageCostBytes))
 	}
-	policy.periodicShare = interpolate(lowPeriodicUtilization, highPeriodicUtilization)
+	policy.deferredPictureCount = interpolate(lowPairUtilization, highPairUtilization) + interpolate(lowTripleUtilization, highTripleUtilization)
 	return policy
+}
+
+// sessionBatching is the part of the loop's batchingPolicy that one viewer's link permits.
+type sessionBatching struct {
+	// deferral is how much longer than the coalescing delay a packet may wait: a multiple of pictureInterval.
+	deferral        time.Duration
+	lastServiceTime time.Duration
+	// paddingShare of the sent bytes is added to paddingCredit, the number of bytes that the session may still pad.
+	paddingShare  float32
+	paddingCredit int32
+}
+
+// updateBatching follows each allocation.
+func (s *session) updateBatching(estimateKbps, allocatedKbps int) {
+	now, controller, batching := s.loop.now, &s.bandwidth.controller, &s.batching
+	batching.deferral, batching.paddingShare = 0, 0
+	if s.bandwidth.member.IsLimited() || controller.IsRecovering(now) || controller.HasLongQueue() || controller.YieldsToDownload(now) {
+		return
+	}
+	headroom := float64(estimateKbps) / float64(max(allocatedKbps, 1))
+	batching.paddingShare = float32(min(max(1-1/(paddedEstimateShare*headroom), 0)*paddedSpareShare, s.loop.config.MaxPaddingShare))
+	// The link carries the pictures of one service within one pictureInterval.
+	maxPictureCount := max(int(headroom*float64(1-batching.paddingShare)), 1)
+	batching.deferral = time.Duration(min(s.meeting.countDeferredPictures(), maxPictureCount-1)) * pictureInterval
+}
+
+// endsDeferral reports whether a picture of the main tile that is complete at time now is the last of its service.
+func (b *sessionBatching) endsDeferral(now time.Duration) bool {
+	return b.deferral == 0 || now-b.lastServiceTime > b.deferral+pictureInterval/2
 }
 
 // computeMessageCost returns the padding that the session's next burst may spend for each message that it saves.
 func (s *session) computeMessageCost() int {
-	if !s.bandwidth.hasSpareCapacity {
+	costBytes := s.loop.batching.messageCostBytes
+	switch {
+	case s.batching.paddingShare == 0:
 		return minMessageCostBytes
-	}
-	if s.loop.governor.IsShedding() && s.loop.config.MaxPaddingShare > 0 {
+	case s.loop.governor.IsShedding() && s.bandwidth.hasSpareCapacity:
 		// Padding takes the egress of the withheld layers, and makes the base layers cheaper.
-		return max(s.loop.batching.messageCostBytes, minMessageCostBytes)
+	default:
+		costBytes = min(int(s.batching.paddingCredit)/paddingCreditRatio, costBytes)
 	}
-	costBytes := min(s.paddingCredit/paddingCreditRatio, s.loop.batching.messageCostBytes)
-	return max(costBytes-costBytes%messageCostStepBytes, minMessageCostBytes)
+	// With only two significant bits, viewers often have the same cost and share a plan.
+	costBytes = max(costBytes, minMessageCostBytes)
+	return costBytes &^ (1<<(bits.Len(uint(costBytes))-2) - 1)
 }
 
-// findPeriodicServiceTime returns the time of the meeting's next periodic service, or zero if it has none.
-// All its viewers share that time, so that they read the same packets while those are in the CPU's cache.
-func (m *meeting) findPeriodicServiceTime() time.Duration {
-	const rankCount = 1 << 10
-	hash := m.hashKey()
-	if float64(hash%rankCount) >= m.loop.batching.periodicShare*rankCount {
-		return 0
+// chargePadding records a burst of ipBytes, which include paddingBytes.
+func (b *sessionBatching) chargePadding(ipBytes, paddingBytes int) {
+	if b.paddingShare == 0 {
+		b.paddingCredit = 0
+		return
 	}
-	now := m.loop.now.Truncate(tickDuration)
-	return now + servicePeriod - (now+time.Duration(hash/rankCount).Truncate(tickDuration))%servicePeriod
+	b.paddingCredit = min(b.paddingCredit+int32(float32(ipBytes)*b.paddingShare)-int32(paddingBytes), maxPaddingCredit)
+}
+
+// countDeferredPictures returns how many pictures of the meeting's viewers wait for a later one.
+func (m *meeting) countDeferredPictures() int {
+	const rankCount = 1 << 10
+	return int(m.loop.batching.deferredPictureCount + float64(m.hashKey()%rankCount)/rankCount)
 }
 
 // hashKey returns 48 uniform bits that identify the meeting.

@@ -9,6 +9,7 @@ import (
 	"github.com/pion/rtp"
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/internal/media/packetlog"
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
 	"github.com/galewood-learning/galemeet/internal/transport/srtp"
@@ -63,7 +64,7 @@ func TestPaddedPacketsKeepTheirPayloadAndOrder(t *testing.T) {
 	require.Positive(t, paddedAudioCount)
 }
 
-func TestOnlyANearlySaturatedLoopDelaysPictures(t *testing.T) {
+func TestDeferMorePicturesAsUtilizationRises(t *testing.T) {
 	measureDelay := func(idleTime time.Duration) (maxDelay time.Duration) {
 		s := newSimulation(4, 2, 0)
 		s.loop.socket = decodingSocket{s, t, func(packet *rtp.Packet, _ int) {
@@ -77,6 +78,38 @@ func TestOnlyANearlySaturatedLoopDelaysPictures(t *testing.T) {
 		}
 		return maxDelay
 	}
-	require.Zero(t, measureDelay(tickDuration/3))
-	require.InDelta(t, servicePeriod-2*tickDuration, measureDelay(0), float64(2*tickDuration))
+	require.Zero(t, measureDelay(tickDuration*6/10))
+	require.InDelta(t, pictureInterval, measureDelay(tickDuration*3/10), float64(2*tickDuration))
+	require.InDelta(t, 2*pictureInterval, measureDelay(0), float64(2*tickDuration))
+}
+
+func TestDeferredAudioIsRedundantAfterLossOnlyIfNegotiated(t *testing.T) {
+	for redPayloadType, expectedType := range map[uint8]uint8{0: 111, 63: 63} {
+		s := newSimulation(1, 1, 0)
+		session := s.viewers[0].session
+		session.redPayloadType = redPayloadType
+		s.warmUp()
+		lostSequence := session.bandwidth.controller.GetNextSequence()
+		s.dropsPacket = func(header rtpheader.Header) bool { return header.TransportSequence == lostSequence }
+		var lastType uint8
+		s.loop.socket = decodingSocket{s, t, func(packet *rtp.Packet, _ int) {
+			if packet.SSRC == session.slots[session.videoSlotCount].ssrc {
+				lastType = packet.PayloadType
+			}
+		}}
+		s.runTicks(1000)
+		require.Equal(t, expectedType, lastType)
+	}
+}
+
+func TestNarrowLinkGetsNoDeferralAndPaddingWithinItsCapacity(t *testing.T) {
+	const capacityKbps, tickCount = 1800, 5000
+	s := newSimulation(1, 1, 0)
+	s.viewers[0].capacityKbps = capacityKbps
+	s.warmUp()
+	s.runTicks(tickCount)
+	require.Equal(t, packetlog.TopLayer, s.viewers[0].session.mainSlot.cursor.GetLayer())
+	require.Zero(t, s.viewers[0].session.batching.deferral)
+	require.Greater(t, s.loop.counters.PaddingBytes, s.loop.counters.SentBytes/50)
+	require.Less(t, float64(s.loop.counters.SentBytes*8/tickCount), paddedEstimateShare*capacityKbps)
 }

@@ -135,7 +135,7 @@ func (b *burstBuilder) sendBurst() {
 		ipBytes += loop.commitMessage(message, s.address, run.SegmentBytes, run.PacketCount)
 	}
 	if !loop.governor.IsShedding() {
-		s.paddingCredit = min(s.paddingCredit+int(float64(ipBytes)*loop.config.MaxPaddingShare)-plan.PaddingBytes, maxPaddingCredit)
+		s.batching.chargePadding(ipBytes, plan.PaddingBytes)
 	}
 	s.hasNarrowLink = !s.bandwidth.controller.HasHeadroom(narrowLinkHeadroom)
 	s.meeting.clientBytes += uint64(ipBytes)

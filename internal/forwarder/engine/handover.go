@@ -131,7 +131,19 @@ func (s *slot) hasHandOverKeyframe() bool {
 	})
 }
 
+// flushDeferredPackets sends what precedes the keyframes at which the successor starts.
+func (s *session) flushDeferredPackets() {
+	if s.batching.deferral == 0 || s.loop.isDenied() {
+		return
+	}
+	for _, tile := range s.viewing.tileSlots {
+		tile.cursor.HandOver(s.viewing.handOverTime - packetlog.FreshKeyframeAge)
+	}
+	s.service(0)
+}
+
 func (s *session) finishHandOver() {
+	s.flushDeferredPackets()
 	s.flushMainTile()
 	// The successor starts at the report, also if this loop then stalls.
 	s.loop.flushBatch()

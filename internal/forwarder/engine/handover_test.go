@@ -42,7 +42,7 @@ func startMove() (s *simulation, old, successor *session, reports *[]*clusterpb.
 
 func TestEveryPictureIsSentOnceAcrossHandOver(t *testing.T) {
 	s, old, successor, reports := startMove()
-	// The simulated loop is busy, so pictures wait for a periodic service.
+	// The simulated loop is busy, so pictures wait for a deferred service.
 	sendPendingPictures := func(viewer *session) {
 		viewer.service(0)
 		s.loop.flushBatch()
@@ -68,6 +68,7 @@ func TestSuccessorSkipsKeyframeThatPredecessorHasSent(t *testing.T) {
 		s, old, successor, reports := startMove()
 		s.publishers[0].video.requestKeyframe(keyframe.PriorityUrgent)
 		s.runTicks(2 * pictureTickCount)
+		s.serviceAllViewers()
 		old.startHandOver(true)
 		command := &clusterpb.TakeOver{}
 		if hasPositions {

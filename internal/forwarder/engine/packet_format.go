@@ -7,8 +7,8 @@ import (
 
 // packetFormat holds the numbers that a client has negotiated for its RTP headers. Zero means not negotiated.
 type packetFormat struct {
-	extensionIDs                                    rtpheader.ExtensionIDs
-	vp9PayloadType, rtxPayloadType, opusPayloadType uint8
+	extensionIDs                                                    rtpheader.ExtensionIDs
+	vp9PayloadType, rtxPayloadType, opusPayloadType, redPayloadType uint8
 	// omitsAudioFeedback means that audio packets have no transport-wide sequence number.
 	omitsAudioFeedback bool
 }
@@ -24,6 +24,7 @@ func newPacketFormat(parameters *clusterpb.TransportParameters) packetFormat {
 		vp9PayloadType:     uint8(parameters.Vp9PayloadType),
 		rtxPayloadType:     uint8(parameters.RtxPayloadType),
 		opusPayloadType:    uint8(parameters.OpusPayloadType),
+		redPayloadType:     uint8(parameters.RedPayloadType),
 		omitsAudioFeedback: parameters.OmitsAudioFeedback,
 	}
 }

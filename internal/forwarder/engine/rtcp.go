@@ -124,6 +124,9 @@ func (s *session) handleRTCPPacket(packet rtcppacket.Packet) bool {
 		after := s.bandwidth.controller.GetCounters()
 		lostCount := after.LostPackets - before.LostPackets
 		newCount := int(lostCount + after.ReceivedPackets - before.ReceivedPackets)
+		if lostCount > 0 && s.batching.deferral > 0 {
+			s.redundancyEndTime = max(s.redundancyEndTime, s.loop.now+deferredRedundancyDuration)
+		}
 		if lostCount > 0 && !s.config.Parameters.SendsAudioNack && !s.omitsAudioFeedback {
 			s.repairReportedAudio(packet.Bytes, newCount)
 		}
@@ -176,14 +179,14 @@ func (s *session) queueRetransmission(request retransmission) bool {
 }
 
 // appendRTCP appends the compound packet of this service, which may be empty.
-// Feedback that is due within the coalescing delay goes now and saves a service.
+// Feedback that is due before the next service goes now and saves one.
 func (s *session) appendRTCP(compound []byte) []byte {
 	if s.rtcp.nextIndex > srtp.MaxRTCPIndex {
 		// A further packet would repeat a nonce. The next maintenance ends the session.
 		return compound
 	}
 	now := s.loop.now
-	if p := s.publishing; p != nil && p.feedbackTime != 0 && p.feedbackTime <= now+s.loop.governor.GetCoalescingDelay() {
+	if p := s.publishing; p != nil && p.feedbackTime != 0 && p.feedbackTime <= now+s.loop.governor.GetCoalescingDelay()+s.batching.deferral {
 		compound = p.appendFeedback(compound, s.loop)
 	}
 	if now >= s.nextReportTime {

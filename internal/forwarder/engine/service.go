@@ -30,10 +30,14 @@ func (s *session) service(lateness time.Duration) {
 	builder.startBurst(s, now)
 	budgetBytes := controller.GetSendBudget(now)
 	var uncreditedLateness time.Duration
-	if budgetBytes > 0 && lateness > 0 {
-		// The pacer saves only a short burst. Without this credit, a late loop would send less
-		// per service, need more services, and fall further behind.
-		credit := min(lateness, maxCreditedLateness)
+	// The pacer saves only a short burst. Without a credit, a late or deferred service would
+	// send only a part of its packets, and a late loop would fall further behind.
+	credit := min(lateness, maxCreditedLateness)
+	if s.batching.deferral > 0 && now-s.batching.lastServiceTime > pictureInterval {
+		credit = max(credit, deferralCredit)
+	}
+	s.batching.lastServiceTime = now
+	if budgetBytes > 0 && credit > 0 {
 		if credit > shallowCreditedLateness && controller.HasShallowQueue() {
 			// The link would drop such a burst, so the next service comes earlier instead.
 			credit, uncreditedLateness = shallowCreditedLateness, credit-shallowCreditedLateness
@@ -70,7 +74,7 @@ func (s *session) service(lateness time.Duration) {
 		s.requestKeyframes()
 	}
 	if len(s.viewing.tileSlots) > 0 {
-		s.scheduleService(max(s.nextAllocationTime, now) + tickDuration)
+		s.scheduleService(max(s.nextAllocationTime, now+2*s.batching.deferral) + tickDuration)
 	}
 	if s.publishing != nil && s.publishing.feedbackTime != 0 {
 		s.scheduleService(max(s.publishing.feedbackTime, now+tickDuration))

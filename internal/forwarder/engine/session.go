@@ -18,8 +18,7 @@ type session struct {
 	serviceTick int64
 	// mainSlot is the tile of highest priority, whose pictures trigger services, or nil.
 	mainSlot *slot
-	// allowsPeriodicService means that the link carries the packets of one servicePeriod as one burst.
-	allowsPeriodicService bool
+	batching sessionBatching
 	// hasNarrowLink selects the wheel of the serviceQueue.
 	hasNarrowLink bool
 	// burstInterval is the least coalescing delay, which a link with jitter raises.
@@ -32,8 +31,6 @@ type session struct {
 	nextReportTime     time.Duration
 	// redundancyEndTime is the time until which audio packets repeat earlier frames.
 	redundancyEndTime time.Duration
-	// paddingCredit is the number of padding bytes that the session may still add.
-	paddingCredit int
 
 	// sendContext is nil until the handshake completes.
 	sendContext *srtp.Context

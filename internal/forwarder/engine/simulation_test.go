@@ -132,7 +132,7 @@ func (s *simulation) Send(messages []udp.Message) int {
 // newSimulation returns meetings whose viewers watch a speaker at the top layer and thumbnailCount other publishers.
 func newSimulation(meetingCount, viewerCount, thumbnailCount int) *simulation {
 	s := &simulation{random: rand.New(rand.NewPCG(1, 2)), payload: make([]byte, maxPayloadBytes), feedbackSealer: srtp.NewContext(srtp.MasterKey{})}
-	s.loop = NewLoops(Config{Host: s, MaxPaddingShare: 0.09}, []udp.Socket{s})[0]
+	s.loop = NewLoops(Config{Host: s, MaxPaddingShare: 0.2}, []udp.Socket{s})[0]
 	s.loop.config.System = virtualCPU{s.loop.config.System, s}
 	s.loop.readClock, s.loop.now = s.getTime, s.getTime()
 	s.loop.wheel.setTime(s.getTime())
@@ -239,7 +239,7 @@ func (s *simulation) publishMedia(p *simulatedPublisher) {
 	}
 }
 
-// serviceAllViewers sends what waits for a periodic service.
+// serviceAllViewers sends what waits for a deferred service.
 func (s *simulation) serviceAllViewers() {
 	for _, viewer := range s.viewers {
 		viewer.session.scheduleService(s.getTime())
@@ -274,8 +274,8 @@ func TestSaturatedLoopSendsEveryPictureInFewMessagesWithoutAllocating(t *testing
 		require.Equal(t, packetlog.TopLayer, viewer.session.mainSlot.cursor.GetLayer())
 	}
 	counters := s.loop.counters
-	require.Less(t, float64(counters.SentMessages)/(pictureCount*viewerCount), 2.0)
-	require.Less(t, float64(counters.PaddingBytes)/float64(counters.SentBytes), 0.1)
+	require.Less(t, float64(counters.SentMessages)/(pictureCount*viewerCount), 1.0)
+	require.Less(t, float64(counters.PaddingBytes)/float64(counters.SentBytes), s.loop.config.MaxPaddingShare+0.01)
 	require.Less(t, after.Mallocs-before.Mallocs, counters.SentDatagrams/50, "only log growth and statistics allocate")
 }
 

@@ -41,6 +41,8 @@ type source struct {
 	isUpdated bool
 	// completedLayers has bit n set if a picture was completed up to layer n since the last notification.
 	completedLayers uint8
+	// hasRepair means that a packet has filled a gap since the last notification.
+	hasRepair bool
 }
 
 func newSource(meeting *meeting, id uint32) *source {

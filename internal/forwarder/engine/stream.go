@@ -121,6 +121,7 @@ func (s *stream) ingestPacket(packet *packetlog.Packet) bool {
 	}
 	if s.isForwarded {
 		s.relayPacket(entry)
+		s.source.hasRepair = s.source.hasRepair || !isInOrder
 		s.source.markUpdated(computeCompletedLayers(entry, isInOrder))
 	}
 	return true

@@ -162,7 +162,7 @@ func (s *session) handleRTP(datagram []byte, arrivalTime time.Duration) bool {
 		if s.publishing.recorder.IsFull() {
 			s.scheduleFeedback(s.loop.now)
 		}
-		s.scheduleFeedback(s.loop.now + twcc.FeedbackInterval)
+		s.scheduleFeedback(s.loop.now + s.computeFeedbackInterval())
 	}
 	payload, err := header.ExtractPayload(plaintext)
 	return err == nil && (uplink == nil || uplink.ingestPayload(&header, payload, arrivalTime))
@@ -229,7 +229,12 @@ func (u *uplink) handleSenderReport(mapping rtcppacket.ClockMapping) {
 		mapping.Timestamp += u.merger.GetTimestampOffset()
 	}
 	u.stream.clockMapping = mapping
-	u.session.scheduleFeedback(now + twcc.FeedbackInterval)
+	u.session.scheduleFeedback(now + u.session.computeFeedbackInterval())
+}
+
+// computeFeedbackInterval returns how long reports to the publisher may wait. They share the messages of a deferred service.
+func (s *session) computeFeedbackInterval() time.Duration {
+	return max(twcc.FeedbackInterval, s.batching.deferral+s.loop.governor.GetCoalescingDelay())
 }
 
 // scheduleFeedback makes RTCP for the publisher due at feedbackTime, unless it is due earlier.

@@ -3,7 +3,7 @@ package opus
 import "encoding/binary"
 
 // MaxRedundantCount is the most earlier packets that one RED payload (RFC 2198) repeats.
-const MaxRedundantCount = 3
+const MaxRedundantCount = 6
 
 const (
 	blockHeaderBytes = 4

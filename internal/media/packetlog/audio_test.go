@@ -66,19 +66,19 @@ func TestSkipLongAudioGapWithoutRepair(t *testing.T) {
 func TestJoinWaitingFramesAndRepairThemWithTheSameBytes(t *testing.T) {
 	path := newAudioPath()
 	path.receivePackets(time.Millisecond, 1)
-	for _, sequence := range []uint32{2, 3, 4, 5, 7} {
+	for _, sequence := range []uint32{2, 3, 4, 5, 6, 7, 8, 10} {
 		path.log.InsertPacket(0, &Packet{Payload: []byte{opus.SpeechTOC, byte(sequence)}, Sequence: sequence, Timestamp: 960 * sequence})
 	}
 	var first, output Output
 	require.True(t, path.cursor.ReadPacket(time.Second, &first))
 	path.cursor.JoinAudio(&first, new(Packet))
-	require.Equal(t, []byte{0x7b, 0x83, 1, 1, 2, 3, 4}, first.Packet.Payload)
-	require.Equal(t, path.log.GetPosition(path.log.FindPacket(4)), first.Position)
+	require.Equal(t, []byte{0x7b, 0x86, 1, 1, 1, 1, 1, 2, 3, 4, 5, 6, 7}, first.Packet.Payload)
+	require.Equal(t, path.log.GetPosition(path.log.FindPacket(7)), first.Position)
 
 	require.True(t, path.cursor.ReadPacket(time.Second, &output))
 	path.cursor.JoinAudio(&output, new(Packet))
-	require.Equal(t, []byte{opus.SpeechTOC, 5}, output.Packet.Payload, "a missing packet ends the run")
-	require.Equal(t, [2]uint64{first.Index + 1, 5 * 960}, [2]uint64{output.Index, uint64(output.Timestamp)})
+	require.Equal(t, []byte{opus.SpeechTOC, 8}, output.Packet.Payload, "a missing packet ends the run")
+	require.Equal(t, [2]uint64{first.Index + 1, 8 * 960}, [2]uint64{output.Index, uint64(output.Timestamp)})
 
 	require.True(t, path.cursor.ReadAudioRepair(uint16(first.Index), &output, new(Packet), 111))
 	require.Equal(t, first, output)

@@ -2,16 +2,17 @@ package packetlog
 
 import "github.com/galewood-learning/galemeet/internal/media/opus"
 
-// maxJoinedFrameCount bounds the audio that one lost datagram holds to 60 ms.
-const maxJoinedFrameCount = 3
+// maxJoinedFrameCount frames of 20 ms are the longest Opus packet.
+const maxJoinedFrameCount = 6
 
 // JoinAudio adds the frames that wait behind output, which ReadPacket has just filled, to the same RTP
 // packet. That saves their datagrams and delays nothing. storage holds the result and is reused.
 func (c *Cursor) JoinAudio(output *Output, storage *Packet) {
 	record, last := c.GetAudioRecord(output.Index), output.Packet
-	for ; record.joinedCount < maxJoinedFrameCount-1 && c.next < c.log.head; c.next++ {
+	for payloadBytes := len(last.Payload); record.joinedCount < maxJoinedFrameCount-1 && c.next < c.log.head; c.next++ {
 		next := c.log.findEntry(c.next)
-		if next.Marker || next.Timestamp-last.Timestamp != opus.FrameTicks || !opus.CanJoin(last.Payload, next.Payload) {
+		payloadBytes += len(next.Payload)
+		if payloadBytes >= maxAudioPayloadBytes || next.Marker || next.Timestamp-last.Timestamp != opus.FrameTicks || !opus.CanJoin(last.Payload, next.Payload) {
 			break
 		}
 		record.joinedCount++

@@ -6,14 +6,21 @@ import (
 	"github.com/galewood-learning/galemeet/internal/media/opus"
 )
 
-// maxRedundantBytes keeps a packet with redundancy within the path MTU that video needs.
-const maxRedundantBytes = 1100
+// maxAudioPayloadBytes keeps a packet with several frames within the path MTU that video needs.
+const maxAudioPayloadBytes = 1100
+
+// minRedundantCount is the number of frames from which a packet repeats no further packet before them.
+const minRedundantCount = 3
 
 // AddRedundancy follows JoinAudio, and turns output into a RED packet that repeats the frames before it, if there are any.
 // It repeats none from before the cursor's start, which the viewer may not have been allowed to hear.
 func (c *Cursor) AddRedundancy(output *Output, storage *Packet, opusPayloadType uint8) {
 	var blockStorage [opus.MaxRedundantCount]opus.Block
-	blocks := listBlocks(blockStorage[:0], c.log, output.Packet, int(min(opus.MaxRedundantCount, output.Index-c.current.firstIndex)))
+	frameCount := 0
+	for index := output.Index; index > c.current.firstIndex && frameCount < minRedundantCount; index-- {
+		frameCount += 1 + int(c.GetAudioRecord(index-1).joinedCount)
+	}
+	blocks := listBlocks(blockStorage[:0], c.log, output.Packet, min(frameCount, opus.MaxRedundantCount))
 	c.GetAudioRecord(output.Index).RedundantCount = uint8(len(blocks))
 	wrapRedundant(blocks, output, storage, opusPayloadType)
 }
@@ -25,7 +32,7 @@ func listBlocks(blocks []opus.Block, log *Log, primary *Packet, maxCount int) []
 		if entry == nil || len(entry.Payload) == 0 || len(entry.Payload) > opus.MaxBlockBytes || primary.Timestamp-entry.Timestamp > opus.MaxBlockAge {
 			break
 		}
-		if payloadBytes += len(entry.Payload); payloadBytes > maxRedundantBytes {
+		if payloadBytes += len(entry.Payload); payloadBytes > maxAudioPayloadBytes {
 			break
 		}
 		blocks = append(blocks, opus.Block{Payload: entry.Payload, Age: primary.Timestamp - entry.Timestamp})
@@ -39,7 +46,7 @@ func wrapRedundant(blocks []opus.Block, output *Output, storage *Packet, opusPay
 	if len(blocks) == 0 {
 		return
 	}
-	var primaryStorage [maxRedundantBytes]byte
+	var primaryStorage [maxAudioPayloadBytes]byte
 	primary := append(primaryStorage[:0], output.Packet.Payload...)
 	payload := opus.AppendRedundant(storage.Payload[:0], opusPayloadType, blocks, primary)
 	*storage = *output.Packet

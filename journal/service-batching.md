@@ -1,0 +1,38 @@
+# Fewer services and messages per viewer
+
+## Problem
+
+A school-hour viewer cost 50 to 57 messages per second, at 4 to 5 µs each, against 10 to 24 in the [roofline](school-hour-roofline.md).
+
+## Counts
+
+Simulation of 609 viewers with the meetings and links of `school-hour.yaml` on one loop, seed 2, with temporary counters and a fixed utilization as the policy's input. Rates are per viewer and second.
+
+| Estimate over the layers' rate | Share of viewers | Before, at 90%: services, messages, padding | After, at 80% |
+|---|---|---|---|
+| Over 4 | 78% | 18, 40, 9% | 15.5, 20, 19% |
+| 2 to 4 | 9% | 32, 55, 8% | 24, 29, 18% |
+| 1.4 to 2 | 7% | 36, 74, 7% | 37, 45, 14% |
+| Under 1.4 | 6% | 45, 137, 0.1% | 46, 92, 5% |
+
+**The periodic service of 60 ms halved the services but saved only a fifth of the messages**, because 9% of padding could not make two pictures one size.
+
+| Policy | Services | Messages | Received feedback | Egress, kbps | Missing audio, s/h |
+|---|---|---|---|---|---|
+| Before, at 60% | 32.4 | 56.6 | 16.1 | 1,586 | 0.75 |
+| Before, at 90% | 22.1 | 49.7 | 16.1 | 1,598 | 0.84 |
+| One picture, at 40% | 32.4 | 59.9 | 16.1 | 1,554 | 0.74 |
+| Two pictures, 11% of padding | 19.6 | 36.4 | 15.8 | 1,655 | 1.57 |
+| Two pictures, 18% of padding | 19.7 | 27.2 | 15.8 | 1,782 | 2.09 |
+| The same with RED after any loss, and no wait for repaired audio | 19.7 | 27.0 | 15.8 | 1,786 | 1.45 |
+| Three pictures, with both | 15.8 | 24.0 | 11.9 | 1,826 | 3.24 |
+
+## Decisions
+
+- **Services follow the main tile's pictures, not a timer.** Two pictures then wait for at most 33 ms instead of 60, and the viewers of a lecture fall into two phases by themselves.
+- **The third picture is only for a loop that is about to shed layers.** Its thumbnails would miss the 100 ms of `class-capacity.yaml`, and a lost audio packet can rarely be repaired within 200 ms.
+- **Padding is proportional to each link's spare capacity**, instead of all or nothing at 1.4 times the layers' rate.
+- **Frames are not cut again.** That would save at most 4 of a wide link's 20 messages and a few percent of egress, for about a quarter more datagrams, which cost more on loopback. It would also change source positions, the retransmission history and check 6.
+- **No feedback on request.** Firefox lacks it, and Chromium does not offer it. Browsers report only after new packets, so three pictures per service give 11 reports per second anyway.
+
+A first version started RED also for Firefox, which had not negotiated it and played no audio at all. Only the browser test with a forced policy showed that.
