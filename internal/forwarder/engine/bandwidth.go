@@ -91,8 +91,11 @@ func (s *session) noteAddressChange() {
 func (s *session) leaveProviderGroup() { s.loop.providerGroups.tracker.Leave(&s.bandwidth.member) }
 
 func (s *session) handleTransportFeedback(packet []byte) bool {
-	s.nextAllocationTime = 0
-	return s.bandwidth.controller.HandleFeedback(s.loop.now, packet) == nil
+	err := s.bandwidth.controller.HandleFeedback(s.loop.now, packet)
+	if s.batching.deferral == 0 || !s.bandwidth.hasSpareCapacity || !s.bandwidth.controller.HasHeadroom(wideLinkHeadroom) || s.isCongested() {
+		s.nextAllocationTime = 0
+	}
+	return err == nil
 }
 
 // allocateLayers sets the target layer of each tile, and selects the main tile.

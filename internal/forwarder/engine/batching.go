@@ -28,6 +28,10 @@ const (
 	// the first two utilizations, and the share that waits for a third between the other two.
 	lowPairUtilization, highPairUtilization     = 0.45, 0.6
 	lowTripleUtilization, highTripleUtilization = 0.88, 0.96
+	// The poll interval rises with the share of meetings that wait for a second picture.
+	minPollInterval, maxPollInterval = time.Millisecond, 3 * time.Millisecond
+	// While the estimate is wideLinkHeadroom times the allocated rate, feedback causes no allocation in a deferred service.
+	wideLinkHeadroom = 4
 	// deferralCredit lengthens the pacer's burst to one pictureInterval, with a margin for large pictures.
 	deferralCredit = shallowCreditedLateness
 )
@@ -38,6 +42,11 @@ type batchingPolicy struct {
 	messageCostBytes int
 	// deferredPictureCount is the mean number of pictures, over all meetings, that wait for a later one.
 	deferredPictureCount float64
+}
+
+// getPollInterval returns the sleep of a busy loop. Waking for each datagram would cost more than handling it.
+func (p batchingPolicy) getPollInterval() time.Duration {
+	return minPollInterval + time.Duration(min(p.deferredPictureCount, 1)*float64(maxPollInterval-minPollInterval)).Truncate(tickDuration)
 }
 
 func selectBatching(governor *overload.Governor) (policy batchingPolicy) {
@@ -62,16 +71,25 @@ type sessionBatching struct {
 
 // updateBatching follows each allocation.
 func (s *session) updateBatching(estimateKbps, allocatedKbps int) {
-	now, controller, batching := s.loop.now, &s.bandwidth.controller, &s.batching
+	batching := &s.batching
 	batching.deferral, batching.paddingShare = 0, 0
-	if s.bandwidth.member.IsLimited() || controller.IsRecovering(now) || controller.HasLongQueue() || controller.YieldsToDownload(now) {
+	if s.isCongested() {
 		return
 	}
 	headroom := float64(estimateKbps) / float64(max(allocatedKbps, 1))
 	batching.paddingShare = float32(min(max(1-1/(paddedEstimateShare*headroom), 0)*paddedSpareShare, s.loop.config.MaxPaddingShare))
+	if s.redPayloadType == 0 && s.loop.now < s.redundancyEndTime {
+		// Without RED, only a prompt retransmission repairs audio.
+		return
+	}
 	// The link carries the pictures of one service within one pictureInterval.
 	maxPictureCount := max(int(headroom*float64(1-batching.paddingShare)), 1)
 	batching.deferral = time.Duration(min(s.meeting.countDeferredPictures(), maxPictureCount-1)) * pictureInterval
+}
+
+func (s *session) isCongested() bool {
+	now, controller := s.loop.now, &s.bandwidth.controller
+	return s.bandwidth.member.IsLimited() || controller.IsRecovering(now) || controller.HasLongQueue() || controller.YieldsToDownload(now)
 }
 
 // endsDeferral reports whether a picture of the main tile that is complete at time now is the last of its service.
@@ -110,8 +128,10 @@ func (m *meeting) countDeferredPictures() int {
 	return int(m.loop.batching.deferredPictureCount + float64(m.hashKey()%rankCount)/rankCount)
 }
 
+// goldenRatio is the multiplier of Fibonacci hashing.
+const goldenRatio = 0x9e3779b97f4a7c15
+
 // hashKey returns 48 uniform bits that identify the meeting.
 func (m *meeting) hashKey() uint64 {
-	const goldenRatio = 0x9e3779b97f4a7c15
 	return uint64(m.state.Key) * goldenRatio >> 16
 }

@@ -47,8 +47,8 @@ func (l *Loop) yieldProcessor() {
 
 func (l *Loop) sleepForPollInterval() {
 	if l.isBound {
-		sleepThread(pollInterval)
+		sleepThread(l.batching.getPollInterval())
 	} else {
-		l.config.System.Sleep(pollInterval)
+		l.config.System.Sleep(l.batching.getPollInterval())
 	}
 }

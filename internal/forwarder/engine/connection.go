@@ -52,7 +52,7 @@ type earlyDatagram struct {
 
 func (l *Loop) handleDatagram(datagram []byte, origin netip.AddrPort, arrivalTime time.Duration) {
 	var isAccepted bool
-	session := l.sessions.byAddress[origin]
+	session := l.sessions.findSession(origin)
 	if protocol := ice.ClassifyDatagram(datagram); protocol == ice.ProtocolSTUN {
 		isAccepted = l.handleBindingRequest(datagram, origin) || session != nil && session.handleConsentResponse(datagram)
 	} else if session != nil {
@@ -133,7 +133,7 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 }
 
 func (s *session) registerAddress(address netip.AddrPort) {
-	s.loop.sessions.byAddress[address] = s
+	s.loop.sessions.addAddress(s, address)
 	addresses := &s.connection.addresses
 	if slices.Contains(*addresses, address) {
 		return

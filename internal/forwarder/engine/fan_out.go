@@ -23,7 +23,7 @@ type fanOutLimit struct {
 }
 
 func (f fanOutLimit) getMaxLayer(subscriber *slot) int8 {
-	if subscriber.subscriberIndex < f.raisedCount {
+	if int(subscriber.subscriberIndex) < f.raisedCount {
 		return packetlog.TopLayer - f.droppedLayerCount + 1
 	}
 	return packetlog.TopLayer - f.droppedLayerCount

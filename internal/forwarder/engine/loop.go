@@ -18,8 +18,6 @@ const (
 	maintenanceInterval = 250 * time.Millisecond
 	// emptyMaintenanceInterval replaces maintenanceInterval on a loop with no meeting.
 	emptyMaintenanceInterval = 2 * time.Second
-	// pollInterval is the sleep of a busy loop. Waking for each datagram would cost more than handling it.
-	pollInterval = time.Millisecond
 	// maxReceiveBatchCount bounds the batches read between two rounds of sending.
 	maxReceiveBatchCount = 8
 	// maxSendDuration bounds the sending between two rounds of receiving.
@@ -242,7 +240,7 @@ func (l *Loop) waitForWork(hasDueSessions bool, receivedCount int) {
 		wakeTime = startTime + idlePollInterval
 		l.config.System.Sleep(idlePollInterval)
 	} else if l.isBound || (l.governor.IsBusy() && receivedCount > 0) {
-		wakeTime = startTime + pollInterval
+		wakeTime = startTime + l.batching.getPollInterval()
 		l.sleepForPollInterval()
 	} else if wakeTime > startTime {
 		l.socket.Wait(wakeTime - startTime)

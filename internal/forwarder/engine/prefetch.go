@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"unsafe"
 
+	"github.com/galewood-learning/galemeet/internal/media/packetlog"
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 	"github.com/galewood-learning/galemeet/internal/prefetch"
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
@@ -17,30 +18,79 @@ import (
 const (
 	// hotSessionBytes covers the fields that every service and every datagram reads.
 	hotSessionBytes = unsafe.Offsetof(session{}.connection)
+	hotSlotBytes    = unsafe.Offsetof(slot{}.cursor) + packetlog.HotCursorBytes
+	hotSourceBytes  = unsafe.Offsetof(source{}.meeting)
+	// maxPrefetchedTickCount bounds the search for the next due sessions.
+	maxPrefetchedTickCount = 4
 	// hotPublishingBytes covers a publishing up to the arrival times of its recorder.
 	hotPublishingBytes = unsafe.Offsetof(publishing{}.recorder) + 16
 )
 
-// prefetchNextSessions advances the next three due sessions by one stage each.
-func (w *timerWheel) prefetchNextSessions() {
-	following := w.buckets[w.tick%wheelLength][w.readCount:]
-	if len(following) > 2 {
-		prefetch.LoadValue(following[2], hotSessionBytes)
+// prefetchNextSessions advances the next four due sessions by one stage each.
+func (w *timerWheel) prefetchNextSessions(nowTick int64) {
+	stage, entries := len(prefetchStages)-1, w.buckets[w.tick%wheelLength][w.readCount:]
+	for tick := w.tick; tick <= min(nowTick, w.tick+maxPrefetchedTickCount); tick++ {
+		for _, s := range entries {
+			// The first stage loads serviceTick.
+			if stage == 0 {
+				prefetchStages[0](s)
+				return
+			}
+			if s.serviceTick == tick {
+				s.advancePrefetch(stage)
+				stage--
+			}
+		}
+		entries = w.buckets[(tick+1)%wheelLength]
 	}
-	if len(following) > 1 && following[1].serviceTick == w.tick {
-		s := following[1]
+}
+
+// advancePrefetch runs the stages up to lastStage that have not run since the session's last service.
+func (s *session) advancePrefetch(lastStage int) {
+	for ; int(s.prefetchStage) < lastStage; s.prefetchStage++ {
+		prefetchStages[s.prefetchStage+1](s)
+	}
+}
+
+// finishPrefetch precedes a service. The first session of a round has had no stage, and still overlaps the waits within each.
+func (s *session) finishPrefetch() {
+	if s.prefetchStage == 0 {
+		prefetchStages[0](s)
+	}
+	s.advancePrefetch(len(prefetchStages) - 1)
+	s.prefetchStage = 0
+}
+
+var prefetchStages = [...]func(*session){
+	func(s *session) { prefetch.LoadValue(s, hotSessionBytes) },
+	func(s *session) {
 		s.prefetchBandwidth()
-		prefetch.LoadSlice(s.slots)
 		prefetch.LoadSlice(s.viewing.tileSlots)
-	}
-	if len(following) > 0 && following[0].serviceTick == w.tick {
-		s := following[0]
+		prefetch.LoadWhole(s.meeting)
+		for slot := range s.listBoundSlots {
+			prefetch.LoadValue(slot, hotSlotBytes)
+		}
+		if s.feedbackTime != 0 {
+			prefetch.LoadValue(s.publishing, hotPublishingBytes)
+		}
+	},
+	func(s *session) {
 		s.contexts.send.PrefetchRTPKey()
 		s.bandwidth.controller.PrefetchSendHistory()
-		for _, slot := range s.viewing.tileSlots {
-			slot.cursor.PrefetchHistory()
+		for slot := range s.listBoundSlots {
+			prefetch.LoadValue(slot.source, hotSourceBytes)
+			slot.cursor.PrefetchLog()
 		}
-	}
+	},
+	func(s *session) {
+		for slot := range s.listBoundSlots {
+			slot.cursor.PrefetchBacklog()
+		}
+		if s.feedbackTime != 0 {
+			s.contexts.send.PrefetchRTCPKey()
+			s.publishing.recorder.PrefetchNextEntry()
+		}
+	},
 }
 
 func (s *session) prefetchBandwidth() {
@@ -50,7 +100,7 @@ func (s *session) prefetchBandwidth() {
 
 // prefetchSubscribers loads what notifySubscribers reads.
 func prefetchSubscribers(sources []*source) {
-	const slotBytes, sessionBytes = 64, unsafe.Offsetof(session{}.sendQueue) + unsafe.Offsetof(sendQueue{}.slots)
+	const slotBytes, sessionBytes = 96, unsafe.Offsetof(session{}.sendQueue) + unsafe.Offsetof(sendQueue{}.slots)
 	for _, source := range sources {
 		prefetch.LoadSlice(source.subscribers)
 	}
@@ -81,7 +131,7 @@ func (l *Loop) prefetchReceivers(messages []udp.Message) {
 		if index > 0 && message.Remote == messages[index-1].Remote {
 			continue
 		}
-		s := l.sessions.byAddress[message.Remote]
+		s := l.sessions.guessSession(message.Remote)
 		if s == nil {
 			continue
 		}

@@ -134,6 +134,7 @@ func (s *stream) endSubscription() {
 	s.source.detachCursors(s.log)
 	s.subscription, s.meter = upstreamSubscription{}, allocation.Meter{}
 	s.log = s.source.createLog(s.id.Generation)
+	s.source.updateOnlyLog()
 }
 
 // isAwaitingAnswer reports whether the stream has subscribed and heard nothing from upstream.

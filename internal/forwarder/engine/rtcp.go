@@ -186,11 +186,15 @@ func (s *session) appendRTCP(compound []byte) []byte {
 		return compound
 	}
 	now := s.loop.now
-	if p := s.publishing; p != nil && p.feedbackTime != 0 && p.feedbackTime <= now+s.loop.governor.GetCoalescingDelay()+s.batching.deferral {
-		compound = p.appendFeedback(compound, s.loop)
+	if s.feedbackTime != 0 && s.feedbackTime <= now+s.loop.governor.GetCoalescingDelay()+s.batching.deferral {
+		compound, s.feedbackTime = s.publishing.appendFeedback(compound, s.loop), 0
+		if s.publishing.recorder.HasPending() {
+			s.feedbackTime = now + tickDuration
+		}
 	}
 	if now >= s.nextReportTime {
 		s.nextReportTime = now + senderReportInterval
+		s.repeatAnnouncement()
 		for index := 0; index < len(s.slots) && len(compound) < maxCompoundBytes; index++ {
 			compound = s.slots[index].appendSenderReport(compound)
 		}

@@ -18,7 +18,9 @@ type sendQueue struct {
 	// readySlots has bit n set if slots[n] may have a packet to send.
 	readySlots uint64
 	// slots holds the video slots, then the audio slots.
-	slots           []slot
+	slots []slot
+	// boundSlots has bit n set if slots[n] has a source.
+	boundSlots      uint64
 	videoSlotCount  int
 	retransmissions []retransmission
 	// isBacklogged means that some tile was far behind its log at the last allocation.
@@ -29,6 +31,12 @@ type sendQueue struct {
 	nextSlotIndex uint8
 	// seekTime is when the slots last looked for a keyframe.
 	seekTime time.Duration
+}
+
+func (q *sendQueue) listBoundSlots(yield func(*slot) bool) {
+	for remaining := q.boundSlots; remaining != 0 && yield(&q.slots[bits.TrailingZeros64(remaining)]); {
+		remaining &= remaining - 1
+	}
 }
 
 func (q *sendQueue) seekReadySlots(now time.Duration) {

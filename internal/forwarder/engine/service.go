@@ -19,11 +19,10 @@ func (s *session) service(lateness time.Duration) {
 	now, controller := s.loop.now, &s.bandwidth.controller
 	isAllocationDue := now >= s.nextAllocationTime
 	if isAllocationDue {
-		s.repeatAnnouncement()
 		s.allocateLayers()
 		s.detectBacklog(now, s.viewing.tileSlots)
 		// Cursors also pause and resume as time passes, with no new packet.
-		s.readySlots = 1<<len(s.slots) - 1
+		s.readySlots = s.boundSlots
 	}
 
 	builder := &s.loop.builder
@@ -76,7 +75,7 @@ func (s *session) service(lateness time.Duration) {
 	if len(s.viewing.tileSlots) > 0 {
 		s.scheduleService(max(s.nextAllocationTime, now+2*s.batching.deferral) + tickDuration)
 	}
-	if s.publishing != nil && s.publishing.feedbackTime != 0 {
-		s.scheduleService(max(s.publishing.feedbackTime, now+tickDuration))
+	if s.feedbackTime != 0 {
+		s.scheduleService(max(s.feedbackTime, now+tickDuration))
 	}
 }

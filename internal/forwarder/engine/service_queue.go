@@ -53,7 +53,8 @@ func (q *serviceQueue) popDueSession(now time.Duration) (*session, time.Duration
 	for _, wheel := range wheels {
 		if s := wheel.popDueSession(now); s != nil {
 			q.wasNarrowLast = wheel == &q.narrow
-			wheel.prefetchNextSessions()
+			s.finishPrefetch()
+			wheel.prefetchNextSessions(convertToTick(now))
 			return s, wheel.measureLateness(now)
 		}
 	}

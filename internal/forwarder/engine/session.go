@@ -21,6 +21,8 @@ type session struct {
 	batching sessionBatching
 	// hasNarrowLink selects the wheel of the serviceQueue.
 	hasNarrowLink bool
+	// prefetchStage is the index of the last of prefetchStages that has run for the next service.
+	prefetchStage uint8
 	// burstInterval is the least coalescing delay, which a link with jitter raises.
 	burstInterval time.Duration
 	sendQueue
@@ -29,6 +31,8 @@ type session struct {
 	meeting            *meeting
 	nextAllocationTime time.Duration
 	nextReportTime     time.Duration
+	// feedbackTime is when RTCP for the publisher is due, or zero if there is none.
+	feedbackTime time.Duration
 	// redundancyEndTime is the time until which audio packets repeat earlier frames.
 	redundancyEndTime time.Duration
 
@@ -42,11 +46,14 @@ type session struct {
 	// isCommitted means that the member's roster entry is durable.
 	isCommitted bool
 	isSilent    bool
-	isClosed    bool
+	// isAdopted means that config.Adopted is set.
+	isAdopted bool
+	isClosed  bool
 
 	receiveContext  *srtp.Context
 	lastReceiveTime time.Duration
 	rtcp            rtcpState
+	contact         contactState
 	// publishing is nil if the client sends no media.
 	publishing *publishing
 	viewing    viewing
@@ -57,7 +64,6 @@ type session struct {
 	// contexts is the storage of sendContext and receiveContext.
 	contexts  struct{ send, receive srtp.Context }
 	bandwidth bandwidth
-	contact   contactState
 }
 
 func (m *meeting) addSession(config SessionConfig) {
@@ -68,6 +74,7 @@ func (m *meeting) addSession(config SessionConfig) {
 		config:          config,
 		packetFormat:    newPacketFormat(parameters),
 		lastReceiveTime: m.loop.now,
+		isAdopted:       config.Adopted != nil,
 	}
 	s.bandwidth.claim.Rank = m.computeSheddingRank(config.Key.MemberIndex)
 	s.enterRoom(m.ensureRoom(config.Key.MemberIndex))

@@ -7,6 +7,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/media/congestion"
+	"github.com/galewood-learning/galemeet/internal/media/keyframe"
 	"github.com/galewood-learning/galemeet/internal/media/packetlog"
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 )
@@ -23,11 +24,11 @@ type slot struct {
 	index    uint8
 	maxLayer int8
 	ssrc     uint32
-	cursor   packetlog.Cursor
 	// rtxIndex is the next SRTP index of the slot's RTX stream.
 	rtxIndex        uint64
 	octetCount      uint32
-	subscriberIndex int
+	subscriberIndex int32
+	cursor          packetlog.Cursor
 }
 
 // viewing holds what a session asks for.
@@ -145,6 +146,7 @@ func (s *session) assignAudioSlots() {
 
 func (s *slot) bindSource(source *source) {
 	s.source = source
+	s.session.boundSlots |= 1 << s.index
 	s.cursor.Detach(s.session.findPosition(source.id))
 	source.addSubscriber(s)
 	if source.audio && s.session.isConnected() {
@@ -158,6 +160,7 @@ func (s *slot) releaseSource() {
 	s.cursor.Detach(0)
 	s.source.removeSubscriber(s)
 	s.source = nil
+	s.session.boundSlots &^= 1 << s.index
 }
 
 func (s *session) findPosition(sourceID uint32) rtpheader.Position {
@@ -180,8 +183,16 @@ func (s *session) storePosition(sourceID uint32, position rtpheader.Position) {
 	s.viewing.positions = append(positions, latest)
 }
 
+// isOnOnlyLog is true in the steady state, in which a service need not load the source's streams from memory.
+func (s *slot) isOnOnlyLog() bool {
+	return s.source.onlyLog != nil && s.cursor.GetLog() == s.source.onlyLog
+}
+
 // seekNewestStream starts a waiting cursor, and moves one to the publisher's newer transport.
 func (s *slot) seekNewestStream(now time.Duration) {
+	if s.isOnOnlyLog() && !s.cursor.CanSeekKeyframe(s.source.onlyLog) {
+		return
+	}
 	for _, stream := range s.source.streams {
 		s.cursor.ResumeAfterRepair(stream.log)
 		if s.source.audio {
@@ -201,8 +212,12 @@ func (s *session) requestKeyframes() {
 		return
 	}
 	for _, slot := range s.viewing.tileSlots {
+		layerCount := int(slot.source.rates.TopLayer) + 1
+		if slot.isOnOnlyLog() && !slot.source.isScreen && slot.cursor.GetKeyframePriority(slot.source.onlyLog, layerCount) == keyframe.PriorityNone {
+			continue
+		}
 		if stream := slot.source.findActiveStream(); stream != nil && !slot.isStartDeferred() {
-			stream.requestKeyframe(slot.cursor.GetKeyframePriority(stream.log, int(slot.source.rates.TopLayer)+1))
+			stream.requestKeyframe(slot.cursor.GetKeyframePriority(stream.log, layerCount))
 			if slot.source.isScreen {
 				stream.keyframeRecoveryTime = max(stream.keyframeRecoveryTime, slot.cursor.GetKeyframeRecoveryTime())
 			}

@@ -14,21 +14,25 @@ const allLayers = 1<<packetlog.LayerCount - 1
 
 // source is a microphone, camera or screen, across its publisher's transports.
 type source struct {
-	meeting         *meeting
-	room            *room
+	// onlyLog is the log of streams[0] if there is no other stream, else nil.
+	onlyLog         *packetlog.Log
 	id              uint32
 	audio, isScreen bool
+	// permittedLayer and isBursting come from the policer of the active stream.
+	permittedLayer int8
+	isBursting     bool
+	rates          allocation.Rates
+	fanOutLimit    fanOutLimit
+
+	// A service reads only the fields above.
+	meeting *meeting
+	room    *room
 	// streams holds the streams that may be forwarded, newest generation first.
 	// There are two during a planned move.
 	streams []*stream
 	// streamCount also counts the streams that may not be forwarded.
 	streamCount int
 	subscribers []*slot
-	rates       allocation.Rates
-	// permittedLayer and isBursting come from the policer of the active stream.
-	permittedLayer int8
-	isBursting     bool
-	fanOutLimit    fanOutLimit
 	// fanOutTime is when the latest keyframe arrived. With hasConcurrentKeyframe, the loop was still sending another one.
 	fanOutTime            time.Duration
 	hasConcurrentKeyframe bool
@@ -54,7 +58,7 @@ func newSource(meeting *meeting, id uint32) *source {
 }
 
 func (s *source) addSubscriber(slot *slot) {
-	slot.subscriberIndex, s.subscribers = len(s.subscribers), append(s.subscribers, slot)
+	slot.subscriberIndex, s.subscribers = int32(len(s.subscribers)), append(s.subscribers, slot)
 }
 
 func (s *source) removeSubscriber(slot *slot) {
@@ -68,6 +72,7 @@ func (s *source) removeSubscriber(slot *slot) {
 func (s *source) addStream(added *stream) {
 	s.streams = append(s.streams, added)
 	slices.SortFunc(s.streams, func(a, b *stream) int { return cmp.Compare(b.id.Generation, a.id.Generation) })
+	s.updateOnlyLog()
 	s.refreshRates()
 	s.markUpdated(allLayers)
 	if added.uplink != nil {
@@ -78,8 +83,15 @@ func (s *source) addStream(added *stream) {
 
 func (s *source) removeStream(removed *stream) {
 	s.streams = slices.DeleteFunc(s.streams, func(candidate *stream) bool { return candidate == removed })
+	s.updateOnlyLog()
 	s.detachCursors(removed.log)
 	s.refreshRates()
+}
+
+func (s *source) updateOnlyLog() {
+	if s.onlyLog = nil; len(s.streams) == 1 {
+		s.onlyLog = s.streams[0].log
+	}
 }
 
 // detachCursors makes the cursors on log wait for a keyframe of another log.

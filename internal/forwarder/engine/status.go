@@ -30,6 +30,8 @@ type reportedStatus struct {
 	reportTime         time.Duration
 	// isStale forces the next report.
 	isStale bool
+	// isPending means that the report waits for the next maintenance, whose events share one write to the gateway.
+	isPending bool
 	// tiles was reported at tileReportTime, which reportTileChange advances without reportTime.
 	tiles          []tileStatus
 	tileReportTime time.Duration
@@ -59,11 +61,14 @@ func (s *session) reportStatus(estimateKbps, allocatedKbps int) {
 	// The next transport starts from the reported estimate, so a fall that costs layers, or soon may, is urgent.
 	hasFallen := s.bandwidth.controller.IsRecovering(s.loop.now) && float64(estimateKbps) < statusFallRatio*float64(last.estimateKbps) ||
 		estimateKbps < statusHeadroom*allocatedKbps && statusEstimateRatio*float64(estimateKbps) < float64(last.estimateKbps)
-	if !last.isStale && !hasFallen && slices.Equal(suspended, last.suspendedSourceIDs) && (!hasChanged || s.loop.now-last.reportTime < statusInterval) {
+	isUrgent := last.isStale || last.reportTime == 0 || hasFallen || !slices.Equal(suspended, last.suspendedSourceIDs)
+	if !isUrgent && (!hasChanged || s.loop.now-last.reportTime < statusInterval) {
 		return
 	}
-	*last = reportedStatus{append([]uint32(nil), suspended...), estimateKbps, layerSum, roundTripTime, s.loop.now, false, last.tiles, last.tileReportTime}
-	s.emitStatus()
+	*last = reportedStatus{append([]uint32(nil), suspended...), estimateKbps, layerSum, roundTripTime, s.loop.now, false, true, last.tiles, last.tileReportTime}
+	if isUrgent {
+		s.emitStatus()
+	}
 }
 
 // reportTileChange runs at each maintenance, because a session without media has no allocation.
@@ -71,14 +76,14 @@ func (s *session) reportStatus(estimateKbps, allocatedKbps int) {
 func (s *session) reportTileChange() {
 	last := &s.viewing.status
 	isReported := func(slot *slot, tile tileStatus) bool { return slot.getTileStatus() == tile }
-	if last.reportTime != 0 && s.loop.now-last.tileReportTime >= statusInterval && !slices.EqualFunc(s.viewing.tileSlots, last.tiles, isReported) {
+	if last.isPending || last.reportTime != 0 && s.loop.now-last.tileReportTime >= statusInterval && !slices.EqualFunc(s.viewing.tileSlots, last.tiles, isReported) {
 		s.emitStatus()
 	}
 }
 
 func (s *session) emitStatus() {
 	last := &s.viewing.status
-	last.tiles, last.tileReportTime = last.tiles[:0], s.loop.now
+	last.tiles, last.tileReportTime, last.isPending = last.tiles[:0], s.loop.now, false
 	status := &clusterpb.ViewerStatus{
 		Transport:          s.config.Key.ConvertToProto(),
 		EstimateKbps:       uint32(last.estimateKbps),

@@ -42,8 +42,6 @@ type publishing struct {
 	// needsReferenceTime adds a receiver reference time to the next RTCP packet. Each of the client's senders
 	// answers it beside its next sender report, and thereby names one of the session's SSRCs.
 	needsReferenceTime bool
-	// feedbackTime is when RTCP for the publisher is due, or zero if there is none.
-	feedbackTime time.Duration
 	// probeWindow serves SSRC 0, on which Chromium probes before it sends media.
 	probeWindow srtp.ReplayWindow
 	// uplinks and its elements are stored here, which saves two cache misses per packet.
@@ -135,9 +133,8 @@ func (s *session) handleRTP(datagram []byte, arrivalTime time.Duration) bool {
 	if camera != nil && window == nil {
 		uplink, window = camera.uplink, camera.findWindow(header.PayloadType)
 	}
-	isAdopted := s.config.Adopted != nil
 	// The probes on SSRC 0 have no negotiated payload type, so they count only for the first session with the keys.
-	isAddressedToSession := s.publishing.payloadTypes.containsType(header.PayloadType) || header.SSRC == 0 && !isAdopted
+	isAddressedToSession := s.publishing.payloadTypes.containsType(header.PayloadType) || header.SSRC == 0 && !s.isAdopted
 	if window == nil || !isAddressedToSession {
 		return false
 	}
@@ -154,7 +151,7 @@ func (s *session) handleRTP(datagram []byte, arrivalTime time.Duration) bool {
 	if isFirstPacket && camera != nil {
 		camera.bindSSRC(window, header.SSRC)
 	}
-	if isFirstPacket && isAdopted {
+	if isFirstPacket && s.isAdopted {
 		s.scheduleReferenceTime()
 	}
 	if header.HasTransportSequence {
@@ -239,8 +236,8 @@ func (s *session) computeFeedbackInterval() time.Duration {
 
 // scheduleFeedback makes RTCP for the publisher due at feedbackTime, unless it is due earlier.
 func (s *session) scheduleFeedback(feedbackTime time.Duration) {
-	if s.publishing.feedbackTime == 0 || feedbackTime < s.publishing.feedbackTime {
-		s.publishing.feedbackTime = feedbackTime
+	if s.feedbackTime == 0 || feedbackTime < s.feedbackTime {
+		s.feedbackTime = feedbackTime
 		s.scheduleService(feedbackTime)
 	}
 }
@@ -267,7 +264,7 @@ func (u *uplink) sendRequests() (hasPendingRepairs bool) {
 	}
 	if hasRequests && u.session.canSend() {
 		// Every viewer of the source waits for this, so it does not queue behind their services.
-		u.session.publishing.feedbackTime = now
+		u.session.feedbackTime = now
 		builder := &u.session.loop.builder
 		builder.startBurst(u.session, now)
 		builder.addRTCP()
@@ -278,11 +275,7 @@ func (u *uplink) sendRequests() (hasPendingRepairs bool) {
 
 // appendFeedback appends everything that is pending for the publisher.
 func (p *publishing) appendFeedback(compound []byte, loop *Loop) []byte {
-	p.feedbackTime = 0
 	compound = p.recorder.AppendFeedback(compound, forwarderSSRC, p.uplinks[0].ssrc)
-	if p.recorder.HasPending() {
-		p.feedbackTime = loop.now + tickDuration
-	}
 	if p.needsReferenceTime {
 		compound = rtcppacket.AppendReferenceTime(compound, p.uplinks[0].session.getSSRCBase()+forwarderSSRC, loop.now)
 		p.needsReferenceTime = false
@@ -303,7 +296,7 @@ func (p *publishing) appendFeedback(compound []byte, loop *Loop) []byte {
 			compound = rtcppacket.AppendPictureLoss(compound, forwarderSSRC, u.ssrc)
 			loop.counters.KeyframeRequests++
 		}
-		if u.stream.policer.IsBursting() {
+		if !u.mediaWindow.IsNewest(0) && u.stream.policer.IsBursting() {
 			compound = rtcppacket.AppendRateLimit(compound, forwarderSSRC, u.ssrc, publisherLimitKbps)
 			loop.counters.RateLimitRequests++
 		}

@@ -28,19 +28,8 @@ type Log struct {
 	entries []Packet
 	// The log holds the sequence numbers from tail to head-1.
 	tail, head int64
-	storage    payloadStorage
 	// keyframe is the sequence number of the newest keyframe's first packet, or noKeyframe.
-	keyframe int64
-	// replayBytes is the size of the base layer since keyframe.
-	replayBytes int
-	// replayExtension lengthens minReplayAge and retentionTime while keyframes are expensive.
-	replayExtension time.Duration
-
-	// keyframeKbps is the rate that each layer's keyframes need, as in keyframe.Sizes.
-	keyframeKbps [LayerCount]uint16
-	// maxKeyframeBytes is keyframe.Sizes.GetMaxBytes.
-	maxKeyframeBytes [LayerCount]int32
-
+	keyframe   int64
 	sourceID   uint32
 	generation uint16
 	audio      bool
@@ -50,6 +39,18 @@ type Log struct {
 	isKSVC bool
 	// screen is nil unless the source is a screen.
 	screen *screenPictures
+
+	// Cursors read the fields above for each packet.
+	storage payloadStorage
+	// replayBytes is the size of the base layer since keyframe.
+	replayBytes int
+	// replayExtension lengthens minReplayAge and retentionTime while keyframes are expensive.
+	replayExtension time.Duration
+
+	// keyframeKbps is the rate that each layer's keyframes need, as in keyframe.Sizes.
+	keyframeKbps [LayerCount]uint16
+	// maxKeyframeBytes is keyframe.Sizes.GetMaxBytes.
+	maxKeyframeBytes [LayerCount]int32
 
 	// repairs lists the missing packets that may still be requested, oldest first.
 	repairs []repair

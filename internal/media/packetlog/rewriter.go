@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
-	"github.com/galewood-learning/galemeet/internal/prefetch"
 )
 
 const (
@@ -72,8 +71,9 @@ type rewriter struct {
 	lastPictureID uint16
 	lastTemporal  uint8
 	// history is indexed by index mod historyLength. Audio slots have audioHistory instead.
-	history      *[historyLength]sentPacket
-	audioHistory *[audioHistoryLength]AudioRecord
+	// Both are slices, because the nil check of an array pointer would load the array's first cache line.
+	history      []sentPacket
+	audioHistory []AudioRecord
 	current      mapping
 	// previous serves retransmissions of the packets just before a switch.
 	previous mapping
@@ -102,9 +102,9 @@ func (r *rewriter) startMapping(log *Log, start *Packet) {
 		r.compressReplay(&next, start)
 	}
 	if r.history == nil && !log.audio {
-		r.history = new([historyLength]sentPacket)
+		r.history = make([]sentPacket, historyLength)
 	} else if r.audioHistory == nil && log.audio {
-		r.audioHistory = new([audioHistoryLength]AudioRecord)
+		r.audioHistory = make([]AudioRecord, audioHistoryLength)
 	}
 	if r.hasSentInMapping() {
 		r.previous = r.current
@@ -172,13 +172,6 @@ func (m *mapping) fillOutput(packet *Packet, index uint64, marker bool, output *
 		PictureIDOffset:    m.pictureIDOffset,
 		TemporalBaseOffset: m.temporalBaseOffset,
 		Marker:             marker,
-	}
-}
-
-// PrefetchHistory loads the history entry of the next packet into the CPU's cache.
-func (r *rewriter) PrefetchHistory() {
-	if r.history != nil {
-		prefetch.LoadSlice(r.history[r.nextIndex%historyLength:][:1])
 	}
 }
 

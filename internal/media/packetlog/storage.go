@@ -4,8 +4,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/galewood-learning/galemeet/internal/prefetch"
 )
 
 // chunkBytes is one memory page.
@@ -66,14 +64,5 @@ func (l *Log) releaseChunks(now time.Duration, keptSequence int64) {
 	}
 	if storage.firstIndex > len(storage.chunks)/2 {
 		storage.chunks, storage.firstIndex = slices.Delete(storage.chunks, 0, storage.firstIndex), 0
-	}
-}
-
-// PrefetchInsertion loads the memory that the next InsertPacket of payloadBytes writes into the CPU's cache.
-func (l *Log) PrefetchInsertion(payloadBytes int) {
-	if l.entries != nil {
-		following := l.entries[l.head&int64(len(l.entries)-1):]
-		prefetch.LoadSlice(following[:min(2, len(following))])
-		prefetch.LoadSlice(l.storage.unused[:min(payloadBytes, len(l.storage.unused))])
 	}
 }
