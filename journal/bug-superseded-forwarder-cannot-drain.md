@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Still open.** The model tester `t4-lease` showed the 60 s while the zone's controllers are down, which also makes every node unavailable. No fix was attempted for that.
+**Second case.** The model tester `t4-lease` showed the 60 s while the zone's controllers are down, which makes every node unavailable. Unavailability now counts as no suspicion if the process asked for its drain after it was superseded, and its zone has no available forwarder.
 
-**Test.** `TestSupersededForwarderIsDrainedUnlessItIsSuspected`. `TestSupersededForwarderIsDrainedInZoneWithoutControllers` is expected to fail.
+**Tests.** `TestSupersededForwarderIsDrainedUnlessItIsSuspected` and `TestSupersededForwarderIsDrainedInZoneWithoutControllers`.

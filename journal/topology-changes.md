@@ -1,0 +1,43 @@
+# Changing the cluster while it runs
+
+## Problem
+
+Every node read the voters and lease durations from its own file. Moving a global controller took a restore, and froze all video for 66 s. While files differed, zone controllers refused the leader: a killed forwarder froze its class for 30 s, and `/readyz` passed.
+
+## Leases
+
+| Option | Outcome |
+|---|---|
+| Treat a moved controller as a restart of its index | Not built. If the old process still runs, {B, old C} holds a lease while {A, new C} confirms its fence |
+| Holders need a quorum of both voter sets, as in Raft's joint consensus | Not built. Each of hundreds of holders must learn the change before the voters refuse it, and safety depends on each holder's file |
+| **Each grant carries its voter's version, and only equal versions form a quorum. Fences need a quorum of both sets** | Chosen. A forwarder needs the topology only to find its voters |
+
+A zone controller counts only zone grants of its own version. One fence on the zone lease therefore ends a version everywhere, also in an overflow zone that is stopped or cut off. A separate end per zone would have needed two answers from every zone.
+
+Three errors were found on paper:
+
+- Both quorums must confirm in the same round. Otherwise a voter confirms for the new set, restarts, recovers from peers of the old set, and takes the new version from a deposed leader's view without the fence.
+- A voter that learns a newer version from a peer must start its recovery again.
+- Lost voters may shorten only the end of a version, which then waits a whole zone lease. Their last grants can still be valid, so they confirm no other fence.
+
+The exhaustive test found no violation in 12 cases of 21,000 to 749,000 states, with restarts in both zones. Without the previous voters' quorum it finds one within five steps. It takes the two confirmation rounds as one instant, which the older test justifies; with six voters, grants last one step. Both abstractions were needed for its size.
+
+DNS names are resolved when a file is applied. Following a record at run time is the first option above.
+
+## Store members
+
+The start of a member rebuilds its database, and used to derive the members from the file. etcd's own bucket has no checksum and no history, so the members are now part of each checkpoint, and the log's changes apply on top. etcd ignores a change that it already has, provided that the removed IDs are kept too.
+
+| Finding | Fix |
+|---|---|
+| etcd's `StrictReconfigCheck` refuses a learner while one of three members is down | It is off. The leader requires an answer from every member of the target |
+| A removed member serves for another second, in which `Status` panics: 2 of 12 runs of the lost-zone test | `stopGuard` refuses requests from the removal on |
+| A file that moves all three controllers names none that runs | The command and the new members ask the zone controllers |
+| After a crash of all members, the file of either side lacks some voters | Each member records the others' addresses in its data directory |
+
+Without a leader, a start counts the voters of the highest log. Between the commit and the application of a change, the previous voters can still commit. A total crash in those milliseconds, with four voters, one of them absent and another on a stale disk, is outside the tolerance.
+
+The provisioner's commands stay in the file. Gateways can write to the store, and would otherwise choose what a global controller executes.
+
+## Results
+
