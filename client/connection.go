@@ -37,7 +37,8 @@ type gatewayConnection struct {
 	// deadline is the silence timeout while isOpen, and otherwise the time of the next connection.
 	deadline time.Duration
 	// silenceTimeout is the longest silence after a message of this connection.
-	silenceTimeout time.Duration
+	silenceTimeout  time.Duration
+	lastMessageTime time.Duration
 	// openTime is when the last connection was opened.
 	openTime time.Duration
 	// progressTime is the end of the connection's latest handshake, or openTime.
@@ -148,7 +149,7 @@ func (c *gatewayConnection) sendMessage(message *signaling.ClientMessage) {
 
 // recordMessage restarts the silence timeout.
 func (c *gatewayConnection) recordMessage(now time.Duration, message *signaling.ServerMessage) {
-	c.isOpening = false
+	c.isOpening, c.lastMessageTime = false, now
 	c.closeBackup()
 	if message.HeartbeatIntervalMs != 0 {
 		c.silenceTimeout = signaling.HeartbeatTimeout + time.Duration(message.HeartbeatIntervalMs)*time.Millisecond - signaling.HeartbeatInterval

@@ -197,6 +197,7 @@ func (t *transport) runCheckTimers(now time.Duration) {
 		m.failTransport(now, t, errTransportSilent)
 		return
 	}
+	t.runZoneLossTimer(now)
 	if t.state == TransportConnected && !c.isSilenceReported() && m.pollDeadline(now, c.unansweredSince+silenceReportTimeout+c.roundTripTime) {
 		c.silenceReportTime, c.wasInterrupted = now, true
 		m.gateway.reportSilence(t.getReference())
