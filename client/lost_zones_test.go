@@ -76,3 +76,34 @@ func TestLeaveAZoneThatClosesTheConnectionDuringSilence(t *testing.T) {
 	h.advanceTime(time.Millisecond)
 	require.Equal(t, []string{"https://south"}, h.openedURLs)
 }
+
+func TestLeaveAZoneEarlyOnlyIfItsGatewayAndForwarderStopTogether(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		gatewayZones                               []string
+		isGatewaySilent, isForwarderSilent, leaves bool
+	}{
+		"both":            {[]string{"north", "north", "south"}, true, true, true},
+		"only forwarder":  {[]string{"north", "north", "south"}, false, true, false},
+		"only gateway":    {[]string{"north", "north", "south"}, true, false, false},
+		"different zones": {[]string{"west", "north", "south"}, true, true, false},
+		"single zone":     {[]string{"north", "north", "north"}, true, true, false},
+	} {
+		h, forwarder := startConnected(t)
+		h.engine.HandleAddressChange(h.now)
+		h.advanceTime(time.Millisecond)
+		joined := buildJoined(h.takeMessage())
+		joined.Assignment.Forwarders[0].Zone = "north"
+		joined.Assignment.Epoch++
+		joined.Joined.GatewayURLs, joined.Joined.GatewayZones = []string{h.openedURLs[len(h.openedURLs)-1], "https://second", "https://third"}, testCase.gatewayZones
+		h.receive(joined)
+		forwarder.sendPicture(1, 1, true)
+		forwarder.isSilent, h.isGatewaySilent, h.openedURLs, h.messages = testCase.isForwarderSilent, testCase.isGatewaySilent, nil, nil
+		h.advanceTime(signaling.HeartbeatInterval + zoneLossHeartbeatMargin + 10*time.Millisecond)
+		if !testCase.leaves {
+			require.Empty(t, h.openedURLs, name)
+			continue
+		}
+		require.Equal(t, []string{"https://third"}, h.openedURLs, name)
+		require.Equal(t, joined.Assignment.Forwarders[0].Incarnation, h.messages[len(h.messages)-1].Join.SilentForwarder)
+	}
+}

@@ -10,6 +10,8 @@ const PROGRESS_REPORT_INTERVAL_MS = 3000;
 const DEFAULT_HEARTBEAT_INTERVAL_MS = 1000;
 /** How late a heartbeat may be. */
 const HEARTBEAT_MARGIN_MS = 1000;
+/** Replaces that margin once a forwarder of the gateway's zone has stopped too. */
+const ZONE_LOSS_HEARTBEAT_MARGIN_MS = 200;
 /** The TCP, TLS and WebSocket handshakes take one round trip each. */
 const HANDSHAKE_ROUND_TRIP_COUNT = 3;
 /** Bounds the measured round trip, which includes the delay of a busy gateway. */
@@ -106,6 +108,8 @@ export class GatewayConnection {
   #failureCount = 0;
   /** Counts down with the liveness timer, not with the clock, so that a stalled page does not time out. */
   #remainingSilenceMs = 0;
+  /** Whether the gateway has sent a message since the media stopped. */
+  #hasOutlastedMedia = false;
   #heartbeatIntervalMs = DEFAULT_HEARTBEAT_INTERVAL_MS;
   #connectTimeoutMs = CONNECT_TIMEOUT_MS;
   #roundTripMs = 0;
@@ -334,6 +338,7 @@ export class GatewayConnection {
   /** @param {ServerMessage} message */
   #handleMessage(message) {
     this.#lastAnsweredIndex = this.#gatewayIndex;
+    this.#hasOutlastedMedia = this.#listener.findSilentZone() !== undefined;
     this.#heartbeatIntervalMs = message.heartbeat_interval_ms ?? this.#heartbeatIntervalMs;
     this.#setRemainingSilence(this.#getSilenceTimeoutMs());
     const requestID = message.request_id ?? 0;
@@ -421,7 +426,7 @@ export class GatewayConnection {
       this.#unopenedURLs.delete(this.#gatewayURLs[this.#gatewayIndex]);
       this.handleAddressChange();
     }
-    if (!this.#socket || this.#remainingSilenceMs >= 0) return;
+    if (!this.#socket || (this.#remainingSilenceMs >= 0 && !this.#isZoneLost())) return;
     if (this.#lastAnsweredIndex === this.#gatewayIndex) this.#lastAnsweredIndex = undefined;
     if (this.#socket.readyState === WebSocket.CONNECTING) {
       this.#connectTimeoutMs = Math.min(this.#connectTimeoutMs + CONNECT_TIMEOUT_MS, MAX_CONNECT_TIMEOUT_MS);
@@ -431,6 +436,13 @@ export class GatewayConnection {
       if (this.#isJoined) this.#avoidZone(this.#listener.findSilentZone());
       this.#reconnect(null);
     }
+  }
+
+  /** Whether the gateway has stopped together with a forwarder of its zone, and another zone could take the session. */
+  #isZoneLost() {
+    if (!this.#isJoined || this.#hasOutlastedMedia || this.#remainingSilenceMs >= HEARTBEAT_MARGIN_MS - ZONE_LOSS_HEARTBEAT_MARGIN_MS) return false;
+    const zone = this.#gatewayZones.get(this.#gatewayURLs[this.#gatewayIndex]);
+    return zone !== undefined && zone === this.#listener.findSilentZone() && new Set(this.#gatewayZones.values()).size > 1;
   }
 
   /**

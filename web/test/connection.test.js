@@ -18,7 +18,7 @@ function openConnection(context, silentZone, probeGateway) {
     send() {}
     close() {}
   };
-  const connection = new GatewayConnection(['https://gateway.example'], { createJoin: () => ({}), findSilentZone: () => silentZone, probeGateway, stallMonitor: new StallMonitor(requestGateway), onMessage() {}, onInterrupted: (error) => errors.push(error) });
+  const connection = new GatewayConnection(['https://gateway.example'], { createJoin: () => ({}), findSilentZone: () => (typeof silentZone === 'function' ? silentZone() : silentZone), probeGateway, stallMonitor: new StallMonitor(requestGateway), onMessage() {}, onInterrupted: (error) => errors.push(error) });
   connection.open();
   return { connection, sockets, errors };
 }
@@ -318,5 +318,19 @@ for (const [outcome, expectedHost] of [['times out', 'south'], ['is refused', 'n
     }
     connection.close(null);
     assert.equal(sockets.at(-1).url.host, expectedHost);
+  });
+}
+
+for (const [silentZone, expectedHosts] of [['north', ['gateway.example', 'c.example']], ['south', ['gateway.example']]]) {
+  test(`a late heartbeat from zone north and silent media from zone ${silentZone} open ${expectedHosts.length} WebSockets`, (context) => {
+    let isMediaSilent = false;
+    const { connection, sockets } = openConnection(context, () => (isMediaSilent ? silentZone : undefined));
+    context.mock.method(performance, 'now', () => 0);
+    sockets[0].readyState = 1;
+    sockets[0].onmessage({ data: JSON.stringify({ joined: { gateway_urls: ['https://gateway.example', 'https://b.example', 'https://c.example'], gateway_zones: ['north', 'north', 'south'] } }) });
+    isMediaSilent = true;
+    for (let elapsedMs = 0; elapsedMs < 1500; elapsedMs += 100) context.mock.timers.tick(100);
+    assert.deepEqual(sockets.map((socket) => socket.url.host), expectedHosts);
+    connection.close(null);
   });
 }
