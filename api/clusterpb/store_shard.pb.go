@@ -21,12 +21,14 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ShardRecord tells clients where a shard runs.
+// ShardRecord has the first members of a shard. The stored topology has the later ones.
 type ShardRecord struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ClientAddresses []string               `protobuf:"bytes,1,rep,name=client_addresses,json=clientAddresses,proto3" json:"client_addresses,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The shard's entry in the cluster file, as YAML.
+	Document      []byte `protobuf:"bytes,2,opt,name=document,proto3" json:"document,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardRecord) Reset() {
@@ -62,6 +64,13 @@ func (*ShardRecord) Descriptor() ([]byte, []int) {
 func (x *ShardRecord) GetClientAddresses() []string {
 	if x != nil {
 		return x.ClientAddresses
+	}
+	return nil
+}
+
+func (x *ShardRecord) GetDocument() []byte {
+	if x != nil {
+		return x.Document
 	}
 	return nil
 }
@@ -205,9 +214,10 @@ var File_galemeet_cluster_v1_store_shard_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_store_shard_proto_rawDesc = "" +
 	"\n" +
-	"%galemeet/cluster/v1/store_shard.proto\x12\x13galemeet.cluster.v1\"8\n" +
+	"%galemeet/cluster/v1/store_shard.proto\x12\x13galemeet.cluster.v1\"T\n" +
 	"\vShardRecord\x12)\n" +
-	"\x10client_addresses\x18\x01 \x03(\tR\x0fclientAddresses\"N\n" +
+	"\x10client_addresses\x18\x01 \x03(\tR\x0fclientAddresses\x12\x1a\n" +
+	"\bdocument\x18\x02 \x01(\fR\bdocument\"N\n" +
 	"\vShardOrigin\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12'\n" +
 	"\x0fsource_versions\x18\x02 \x03(\x04R\x0esourceVersions\"\x1d\n" +

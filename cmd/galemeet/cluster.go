@@ -33,7 +33,7 @@ func newClusterApplyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "apply FILE",
 		Short: "Show how a cluster file differs from the running cluster, and make that change",
-		Long: "Give the running cluster the global_controllers, zones and lease of the cluster file FILE.\n" +
+		Long: "Give the running cluster the global_controllers, zones, lease and shard members of the cluster file FILE.\n" +
 			"The global leader makes the change, and continues if this command ends. To undo it, apply the previous file.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

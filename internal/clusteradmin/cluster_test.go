@@ -32,10 +32,10 @@ type testCluster struct {
 	store    *store.Client
 }
 
-func startTestCluster(t *testing.T, zones ...localcluster.Zone) *testCluster {
+func startTestCluster(t *testing.T, shardCount int, zones ...localcluster.Zone) *testCluster {
 	t.Parallel()
 	c := &testCluster{t: t, binary: clustertest.BuildBinary(t)}
-	c.Cluster = clustertest.Start(t, localcluster.Options{Binary: c.binary, Zones: zones, SpareControllerCount: 4, Configure: func(cluster *config.Cluster) {
+	c.Cluster = clustertest.Start(t, localcluster.Options{Binary: c.binary, Zones: zones, ShardCount: shardCount, SpareControllerCount: 4, Configure: func(cluster *config.Cluster) {
 		cluster.Lease = config.Lease{NodeDuration: 1500 * time.Millisecond, ZoneDuration: 3 * time.Second, OutageDuration: time.Second}
 	}})
 	var err error
@@ -138,7 +138,7 @@ func (c *testCluster) crashAndRestart(role pki.Role) {
 }
 
 func TestFailoverWorksWithOutdatedClusterFiles(t *testing.T) {
-	c := startTestCluster(t, localcluster.Zone{Name: "north", ForwarderCount: 2}, localcluster.Zone{Name: "south", Spare: true, ForwarderCount: 2})
+	c := startTestCluster(t, 0, localcluster.Zone{Name: "north", ForwarderCount: 2}, localcluster.Zone{Name: "south", Spare: true, ForwarderCount: 2})
 	c.applyChange(func(edit *localcluster.TopologyEdit) {
 		edit.AddZone("south")
 		edit.MoveZoneController("north", 0)
@@ -168,7 +168,7 @@ func TestFailoverWorksWithOutdatedClusterFiles(t *testing.T) {
 }
 
 func TestChangeOfStoreMembersResumesAfterACrashAtEachStep(t *testing.T) {
-	c := startTestCluster(t, localcluster.Zone{Name: "north", ForwarderCount: 1})
+	c := startTestCluster(t, 0, localcluster.Zone{Name: "north", ForwarderCount: 1})
 	result, _ := c.startChange(func(edit *localcluster.TopologyEdit) {
 		edit.MoveGlobalController("global-1", "north")
 		edit.AddGlobalController("north")
@@ -201,7 +201,7 @@ func TestChangeOfStoreMembersResumesAfterACrashAtEachStep(t *testing.T) {
 }
 
 func TestDeadGlobalControllerAndTheLeaderAreReplaced(t *testing.T) {
-	c := startTestCluster(t, localcluster.Zone{Name: "north", ForwarderCount: 1})
+	c := startTestCluster(t, 0, localcluster.Zone{Name: "north", ForwarderCount: 1})
 	c.Find("global-3").Kill()
 	c.applyChange(func(edit *localcluster.TopologyEdit) {
 		for _, controller := range edit.GlobalControllers {
@@ -214,7 +214,7 @@ func TestDeadGlobalControllerAndTheLeaderAreReplaced(t *testing.T) {
 }
 
 func TestRestoredStoreServesOnlyOnceTheUnreachableZoneIsDeclaredLost(t *testing.T) {
-	c := startTestCluster(t, localcluster.Zone{Name: "north", ForwarderCount: 1}, localcluster.Zone{Name: "south", ForwarderCount: 1})
+	c := startTestCluster(t, 0, localcluster.Zone{Name: "north", ForwarderCount: 1}, localcluster.Zone{Name: "south", ForwarderCount: 1})
 	backupPath, restored := filepath.Join(t.TempDir(), "store.backup"), c.Find("global-1")
 	output, err := c.runCommand("", "backup", backupPath)
 	require.NoError(t, err, output)
@@ -243,4 +243,30 @@ func TestRestoredStoreServesOnlyOnceTheUnreachableZoneIsDeclaredLost(t *testing.
 	c.applyChange(func(edit *localcluster.TopologyEdit) { edit.LostNames = []string{"south"} })
 	c.waitUntil("the restored store serves", func() bool { return listMeetings() == nil })
 	c.requireFailover("north-forwarder-1")
+}
+
+func TestShardKeepsItsKeysWhenAllItsMembersMove(t *testing.T) {
+	c := startTestCluster(t, 1, localcluster.Zone{Name: "north", ForwarderCount: 1})
+	_, err := c.store.GetShards().ReadCount(t.Context())
+	require.NoError(t, err)
+	shard := c.store.GetShards().GetClient(1)
+	require.NoError(t, shard.Retry(t.Context(), func(ctx context.Context, etcd *clientv3.Client) error {
+		_, err := etcd.Put(ctx, "test/key", "value")
+		return err
+	}))
+	c.applyChange(func(edit *localcluster.TopologyEdit) {
+		for _, member := range edit.Shards[0].Members {
+			edit.MoveGlobalController(member.Name, "north")
+		}
+	})
+	require.Zero(t, c.Find("shard-1-member-1").GetPID())
+	c.crashAndRestart(pki.RoleGlobalController)
+	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
+	defer cancel()
+	entry, err := shard.ReadEntry(ctx, "test/key")
+	require.NoError(t, err)
+	require.Equal(t, "value", string(entry.Value))
+	c.requireFailover("north-forwarder-1")
+	output, err := c.runCommand("", "backup", filepath.Join(t.TempDir(), "backup"), "--config", c.Config.ResolvePath("change-1.yaml"))
+	require.NoError(t, err, output)
 }

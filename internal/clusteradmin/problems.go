@@ -1,6 +1,7 @@
 package clusteradmin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -17,13 +18,14 @@ func ListProblems(ctx context.Context, environment *node.Environment, hasLeader 
 			topology, problems = stored, describeDifference(stored, waitReasons, &environment.Config.Topology)
 		}
 	}
-	statuses := environment.ProbeControllers(ctx, &config.Topology{GlobalControllers: topology.ListGlobalControllers(), Zones: topology.Zones})
+	members := config.MergeGlobalControllers(topology.ListStoreMembers(), cmp.Or(topology.Target, &topology.Topology).ListStoreMembers())
+	statuses := environment.ProbeControllers(ctx, &config.Topology{GlobalControllers: members, Zones: topology.Zones})
 	checkController := func(name, address string) {
 		if err := statuses.CheckReady(name, address); err != nil {
 			problems = append(problems, err.Error())
 		}
 	}
-	for _, controller := range topology.ListGlobalControllers() {
+	for _, controller := range members {
 		checkController(controller.Name, controller.Address)
 	}
 	for _, zone := range topology.Zones {

@@ -22,8 +22,6 @@ type Cluster struct {
 	SecretsDirectory string `yaml:"secrets_directory"`
 	// Topology initializes a new store, and tells a starting node where to find the stored one.
 	Topology `yaml:",inline"`
-	// Shards store the meetings, once galemeet shard add has added them.
-	Shards []Shard `yaml:"shards,omitempty"`
 
 	Forwarder Forwarder `yaml:"forwarder,omitempty"`
 	Gateway   Gateway   `yaml:"gateway,omitempty"`
@@ -56,9 +54,6 @@ func Load(path string) (*Cluster, error) {
 	cluster, err := Parse(content)
 	if err == nil {
 		cluster.resolveHosts(net.DefaultResolver.LookupNetIP)
-		for index := range cluster.Shards {
-			(&Topology{GlobalControllers: cluster.Shards[index].Members}).resolveHosts(net.DefaultResolver.LookupNetIP)
-		}
 		err = cluster.Validate()
 	}
 	if err != nil {

@@ -39,9 +39,11 @@ func ParseAddress(address string) netip.AddrPort {
 }
 
 func (t *Topology) listAddresses() (addresses []*string) {
-	for index := range t.GlobalControllers {
-		controller := &t.GlobalControllers[index]
-		addresses = append(addresses, &controller.Address, &controller.StoreClientAddress, &controller.StorePeerAddress)
+	for _, group := range t.ListStoreGroups() {
+		for index := range *group {
+			member := &(*group)[index]
+			addresses = append(addresses, &member.Address, &member.StoreClientAddress, &member.StorePeerAddress)
+		}
 	}
 	for _, zone := range t.Zones {
 		for index := range zone.Controllers {

@@ -2,7 +2,6 @@ package config
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/galewood-learning/galemeet/internal/sharding"
 )
@@ -26,12 +25,32 @@ func (c *Cluster) FindStoreMember(name string) (member *GlobalController, shardN
 }
 
 // ListStoreMembers returns the global controllers and the members of all shards.
-func (c *Cluster) ListStoreMembers() []GlobalController {
-	members := slices.Clone(c.GlobalControllers)
-	for _, shard := range c.Shards {
-		members = append(members, shard.Members...)
+func (t *Topology) ListStoreMembers() (members []GlobalController) {
+	for _, group := range t.ListStoreGroups() {
+		members = append(members, *group...)
 	}
 	return members
+}
+
+// ListStoreGroups returns the member list of each etcd group, indexed by shard number.
+func (t *Topology) ListStoreGroups() []*[]GlobalController {
+	groups := []*[]GlobalController{&t.GlobalControllers}
+	for index := range t.Shards {
+		groups = append(groups, &t.Shards[index].Members)
+	}
+	return groups
+}
+
+// SelectShardGroup is Cluster.SelectShardGroup for the present members and those of Target. It returns nil for an unknown shard.
+func (t *StoredTopology) SelectShardGroup(shardNumber int) *StoredTopology {
+	if shardNumber > len(t.Shards) {
+		return nil
+	}
+	group := &StoredTopology{Topology: Topology{GlobalControllers: *t.ListStoreGroups()[shardNumber]}, Version: t.Version}
+	if t.Target != nil {
+		group.Target = &Topology{GlobalControllers: *t.Target.ListStoreGroups()[shardNumber]}
+	}
+	return group
 }
 
 // SelectShardGroup returns a copy of the cluster in which the members of shardNumber replace the global controllers.
@@ -41,11 +60,11 @@ func (c *Cluster) SelectShardGroup(shardNumber int) *Cluster {
 	return &group
 }
 
-func (t *topologyCheck) checkShards(c *Topology, shards []Shard) {
-	if len(shards) > sharding.MaxShardCount {
-		t.addError("shards has %d entries; expected at most %d", len(shards), sharding.MaxShardCount)
+func (t *topologyCheck) checkShards(c *Topology) {
+	if len(c.Shards) > sharding.MaxShardCount {
+		t.addError("shards has %d entries; expected at most %d", len(c.Shards), sharding.MaxShardCount)
 	}
-	for index, shard := range shards {
+	for index, shard := range c.Shards {
 		t.checkStoreMembers(c, fmt.Sprintf("shards[%d].members", index), shard.Members)
 	}
 }

@@ -9,7 +9,9 @@ import (
 type Topology struct {
 	GlobalControllers []GlobalController `yaml:"global_controllers"`
 	Zones             []Zone             `yaml:"zones"`
-	Lease             Lease              `yaml:"lease,omitempty"`
+	// Shards store the meetings, once galemeet shard add has added them.
+	Shards []Shard `yaml:"shards,omitempty"`
+	Lease  Lease   `yaml:"lease,omitempty"`
 }
 
 // GlobalController is one replica of the global controller and the store. Addresses are host:port.
@@ -94,7 +96,7 @@ func (t *Topology) ListControllersOfZone(name string) []ZoneController {
 	return nil
 }
 
-// HasEqualVoters reports whether t and other differ at most in their global controllers.
+// HasEqualVoters reports whether t and other differ at most in their store members.
 func (t *Topology) HasEqualVoters(other *Topology) bool {
 	return t.Lease == other.Lease && reflect.DeepEqual(t.Zones, other.Zones)
 }
@@ -104,6 +106,9 @@ func (t *Topology) Clone() *Topology {
 	clone := &Topology{GlobalControllers: slices.Clone(t.GlobalControllers), Zones: slices.Clone(t.Zones), Lease: t.Lease}
 	for index, zone := range clone.Zones {
 		clone.Zones[index].Controllers = slices.Clone(zone.Controllers)
+	}
+	for _, shard := range t.Shards {
+		clone.Shards = append(clone.Shards, Shard{slices.Clone(shard.Members)})
 	}
 	return clone
 }

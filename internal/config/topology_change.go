@@ -14,8 +14,11 @@ import (
 func (t *StoredTopology) WithTarget(requested *Topology, lostNames []string) (_ *StoredTopology, err error) {
 	next := *t
 	// The members that an earlier target has added may vote and lead until they are removed again.
-	next.GlobalControllers = t.ListGlobalControllers()
-	if next.Target, err = t.prepareTarget(requested); err != nil {
+	next.Topology = *t.Clone()
+	for number, group := range next.ListStoreGroups() {
+		*group = t.SelectShardGroup(number).ListGlobalControllers()
+	}
+	if next.Target, err = next.prepareTarget(requested); err != nil {
 		return nil, err
 	}
 	lost, err := t.findLostControllers(next.Target, lostNames)
@@ -29,7 +32,11 @@ func (t *StoredTopology) prepareTarget(requested *Topology) (*Topology, error) {
 	if err := errors.Join(requested.Validate(), requested.CheckResolved(), t.checkReusedAddresses(requested)); err != nil {
 		return nil, err
 	}
-	target := requested.Clone()
+	if len(requested.Shards) < len(t.Shards) {
+		return nil, fmt.Errorf("the cluster has %d shards, and the file lists %d; a shard cannot be removed", len(t.Shards), len(requested.Shards))
+	}
+	// galemeet shard add adds the further shards.
+	target := (&Topology{requested.GlobalControllers, requested.Zones, requested.Shards[:len(t.Shards)], requested.Lease}).Clone()
 	for index, zone := range target.Zones {
 		present := t.ListControllersOfZone(zone.Name)
 		added := subtractEntries(zone.Controllers, present)
@@ -55,12 +62,16 @@ func (t *Topology) SortZones(zones []Zone) []Zone {
 
 // checkReusedAddresses refuses a controller that would take an address from one that runs during the change.
 func (t *StoredTopology) checkReusedAddresses(requested *Topology) error {
-	for _, present := range t.ListGlobalControllers() {
-		for _, controller := range requested.GlobalControllers {
-			controller.Zone = present.Zone
-			if controller != present && (controller.Address == present.Address ||
-				controller.StoreClientAddress == present.StoreClientAddress || controller.StorePeerAddress == present.StorePeerAddress) {
-				return fmt.Errorf("global controller %q has an address of the present %q; keep that one's name and all its addresses, or change all addresses", controller.Name, present.Name)
+	for presentNumber, presentGroup := range t.ListStoreGroups() {
+		for number, group := range requested.ListStoreGroups() {
+			for _, present := range *presentGroup {
+				if index := slices.IndexFunc(*group, func(member GlobalController) bool {
+					member.Zone = present.Zone
+					return (member != present || number != presentNumber) &&
+						(member.Address == present.Address || member.StoreClientAddress == present.StoreClientAddress || member.StorePeerAddress == present.StorePeerAddress)
+				}); index >= 0 {
+					return fmt.Errorf("%q has an address of the present %q; keep that one's name, list and addresses, or change all addresses", (*group)[index].Name, present.Name)
+				}
 			}
 		}
 	}
@@ -121,17 +132,9 @@ func (t *StoredTopology) PlanVoterStep(isResponsive func(ZoneController) bool) *
 // DescribeChanges returns one line for each difference between t and target, the Target of a result of WithTarget.
 func (t *Topology) DescribeChanges(target *Topology) (lines []string) {
 	addLine := func(format string, arguments ...any) { lines = append(lines, fmt.Sprintf(format, arguments...)) }
-	for _, controller := range subtractEntries(target.GlobalControllers, t.GlobalControllers) {
-		if slices.ContainsFunc(t.GlobalControllers, controller.HasEqualAddress) {
-			addLine("assign global controller %s to zone %s", controller.Name, controller.Zone)
-		} else {
-			addLine("add global controller %s at %s", controller.Name, controller.Address)
-		}
-	}
-	for _, controller := range t.GlobalControllers {
-		if !slices.ContainsFunc(target.GlobalControllers, controller.HasEqualAddress) {
-			addLine("remove global controller %s at %s", controller.Name, controller.Address)
-		}
+	lines = describeMemberChanges("global controller", t.GlobalControllers, target.GlobalControllers)
+	for index := range min(len(t.Shards), len(target.Shards)) {
+		lines = append(lines, describeMemberChanges(fmt.Sprintf("shard %d member", index+1), t.Shards[index].Members, target.Shards[index].Members)...)
 	}
 	for _, zone := range target.Zones {
 		lines = append(lines, describeZoneChanges(t.FindZone(zone.Name), zone)...)
@@ -168,6 +171,22 @@ func describeZoneChanges(present *Zone, target Zone) (lines []string) {
 	for index, controller := range target.Controllers {
 		if controller != present.Controllers[index] {
 			lines = append(lines, fmt.Sprintf("replace zone controller %v by %v", present.Controllers[index], controller))
+		}
+	}
+	return lines
+}
+
+func describeMemberChanges(kind string, present, target []GlobalController) (lines []string) {
+	for _, member := range subtractEntries(target, present) {
+		if slices.ContainsFunc(present, member.HasEqualAddress) {
+			lines = append(lines, fmt.Sprintf("assign %s %s to zone %s", kind, member.Name, member.Zone))
+		} else {
+			lines = append(lines, fmt.Sprintf("add %s %s at %s", kind, member.Name, member.Address))
+		}
+	}
+	for _, member := range present {
+		if !slices.ContainsFunc(target, member.HasEqualAddress) {
+			lines = append(lines, fmt.Sprintf("remove %s %s at %s", kind, member.Name, member.Address))
 		}
 	}
 	return lines

@@ -21,17 +21,15 @@ func ValidateName(name string) error {
 
 // Validate returns every inconsistency of the cluster.
 func (c *Cluster) Validate() error {
-	return errors.Join(c.validateWithShards(c.Shards), c.Forwarder.validate(), c.Gateway.validate(), c.History.validate(), c.Placement.Validate())
+	return errors.Join(c.Topology.Validate(), c.Forwarder.validate(), c.Gateway.validate(), c.History.validate(), c.Placement.Validate())
 }
 
 // Validate returns every inconsistency of the topology.
-func (t *Topology) Validate() error { return t.validateWithShards(nil) }
-
-func (t *Topology) validateWithShards(shards []Shard) error {
+func (t *Topology) Validate() error {
 	check := topologyCheck{keyByValue: map[string]string{}}
 	check.checkZones(t)
 	check.checkStoreMembers(t, "global_controllers", t.GlobalControllers)
-	check.checkShards(t, shards)
+	check.checkShards(t)
 	return errors.Join(append(check.errs, t.Lease.validate())...)
 }
 

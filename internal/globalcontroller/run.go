@@ -101,7 +101,7 @@ func (r *replica) run(ctx context.Context, address string, options Options) erro
 		return err
 	}
 	r.storeManager = storeManager
-	group, start, serve := r.environment, r.startGlobalMember, r.serveUntilRemoved
+	group, start, serve := r.environment, r.startGlobalMember, r.serveWithMember
 	_, shardNumber := r.environment.Config.FindStoreMember(r.environment.Name)
 	if shardNumber != sharding.GlobalGroup {
 		group, start, serve = r.environment.SelectShardGroup(shardNumber), storeManager.StartMember, r.serveShardMember
@@ -117,6 +117,7 @@ func (r *replica) run(ctx context.Context, address string, options Options) erro
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return server.Serve(listener) })
+	tasks.Go(func() error { return r.recordPeersOfChanges(ctx, group) })
 	tasks.Go(func() error {
 		defer storeManager.Close()
 		defer server.Stop() // It ends the exports, which would keep the database open.
@@ -126,7 +127,7 @@ func (r *replica) run(ctx context.Context, address string, options Options) erro
 		}
 		registerStoreMetrics(r.environment.Metrics, member)
 		tasks.Go(func() error { return disk.monitorDisk(ctx, member) })
-		return serve(ctx, member)
+		return r.waitIfRemoved(ctx, group, serve(ctx, member))
 	})
 	return tasks.Wait()
 }
@@ -139,6 +140,7 @@ func (r *replica) serveWithMember(ctx context.Context, member *store.Member) err
 	r.environment.SetReadinessCheck(r.checkStore)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return r.followStore(ctx) })
+	tasks.Go(func() error { return r.followStoredTopology(ctx) })
 	tasks.Go(func() error { return r.exchangeClocks(ctx) })
 	tasks.Go(func() error { return r.probeStoreWrites(ctx) })
 	tasks.Go(func() error {

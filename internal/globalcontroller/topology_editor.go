@@ -34,6 +34,9 @@ type topologyEditor struct {
 
 // run takes steps until the term ends.
 func (e *topologyEditor) run() {
+	if err := e.addShards(); err != nil {
+		e.term.end(err)
+	}
 	e.commitMutex.Lock()
 	e.applyZones(e.environment.GetTopology())
 	e.commitMutex.Unlock()
@@ -61,7 +64,7 @@ func (e *topologyEditor) takeStep(topology *config.StoredTopology) error {
 		return errors.New("the leases of the previous zone controllers and durations have not expired; that needs most of the home zones' previous controllers, or --lost")
 	case topology.Previous != nil:
 		next.Previous = nil
-	case !slices.Equal(topology.GlobalControllers, topology.Target.GlobalControllers) || topology.HasEqualVoters(topology.Target):
+	case !slices.Equal(topology.ListStoreMembers(), topology.Target.ListStoreMembers()) || topology.HasEqualVoters(topology.Target):
 		return e.changeStoreMembers(topology)
 	default:
 		return e.changeVoters(topology)
@@ -70,18 +73,27 @@ func (e *topologyEditor) takeStep(topology *config.StoredTopology) error {
 	return nil
 }
 
-// changeStoreMembers is also the last step of every change, because it removes the members that an abandoned target has added.
-func (e *topologyEditor) changeStoreMembers(topology *config.StoredTopology) error {
-	target := topology.Target.GlobalControllers
+// advanceGroup makes one change of the etcd group with shardNumber, provided that all of target answer.
+func (e *topologyEditor) advanceGroup(shardNumber int, target []config.GlobalController) (isComplete bool, err error) {
 	statuses := e.environment.ProbeControllers(e.term.ctx, &config.Topology{GlobalControllers: target})
 	var peerAddresses []string
 	var errs []error
-	for _, controller := range target {
-		peerAddresses, errs = append(peerAddresses, controller.StorePeerAddress), append(errs, statuses.CheckResponsive(controller.Name, controller.Address))
+	for _, member := range target {
+		peerAddresses, errs = append(peerAddresses, member.StorePeerAddress), append(errs, statuses.CheckResponsive(member.Name, member.Address))
 	}
 	checkChange := func() error { return errors.Join(append(errs, e.term.confirmLeadership(e.term.ctx))...) }
-	if isComplete, err := e.term.replica.member.GetClient().AdvanceMembership(e.term.ctx, peerAddresses, checkChange); !isComplete {
-		return err
+	return e.term.replica.shards.GetClient(shardNumber).AdvanceMembership(e.term.ctx, peerAddresses, checkChange)
+}
+
+// changeStoreMembers is also the last step of every change.
+func (e *topologyEditor) changeStoreMembers(topology *config.StoredTopology) error {
+	for number, members := range topology.Target.ListStoreGroups() {
+		// A group without a change may be down.
+		if !slices.Equal(*members, *topology.ListStoreGroups()[number]) {
+			if isComplete, err := e.advanceGroup(number, *members); !isComplete {
+				return err
+			}
+		}
 	}
 	var deletions []clientv3.Op
 	for _, controller := range topology.GlobalControllers {
@@ -90,7 +102,7 @@ func (e *topologyEditor) changeStoreMembers(topology *config.StoredTopology) err
 		}
 	}
 	next := *topology
-	if next.GlobalControllers = target; topology.HasEqualVoters(topology.Target) {
+	if next.GlobalControllers, next.Shards = topology.Target.GlobalControllers, topology.Target.Shards; topology.HasEqualVoters(topology.Target) {
 		next.Target = nil
 	}
 	e.commitTopology(next, deletions...)

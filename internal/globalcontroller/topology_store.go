@@ -11,7 +11,6 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/node"
@@ -25,57 +24,53 @@ var errOverflowZonesChanged = errors.New("the overflow zones have changed")
 
 // adoptStoredTopology passes the entry of store.TopologyKey to environment, unless it is absent or from a backup.
 func adoptStoredTopology(environment *node.Environment, entry store.Entry) error {
-	if len(entry.Value) == 0 {
-		return nil
-	}
-	record := &clusterpb.TopologyRecord{}
-	if err := store.DecodeRecord(entry.Value, record); err != nil {
-		return fmt.Errorf("%w: store key %q: %w", errUnreadableRecords, entry.Key, err)
-	}
-	if store.GetGeneration(record.Version) < store.GetGeneration(entry.Version) {
-		return nil
+	record, err := store.DecodeTopologyRecord(entry)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errUnreadableRecords, err)
 	}
 	return environment.AdoptTopology(record)
 }
 
-// serveUntilRemoved is serveWithMember for a replica that follows the stored topology.
-// A removed replica waits for its operator, because a supervisor would restart it after an exit.
-func (r *replica) serveUntilRemoved(ctx context.Context, member *store.Member) error {
-	serveContext, cancel := context.WithCancelCause(ctx)
-	var follower sync.WaitGroup
-	follower.Go(func() {
-		cancel(member.GetClient().Follow(serveContext, store.TopologyKey, r.applyTopologyUpdate))
+// followStoredTopology passes each topology that the replica's member commits to the environment, until ctx ends.
+func (r *replica) followStoredTopology(ctx context.Context) error {
+	return r.member.GetClient().Follow(ctx, store.TopologyKey, func(update store.Update) (err error) {
+		for _, entry := range update.Entries {
+			err = errors.Join(err, adoptStoredTopology(r.environment, entry))
+		}
+		return err
 	})
-	cancel(r.serveWithMember(serveContext, member))
-	follower.Wait()
-	topology, self := r.environment.GetTopology(), r.environment.Config.FindGlobalController(r.environment.Name)
+}
+
+// waitIfRemoved returns serveErr, the cause for which the replica has stopped serving, unless group
+// no longer has it. It then waits for its operator, because a supervisor would restart it after an exit.
+func (r *replica) waitIfRemoved(ctx context.Context, group *node.Environment, serveErr error) error {
+	topology, self := group.GetTopology(), group.Config.FindGlobalController(group.Name)
 	if slices.ContainsFunc(cmp.Or(topology.Target, &topology.Topology).GlobalControllers, self.HasEqualAddress) {
-		return context.Cause(serveContext)
+		return serveErr
 	}
-	const reason = "this global controller was removed; stop it and delete its data directory"
+	const reason = "this store member was removed; stop it and delete its data directory"
 	r.environment.Logger.Warn(reason)
 	r.environment.SetStatus(node.Status{Reason: reason})
-	member.Close()
+	r.member.Close()
 	<-ctx.Done()
 	return ctx.Err()
 }
 
-func (r *replica) applyTopologyUpdate(update store.Update) error {
-	for _, entry := range update.Entries {
-		if err := adoptStoredTopology(r.environment, entry); err != nil {
-			return err
-		}
-	}
-	r.recordPeers(r.environment.GetTopology())
-	return nil
+// recordPeersOfChanges lets the store manager find the members of every change of group, until ctx ends.
+func (r *replica) recordPeersOfChanges(ctx context.Context, group *node.Environment) error {
+	return node.RunPerTopology(ctx, group, group.GetTopology, func(ctx context.Context, topology *config.StoredTopology) error {
+		r.recordPeers(topology)
+		<-ctx.Done()
+		return ctx.Err()
+	})
 }
 
 func (r *replica) recordPeers(topology *config.StoredTopology) {
-	if topology.Target == nil {
+	if topology.Target == nil || slices.Equal(topology.GlobalControllers, topology.Target.GlobalControllers) {
 		return
 	}
 	if err := r.storeManager.RecordPeers(topology.ListGlobalControllers()); err != nil {
-		r.environment.Logger.Error("the other global controllers were not recorded; keep the cluster file current", "error", err)
+		r.environment.Logger.Error("the other store members were not recorded; keep the cluster file current", "error", err)
 	}
 }
 
@@ -141,7 +136,7 @@ func (e *topologyEditor) storeInitialTopology() (err error) {
 		}
 	}
 	initial.Version = store.NewVersion(generation, 1)
-	initial.VoterVersion = initial.Version
+	initial.VoterVersion, initial.Shards = initial.Version, nil // See addShards.
 	if err := initial.CheckResolved(); err != nil {
 		return err
 	}
@@ -188,4 +183,20 @@ func (e *topologyEditor) applyZones(topology *config.StoredTopology) {
 			e.term.end(errOverflowZonesChanged)
 		}
 	})
+}
+
+// addShards copies the shards that the topology lacks from their records, which galemeet shard add and a restore write before a term.
+func (e *topologyEditor) addShards() error {
+	for {
+		next := *e.environment.GetTopology()
+		shards, err := store.AppendAddedShards(next.Shards, e.term.shardRecords)
+		if err != nil || len(shards) == len(next.Shards) || e.term.ctx.Err() != nil {
+			return err
+		}
+		if next.Shards = shards; next.Target != nil {
+			next.Target = next.Target.Clone()
+			next.Target.Shards = append(next.Target.Shards, shards[len(next.Target.Shards):]...)
+		}
+		e.commitTopology(next)
+	}
 }

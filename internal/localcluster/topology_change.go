@@ -45,10 +45,10 @@ func (e *TopologyEdit) AddZone(name string) {
 	e.Zones = append(e.Zones, *(&config.Topology{Zones: e.changes.spareZones}).FindZone(name))
 }
 
-// RemoveZone removes the zone with name, and moves its global controllers to the first remaining zone.
+// RemoveZone removes the zone with name, and moves its store members to the first remaining zone.
 func (e *TopologyEdit) RemoveZone(name string) {
 	e.Zones = slices.DeleteFunc(e.Zones, func(zone config.Zone) bool { return zone.Name == name })
-	for _, controller := range e.GlobalControllers {
+	for _, controller := range e.ListStoreMembers() {
 		if controller.Zone == name {
 			e.MoveGlobalController(controller.Name, e.GetLeaseConfig().HomeZones[0])
 		}
@@ -60,9 +60,9 @@ func (e *TopologyEdit) AddGlobalController(zone string) {
 	e.GlobalControllers = append(e.GlobalControllers, e.takeSpareController(pki.RoleGlobalController, zone).globalController)
 }
 
-// MoveGlobalController gives the global controller with name the addresses of a spare one of zone.
+// MoveGlobalController gives the global controller or shard member with name the addresses of a spare one of zone.
 func (e *TopologyEdit) MoveGlobalController(name, zone string) {
-	controller := e.FindGlobalController(name)
+	controller, _ := (&config.Cluster{Topology: *e.Topology}).FindStoreMember(name)
 	*controller = e.takeSpareController(pki.RoleGlobalController, zone).globalController
 	controller.Name = name
 }
@@ -74,8 +74,8 @@ func (e *TopologyEdit) MoveZoneController(zone string, index int) {
 
 // FindName returns the name that topology gives the process, or "" if topology omits it or its zone.
 func (p *Process) FindName(topology *config.Topology) string {
-	if index := slices.IndexFunc(topology.GlobalControllers, p.globalController.HasEqualAddress); index >= 0 {
-		return topology.GlobalControllers[index].Name
+	if index := slices.IndexFunc(topology.ListStoreMembers(), p.globalController.HasEqualAddress); index >= 0 {
+		return topology.ListStoreMembers()[index].Name
 	}
 	for _, controller := range topology.ListControllersOfZone(p.Zone) {
 		if p.holdsLease() {
@@ -113,7 +113,7 @@ func (c *Cluster) ChangeTopology(ctx context.Context, modify func(*TopologyEdit)
 	if err := command.Wait(); err != nil {
 		return output.String(), fmt.Errorf("galemeet cluster apply: %w; its output:\n%s", err, &output)
 	}
-	KillAll(c.Select(func(process *Process) bool { return process.ShardNumber == 0 && process.FindName(edit.Topology) == "" }))
+	KillAll(c.Select(func(process *Process) bool { return process.FindName(edit.Topology) == "" }))
 	return output.String(), nil
 }
 

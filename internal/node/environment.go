@@ -51,7 +51,8 @@ type Environment struct {
 	// topologyMutex serializes AdoptTopology.
 	topologyMutex sync.Mutex
 	// parent is nil unless SelectShardGroup has returned the environment.
-	parent *Environment
+	parent      *Environment
+	shardNumber int
 	// stopFollowing is nil before FollowTopology.
 	stopFollowing func()
 }
@@ -103,7 +104,7 @@ func NewEnvironment(identity Identity, cluster *config.Cluster, emulation *clust
 // SelectShardGroup returns the environment in which the members of shardNumber replace the global controllers.
 // It shares the connections of e, and must not be closed.
 func (e *Environment) SelectShardGroup(shardNumber int) *Environment {
-	return &Environment{parent: e, Identity: e.Identity, Config: e.Config.SelectShardGroup(shardNumber), Secrets: e.Secrets, Network: e.Network, Logger: e.Logger.With("shard", shardNumber)}
+	return &Environment{parent: e, shardNumber: shardNumber, Identity: e.Identity, Config: e.Config.SelectShardGroup(shardNumber), Secrets: e.Secrets, Network: e.Network, Logger: e.Logger.With("shard", shardNumber)}
 }
 
 // SetStatus publishes the node's status. A role calls it when it becomes ready, and on each change.

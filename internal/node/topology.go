@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"reflect"
 	"slices"
@@ -33,6 +34,10 @@ func (e *Environment) GetTopology() *config.StoredTopology {
 
 // WatchTopology is GetTopology with a channel that is closed once the result is outdated.
 func (e *Environment) WatchTopology() (*config.StoredTopology, <-chan struct{}) {
+	if e.parent != nil {
+		topology, replaced := e.parent.WatchTopology()
+		return cmp.Or(topology.SelectShardGroup(e.shardNumber), &config.StoredTopology{Topology: e.Config.Topology}), replaced
+	}
 	if e.topology.Load() == nil {
 		e.topology.CompareAndSwap(nil, &topologyUpdate{replaced: make(chan struct{})})
 	}

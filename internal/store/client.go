@@ -20,6 +20,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/clusternet"
+	"github.com/galewood-learning/galemeet/internal/node"
 )
 
 const (
@@ -44,6 +45,9 @@ type ClientOptions struct {
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// RequestTimeout is the timeout of Client.Attempt. Zero selects DefaultRequestTimeout.
 	RequestTimeout time.Duration
+
+	// environment, unless nil, supplies the topology whose members the client follows.
+	environment *node.Environment
 }
 
 // Client sends requests to one member at a time, preferably the leader, and

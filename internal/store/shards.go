@@ -89,6 +89,7 @@ func (s *Shards) AddRecords(entries []Entry) error {
 		if err != nil {
 			return err
 		}
+		client.followShard(options, len(known.clients))
 		s.current.Store(&shardList{append(slices.Clip(known.clients), client), make(chan struct{})})
 		close(known.replaced)
 	}

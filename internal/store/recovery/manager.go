@@ -75,6 +75,7 @@ type Manager struct {
 	failedSourceNames []string
 	// absentMemberDeadline ends StartMember's wait of absentMemberTimeout. It is zero before that wait.
 	absentMemberDeadline time.Time
+	recordedPeersMutex   sync.Mutex
 	// unusableWarning paces the warning of an unusable data directory.
 	unusableWarning rate.Sometimes
 	// snapshotWarning paces the warning of a Raft snapshot that cannot be built.

@@ -14,6 +14,8 @@ const recordedPeersFileName = "peers.json"
 
 // RecordPeers makes later starts consult controllers in addition to those of the cluster file.
 func (m *Manager) RecordPeers(controllers []config.GlobalController) error {
+	m.recordedPeersMutex.Lock()
+	defer m.recordedPeersMutex.Unlock()
 	path := m.directory.getPath(recordedPeersFileName)
 	if err := writeSyncedFile(path+".new", func(file *bufio.Writer) error { return json.NewEncoder(file).Encode(controllers) }); err != nil {
 		return err

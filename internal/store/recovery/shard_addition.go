@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.yaml.in/yaml/v3"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
@@ -30,7 +31,7 @@ func AddShards(ctx context.Context, environment *node.Environment, reportAdded f
 		if ctx.Err() != nil && pendingNumber != 0 {
 			return fmt.Errorf("the addition of shard %d is not complete, and continues; see galemeet status and the logs of its members", pendingNumber)
 		}
-		if err = cmp.Or(err, additionErr, compareShardRecords(environment.Config, records.Entries)); err != nil {
+		if err = cmp.Or(err, additionErr, compareShardRecords(ctx, global, environment.Config, records.Entries)); err != nil {
 			return err
 		}
 		switch shardCount := len(records.Entries); {
@@ -52,7 +53,11 @@ func AddShards(ctx context.Context, environment *node.Environment, reportAdded f
 }
 
 func encodeShardRecord(shard config.Shard) (string, error) {
-	record := &clusterpb.ShardRecord{}
+	document, err := yaml.Marshal(shard)
+	if err != nil {
+		return "", err
+	}
+	record := &clusterpb.ShardRecord{Document: document}
 	for _, member := range shard.Members {
 		record.ClientAddresses = append(record.ClientAddresses, member.StoreClientAddress)
 	}
@@ -61,16 +66,24 @@ func encodeShardRecord(shard config.Shard) (string, error) {
 }
 
 // compareShardRecords returns an error unless the shards of cluster start with the stored ones.
-func compareShardRecords(cluster *config.Cluster, records []store.Entry) error {
+func compareShardRecords(ctx context.Context, global *store.Client, cluster *config.Cluster, records []store.Entry) error {
 	if len(records) > len(cluster.Shards) {
 		return fmt.Errorf("the cluster has %d shards, and the cluster file lists %d; a shard cannot be removed", len(records), len(cluster.Shards))
 	}
-	for index, stored := range records {
-		if expected, err := encodeShardRecord(cluster.Shards[index]); err != nil || expected != string(stored.Value) {
-			return cmp.Or(err, fmt.Errorf("shards[%d] has other store_client_address values than the cluster's shard %d; append new shards to the list", index, index+1))
+	entry, readErr := global.ReadEntry(ctx, store.TopologyKey)
+	record, recordErr := store.DecodeTopologyRecord(entry)
+	topology, err := config.DecodeTopology(record)
+	if err = cmp.Or(readErr, recordErr, err); err != nil {
+		return err
+	}
+	shards, err := store.AppendAddedShards(topology.Shards, records)
+	for index, shard := range shards[:min(len(shards), len(records))] {
+		// One common member identifies the shard, also in a file from before or after a change.
+		if len(config.MergeGlobalControllers(shard.Members, cluster.Shards[index].Members)) == len(shard.Members)+len(cluster.Shards[index].Members) {
+			return fmt.Errorf("shards[%d] has other members than the cluster's shard %d; append new shards to the list", index, index+1)
 		}
 	}
-	return nil
+	return err
 }
 
 // beginAddition first checks every group that the copy needs, because meetings wait from this write until its end.
