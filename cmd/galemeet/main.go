@@ -10,6 +10,9 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/galewood-learning/galemeet/internal/node"
+	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
 // commandConstructors has one entry per subcommand, added by the subcommand's file.
@@ -45,6 +48,10 @@ func newRootCommand() *cobra.Command {
 }
 
 func main() {
+	if len(os.Args) > 1 {
+		// A node that keeps its slack only needs more CPU time.
+		_ = node.ApplyTimerSlack(pki.Role(os.Args[1]))
+	}
 	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
 	// nohup ignores SIGHUP, and that must stay so.
 	if !signal.Ignored(syscall.SIGHUP) {
