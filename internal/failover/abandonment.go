@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"slices"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/lease"
@@ -26,7 +27,22 @@ func (m *Machine) addSilentMembers(now time.Duration, zone *zoneState, silent ma
 	}
 }
 
-// collectAbandoned returns the fenced members that wait for the zone lease or for witnesses. An
+// abandonOverdue returns the forwarders of fence that have not renewed for a whole lease. Their meetings
+// move while the fence is committed and confirmed, which takes three round trips between zones.
+func (m *Machine) abandonOverdue(now time.Duration, fence *Fence) (abandoned []uint64) {
+	for _, zone := range m.zones {
+		_, _, overdue := m.countSuspicions(now, zone)
+		for _, incarnation := range overdue {
+			// isAbandoned stays false: if the commit fails, the forwarder may resume and get other meetings.
+			if !m.members[incarnation].IsGateway && slices.Contains(fence.Incarnations, incarnation) {
+				abandoned = append(abandoned, incarnation)
+			}
+		}
+	}
+	return abandoned
+}
+
+// collectAbandoned returns the other fenced members that wait for the zone lease or for witnesses. An
 // ordinary fence expires sooner, and one assignment is then enough for each of the member's meetings.
 func (m *Machine) collectAbandoned(now time.Duration, zone *zoneState) (abandoned []uint64) {
 	for _, member := range zone.pending {

@@ -280,6 +280,9 @@ func (m *Machine) AdvanceClock(now time.Duration) Effects {
 		m.isDirectoryStale, effects.Directory = false, m.buildDirectory()
 	}
 	effects.StoreRequest = m.startStoreRequest(now, fence)
+	if request := effects.StoreRequest; request != nil && request.Fence != nil {
+		effects.Abandoned = append(effects.Abandoned, m.abandonOverdue(now, request.Fence)...)
+	}
 	effects.Queries = m.buildQueries(now)
 	return effects
 }
