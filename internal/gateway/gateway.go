@@ -115,7 +115,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		return err
 	}
 	defer storeClient.Close()
-	committer := store.NewCommitter(storeClient, store.CommitterOptions{IsCongested: clientListener.gate.IsCongested})
+	committer := store.NewCommitter(storeClient, store.CommitterOptions{IsCongested: clientListener.gate.IsCongested, PacesSmallGroups: true})
 	defer committer.Close()
 
 	endpoint := &signalEndpoint{hub: socket.NewHub(clientListener.gate.IsCongested), metrics: counters, refusals: refusals, slots: &connectionSlots{limits: limits}}

@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/time/rate"
 
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/store/commitqueue"
@@ -22,6 +23,11 @@ const (
 	// congestedGroupInterval applies while CommitterOptions.IsCongested. A group costs about
 	// as much processor time as 20 of its transactions.
 	congestedGroupInterval = 60 * time.Millisecond
+	// With CommitterOptions.PacesSmallGroups, groups of under minEfficientCount transactions
+	// are smallGroupInterval apart after a burst of smallGroupBurstCount.
+	minEfficientCount    = 4
+	smallGroupInterval   = 30 * time.Millisecond
+	smallGroupBurstCount = 30
 	// DefaultMaxQueueLength is about half a second of work for a saturated store.
 	DefaultMaxQueueLength = 20_000
 )
@@ -95,6 +101,8 @@ type CommitterOptions struct {
 	MaxQueueLength int
 	// IsCongested, if not nil, reports whether the process lacks processor time. It must not block.
 	IsCongested func() bool
+	// PacesSmallGroups saves the store's processor time under a moderate load, for up to smallGroupInterval of latency.
+	PacesSmallGroups bool
 }
 
 // shardCommitter is the part of a Committer that serves one etcd group.
@@ -169,6 +177,7 @@ func (c *shardCommitter) wakeDispatcher() {
 }
 
 func (c *shardCommitter) dispatchGroups(ctx context.Context) {
+	smallGroups := rate.NewLimiter(rate.Every(smallGroupInterval), smallGroupBurstCount)
 	for {
 		select {
 		case <-ctx.Done():
@@ -188,6 +197,8 @@ func (c *shardCommitter) dispatchGroups(ctx context.Context) {
 			c.wakeDispatcher()
 		case c.options.IsCongested != nil && c.options.IsCongested():
 			clock.Sleep(ctx, congestedGroupInterval)
+		case c.options.PacesSmallGroups && len(group.Values) < minEfficientCount:
+			clock.Sleep(ctx, max(smallGroups.Reserve().Delay(), c.options.GroupInterval))
 		default:
 			clock.Sleep(ctx, c.options.GroupInterval)
 		}
