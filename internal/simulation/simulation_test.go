@@ -104,6 +104,8 @@ func TestCrashedForwarderIsReplacedSoonAfterItsLeaseExpires(t *testing.T) {
 	total := runSeeds(t, 2, Options{Faults: FaultsForwarderCrash, HomeZoneCount: 3})
 	require.NotEmpty(t, total.FailoverTimes)
 	require.Less(t, slices.Max(total.FailoverTimes), 550*time.Millisecond)
+	require.Positive(t, total.AbandonmentCount)
+	require.Less(t, slices.Max(total.ReplacementTimes), 470*time.Millisecond)
 }
 
 func TestCrashedGatewayIsReplacedWhenItsLeaseExpires(t *testing.T) {

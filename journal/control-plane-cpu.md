@@ -1,0 +1,30 @@
+# The control plane's CPU time
+
+## Problem
+
+[Two control cores saturate](school-hour-bottlenecks.md#the-control-plane) near scale 7 of the school hour, and must carry 10.5.
+
+## Profile
+
+`perf` over all control processes of 3 zones at 74a95be: real processes on 4 vCPUs of a heavily shared AMD EPYC VM, with 1,426 members in `first_frame` mode who join in 12 s. Percent of each role's samples:
+
+| | Go's monitor thread | Go's scheduler | Largest other parts |
+|---|---|---|---|
+| Zone controllers | 35 | 36 | Datagrams 15 |
+| Global controllers, no member | 23 | 26 | Raft's streams 15 |
+| The same, during joins | 13 | 19 | Log 11, apply 9, Raft's streams 13 |
+| Gateways, idle members | 25 | 26 | Heartbeats 12, pings and pongs 10 |
+| The same, during joins | 13 | 15 | Writes 11, TLS handshakes 8, parsing 5 |
+
+After a wake-up, the monitor thread sleeps for 20 µs at a time. It also moves the processor of each system call that it sees twice to another thread, and a TCP write takes about 45 µs on these VMs.
+
+## Options
+
+| Option | Result |
+|---|---|
+| **A timer slack of 1 ms**, which lengthens those sleeps | One pair of runs as above. Cores without members 0.88 to 0.60, during joins 1.90 to 1.66, with idle members 1.02 to 0.72 |
+| **Commit groups of under 4 transactions 30 ms apart**, after a burst | At 90 joins per second and gateway, most groups had one or two transactions, and a group costs as much as 20. It adds up to 20 ms to a commit |
+| Deadlines in place of the zone controllers' tick | Not built. A controller of a small zone gets about as many datagrams as it has ticks, and a slower tick dates each renewal later, which delays the detection of failures. The whole tick costs under 0.1 cores |
+| Fewer heartbeats | Not built: a client would notice a lost gateway later |
+
+The monitor thread starts before `main`, and changing another thread's slack needs `CAP_SYS_NICE`. So a node sets its slack and executes itself again. systemd's `TimerSlackNSec` would not cover containers.
