@@ -12,6 +12,7 @@
  * @property {boolean} [spotlighted]
  * @property {boolean} [asked_to_speak]
  * @property {'speak' | 'muted'} [permission]
+ * @property {number} [room] The breakout room, from 1. Absent in the main room.
  * @property {number} [hand_order] Absent while the hand is down.
  */
 
@@ -28,13 +29,20 @@
 
 /** @typedef {{id: string, name?: string}} LobbyParticipant */
 /** @typedef {{count: number, participants?: LobbyParticipant[], version?: number}} Lobby */
-/** @typedef {{id: string, participant_id: string, name?: string, text: string, unix_ms: number}} ChatMessage */
+/** @typedef {{id: string, participant_id: string, name?: string, text: string, unix_ms: number, to?: string, to_name?: string, all_rooms?: boolean, room?: number}} ChatMessage */
+/** @typedef {{to?: string, all_rooms?: boolean, room?: number}} ChatAudience Has one of its properties. */
+/** @typedef {{count: number, self_select?: boolean, end_unix_ms?: number}} Rooms */
+/** @typedef {{count: number, groups?: string[][], random?: boolean, self_select?: boolean}} RoomPlan */
+/** @typedef {{question: string, options: string[], anonymous?: boolean}} PollDefinition */
+/** @typedef {{participant_id: string, name?: string, option: number}} NamedVote */
+/** @typedef {PollDefinition & {id: number, closed?: boolean, voted?: boolean, vote_count?: number, counts?: number[], votes?: NamedVote[]}} Poll */
+/** @typedef {{policy?: string, lobbyVersion?: number, rooms?: RoomPlan, room?: number, durationSeconds?: number, poll?: PollDefinition}} ActionParameters */
 /** @typedef {{version?: number}} ChatPosition */
 /** @typedef {{id: number, title?: string, start_unix_ms?: number, end_unix_ms?: number}} Lesson */
 /** @typedef {{lesson?: Lesson, previous?: Lesson, next?: Lesson, next_is_open?: boolean}} Timetable */
 
-/** @typedef {{version: number, members: Member[] | null, settings?: Settings}} RosterSnapshot */
-/** @typedef {{from_version: number, version: number, removed?: string[], updated?: Member[], hands?: [number, number][], settings?: Settings}} RosterDelta */
+/** @typedef {{version: number, members: Member[] | null, settings?: Settings, rooms?: Rooms}} RosterSnapshot */
+/** @typedef {{from_version: number, version: number, removed?: string[], updated?: Member[], hands?: [number, number][], settings?: Settings, rooms?: Rooms}} RosterDelta */
 /** @typedef {{slot: number, source_id: number, max_layer: number}} Tile */
 /** @typedef {{transport_id: number, sdp: string, subscribe: {tiles: Tile[]}, estimate_kbps: number, supports_adoption: boolean}} Offer */
 /** @typedef {{transport_id: number, sdp: string, forwarder: number}} Answer */
@@ -44,7 +52,7 @@
 /** @typedef {{epoch: number, zone: string, forwarders: {incarnation: number, name: string, zone: string}[] | null}} Assignment */
 /** @typedef {{code: string, message: string, retry_after_ms?: number, same_gateway?: boolean, last_request?: {request_id: number}}} ErrorBody */
 /** @typedef {{gateway_urls?: string[], gateway_zones?: string[]}} GatewayList */
-/** @typedef {Partial<Record<'change' | 'leave' | 'moderate' | 'chat' | 'offer', object>> & {lobby_version?: number}} RequestBody */
+/** @typedef {Partial<Record<'change' | 'leave' | 'moderate' | 'chat' | 'vote' | 'offer', object>> & {lobby_version?: number}} RequestBody */
 
 /**
  * @typedef {object} ServerMessage
@@ -66,6 +74,8 @@
  * @property {Lobby} [lobby]
  * @property {{participants?: LobbyParticipant[]}} [bans]
  * @property {{pending?: boolean}} [enforcement]
+ * @property {number} [unix_ms]
+ * @property {Poll} [poll]
  * @property {boolean} [chat_gap]
  * @property {ChatMessage[]} [chat]
  * @property {ChatPosition} [chat_position]

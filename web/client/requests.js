@@ -4,7 +4,7 @@
 import { createEndedError } from './connection.js';
 
 /**
- * Sends roster requests one at a time, and chat messages likewise, because the gateway applies them in the order of arrival.
+ * Sends roster requests one at a time, and chat messages and votes likewise, because the gateway applies them in the order of arrival.
  * A request belongs to the session in which it was made. Only a `change` that was not applied continues in the next one.
  */
 export class RequestQueues {
@@ -24,7 +24,7 @@ export class RequestQueues {
 
   /** @param {RequestBody} body */
   queueRequest(body) {
-    const queueName = body.chat ? 'chat' : 'roster';
+    const queueName = body.chat || body.vote ? 'chat' : 'roster';
     const firstConnection = this.#isRejoining() ? null : this.#getConnection();
     /** @returns {Promise<ServerMessage>} */
     const sendRequest = async () => {

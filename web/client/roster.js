@@ -1,4 +1,4 @@
-/** @import { Member, RosterDelta, RosterSnapshot, Settings } from './messages.js' */
+/** @import { Member, Rooms, RosterDelta, RosterSnapshot, Settings } from './messages.js' */
 
 const GENERATION_SHIFT = 40;
 
@@ -15,12 +15,15 @@ export class Roster {
   members = new Map();
   /** @type {Settings} */
   settings = {};
+  /** @type {Rooms | undefined} */
+  rooms;
 
   /** @param {RosterSnapshot} snapshot */
   applySnapshot(snapshot) {
     if (snapshot.version < this.version) return;
     this.version = snapshot.version;
     this.settings = snapshot.settings ?? {};
+    this.rooms = snapshot.rooms;
     this.members = new Map(snapshot.members?.map((member) => [member.id, member]));
   }
 
@@ -37,7 +40,7 @@ export class Roster {
     for (const member of handOrders.size > 0 ? this.members.values() : []) {
       if (handOrders.has(member.index)) this.members.set(member.id, { ...member, hand_order: handOrders.get(member.index) || undefined });
     }
-    this.settings = delta.settings ?? this.settings;
+    if (delta.settings) [this.settings, this.rooms] = [delta.settings, delta.rooms];
     this.version = delta.version;
     return true;
   }

@@ -1,4 +1,4 @@
-/** @import { Lobby, LobbyParticipant, Member, Offer, ServerMessage, Timetable } from './messages.js' */
+/** @import { ActionParameters, ChatAudience, Lobby, LobbyParticipant, Member, Offer, Poll, ServerMessage, Timetable } from './messages.js' */
 /** @import { ConnectionCounters } from './connection.js' */
 /** @import { SourceVersions } from './publications.js' */
 /** @import { SourceKind, TileRequest } from './sources.js' */
@@ -58,6 +58,7 @@ const UNCERTAIN_JOIN_LIFETIME_MS = 10_000;
  * - `chat`: `detail` is a ChatMessage.
  * - `chatgap`: messages may be missing before the next one.
  * - `unpublished`: a teacher or a setting stopped the source whose kind is in `detail`. With `isAfterRestore`, a restore of the store may have done so.
+ *   With `isAfterMove`, a change of room has.
  */
 export class MeetingSession extends EventTarget {
   /** @type {SessionState} */
@@ -74,6 +75,8 @@ export class MeetingSession extends EventTarget {
   bans = [];
   /** @type {Timetable} The scheduled lesson and its neighbors. */
   timetable = {};
+  /** @type {Poll | undefined} The lesson's latest poll. */
+  poll;
   /** True from the call of leave() on. */
   isLeaving = false;
 
@@ -94,6 +97,8 @@ export class MeetingSession extends EventTarget {
   #pendingLoweringCount = 0;
   /** The forwarders have not confirmed the last action of a teacher. */
   #isEnforcing = false;
+  /** The owner gateway's wall clock less the local one. */
+  #clockOffsetMs = 0;
   #roster = new Roster();
   #isResyncPending = false;
   #chat = new ChatReceiver(this);
@@ -136,6 +141,28 @@ export class MeetingSession extends EventTarget {
   /** @returns {Member | undefined} */
   get self() {
     return this.#roster.members.get(this.#participantID);
+  }
+
+  /** The breakout rooms, while they are open. */
+  get rooms() {
+    return this.#roster.rooms;
+  }
+
+  /** The participant's breakout room, or 0 for the main room. */
+  get room() {
+    return this.self?.room ?? 0;
+  }
+
+  /** The members whose media the participant can receive. */
+  get roomMembers() {
+    const { room } = this;
+    return this.members.filter((member) => (member.room ?? 0) === room);
+  }
+
+  /** The time until the breakout rooms close, or null without a timer. */
+  get remainingRoomMs() {
+    const endUnixMs = this.rooms?.end_unix_ms;
+    return endUnixMs ? Math.max(endUnixMs - Date.now() - this.#clockOffsetMs, 0) : null;
   }
 
   /** Zero until the first join is acknowledged. */
@@ -274,20 +301,35 @@ export class MeetingSession extends EventTarget {
 
   /**
    * @param {string} text At most MAX_CHAT_BYTES in UTF-8.
+   * @param {ChatAudience} [audience] A message to a room is refused if the participant has left it.
    * @returns {Promise<void>} Resolved once the message is stored and the members have been sent it. Messages keep their order.
    */
-  async sendChat(text) {
-    await this.#requests.queueRequest({ chat: { text } });
+  async sendChat(text, audience = this.self ? { room: this.room } : {}) {
+    await this.#requests.queueRequest({ chat: { text, ...audience } });
+  }
+
+  /** @param {number} room A student needs `rooms.self_select`. */
+  async enterRoom(room) {
+    await this.#requests.queueRequest({ change: { room } });
+  }
+
+  /**
+   * @param {number} pollID
+   * @param {number} option An index of the poll's options.
+   * @returns {Promise<void>} Resolved once the vote is stored. It is final.
+   */
+  async vote(pollID, option) {
+    await this.#requests.queueRequest({ vote: { poll_id: pollID, option } });
   }
 
   /**
    * Performs a teacher's action. docs/protocol.md lists the actions.
    * @param {string} action
-   * @param {{participantID?: string, policy?: string, lobbyVersion?: number}} [parameters] `admit_all` admits those who waited at lobbyVersion.
+   * @param {{participantID?: string} & ActionParameters} [parameters] `admit_all` admits those who waited at lobbyVersion.
    * @returns {Promise<void>} Resolved once the action is durable and the forwarders enforce it. After `end`, no connection is left to confirm that.
    */
-  async moderate(action, { participantID, policy, lobbyVersion = action === 'admit_all' ? this.lobby.version : undefined } = {}) {
-    await this.#requests.queueRequest({ moderate: { action, participant_id: participantID, policy }, lobby_version: lobbyVersion });
+  async moderate(action, { participantID, durationSeconds, lobbyVersion = action === 'admit_all' ? this.lobby.version : undefined, ...parameters } = {}) {
+    await this.#requests.queueRequest({ moderate: { action, participant_id: participantID, duration_s: durationSeconds, ...parameters }, lobby_version: lobbyVersion });
     while (this.#isEnforcing && !this.#hasEnded()) await new Promise((resolve) => this.addEventListener('change', resolve, { once: true }));
     if (this.#isEnforcing && action !== 'end') {
       throw new SignalingError({ code: 'outcome_unknown', message: `The action ${action} is stored, but the session ended before the forwarders confirmed it.` });
@@ -430,6 +472,7 @@ export class MeetingSession extends EventTarget {
     else if (this.state === 'joined') this.#contactTimer.recordMessage();
     if (Object.keys(message).length === 0) return;
     const previousGeneration = this.#getRosterGeneration();
+    const previousSelf = this.self;
     this.#updateRoster(message);
     this.#lastSpeakerMessage = message.speaker ?? this.#lastSpeakerMessage;
     if (message.speaker) this.speaker = { current: message.speaker.current, previous: message.speaker.previous ?? 0 };
@@ -437,6 +480,8 @@ export class MeetingSession extends EventTarget {
     this.lobby = message.lobby ?? this.lobby;
     this.timetable = message.timetable ?? (message.joined ? {} : this.timetable);
     if (message.timetable) delete this.#options.lessonID;
+    if (message.joined || message.poll) this.poll = message.poll;
+    if (message.unix_ms) this.#clockOffsetMs = message.unix_ms - Date.now();
     if (message.bans) this.bans = message.bans.participants ?? [];
     if (message.joined || message.enforcement) this.#isEnforcing = message.enforcement?.pending ?? false;
     if (!this.#participantID && this.#isHandRaised && this.#lessonID === message.joined?.lesson_id) {
@@ -457,7 +502,7 @@ export class MeetingSession extends EventTarget {
     } else {
       this.#dispatchChange();
     }
-    this.#stopDeniedSources(previousGeneration !== 0 && previousGeneration !== this.#getRosterGeneration());
+    this.#stopDeniedSources(previousGeneration !== 0 && previousGeneration !== this.#getRosterGeneration(), previousSelf !== undefined && previousSelf.room !== this.self?.room);
     if (message.roster) this.#repeatLostStops();
   }
 
@@ -475,14 +520,15 @@ export class MeetingSession extends EventTarget {
   /**
    * Stops sending each source that the roster has turned off. The forwarder already discards it.
    * @param {boolean} [isAfterRestore] The roster is the first of a new cluster generation.
+   * @param {boolean} [isAfterMove] The roster has changed the room.
    */
-  #stopDeniedSources(isAfterRestore = false) {
+  #stopDeniedSources(isAfterRestore = false, isAfterMove = false) {
     const { self } = this;
     if (!self || this.#hasEnded()) return;
     for (const kind of this.#publications.listSettledKinds().filter((kind) => !self[kind])) {
       this.#publications.tracks.set(kind, null);
       this.#media.setLocalTrack(kind, null).catch(reportError);
-      this.dispatchEvent(Object.assign(new CustomEvent('unpublished', { detail: kind }), { isAfterRestore }));
+      this.dispatchEvent(Object.assign(new CustomEvent('unpublished', { detail: kind }), { isAfterRestore, isAfterMove }));
     }
   }
 

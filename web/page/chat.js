@@ -1,10 +1,11 @@
-/** @import { ChatMessage } from '../client/messages.js' */
+/** @import { ChatAudience, ChatMessage, LobbyParticipant } from '../client/messages.js' */
 /** @import { MeetingSession } from '../client/session.js' */
 
 import { MAX_CHAT_BYTES, SignalingError } from '../client/galemeet.js';
-import { cloneTemplate, findElement, handleClick, setText, setVisible } from './dom.js';
+import { createMessageElement } from './chat_message.js';
+import { RecipientPicker } from './chat_recipient.js';
+import { cloneTemplate, findElement, handleClick, setText, setVisible, showNotice } from './dom.js';
 import { describeError } from './errors.js';
-import { getDisplayName } from './names.js';
 
 /** About what the gateway replays. */
 const MAX_SHOWN_MESSAGE_COUNT = 2000;
@@ -12,11 +13,15 @@ const MAX_SHOWN_MESSAGE_COUNT = 2000;
 const FOLLOW_DISTANCE_PIXELS = 40;
 const UNKNOWN_OUTCOME_TEXT = 'This may not have been sent.';
 
+/** @typedef {{text: string, audience?: ChatAudience}} UnsentMessage */
+
 /**
  * @typedef {object} SavedChat
  * @property {number} lessonID Zero before the first join.
  * @property {string} draft
- * @property {{text: string, chatID: string}[]} outbox chatID is empty unless the message may have been stored.
+ * @property {number} [draftRoom]
+ * @property {LobbyParticipant} [recipient]
+ * @property {(UnsentMessage & {chatID: string})[]} outbox chatID is empty unless the message may have been stored.
  * @property {number} readUnixMs The time of the newest message that was shown.
  */
 
@@ -28,8 +33,11 @@ export class ChatPanel {
   #input = findElement('#chat-text', HTMLInputElement);
   /** @type {(ChatMessage | null)[]} What the next render appends, so that a replay causes one layout. Null is a gap. */
   #newEntries = [];
-  /** @type {Map<HTMLElement, {text: string, chatID: string, isSending: boolean}>} The message of each row of the outbox. */
+  /** @type {Map<HTMLElement, UnsentMessage & {chatID: string, isSending: boolean}>} The message of each row of the outbox. */
   #unsentMessages = new Map();
+  /** @type {number | undefined} The room in which the draft was begun. */
+  #draftRoom;
+  #recipientPicker;
   #unreadCount = 0;
   #newestUnixMs = 0;
   #readUnixMs;
@@ -44,12 +52,14 @@ export class ChatPanel {
    * @param {MeetingSession} session
    * @param {SavedChat} [saved] The result of getSavedChat before a reload.
    */
-  constructor(session, { lessonID, draft, outbox, readUnixMs } = { lessonID: 0, draft: '', outbox: [], readUnixMs: 0 }) {
+  constructor(session, { lessonID, draft, draftRoom, recipient, outbox, readUnixMs } = { lessonID: 0, draft: '', outbox: [], readUnixMs: 0 }) {
     this.#session = session;
     this.#lessonID = lessonID;
     this.#input.value = draft;
     this.#readUnixMs = readUnixMs;
-    for (const { text, chatID } of outbox) this.#markUnsent(this.#addOutboxRow(text), text, chatID, 'Not sent.');
+    this.#draftRoom = draftRoom;
+    this.#recipientPicker = new RecipientPicker(session, () => this.render(), recipient);
+    for (const { chatID, ...message } of outbox) this.#markUnsent(this.#addOutboxRow(message), message, chatID, 'Not sent.');
     this.#log.addEventListener('scroll', () => this.#observeScrolling());
     handleClick('#chat-unread', () => {
       this.#log.focus();
@@ -58,14 +68,21 @@ export class ChatPanel {
     new ResizeObserver(() => this.#followLog()).observe(this.#log);
     session.addEventListener('chat', (event) => this.#addMessage(/** @type {CustomEvent<ChatMessage>} */ (event).detail));
     session.addEventListener('chatgap', () => this.#newEntries.push(null));
-    this.#input.addEventListener('input', () => this.#checkLength());
+    this.#input.addEventListener('input', () => {
+      this.#draftRoom = this.#input.value ? (this.#draftRoom ?? session.room) : undefined;
+      this.#checkLength();
+    });
     findElement('#chat-form', HTMLFormElement).addEventListener('submit', (event) => {
       event.preventDefault();
-      const text = this.#input.value;
-      if (!text.trim() || !this.#checkLength()) return;
-      this.#input.value = '';
-      this.#sendRow(this.#addOutboxRow(text), text);
+      this.#submitDraft();
     });
+  }
+
+  /** @param {LobbyParticipant} recipient Gets the next messages privately. */
+  writeTo({ id, name }) {
+    this.#recipientPicker.selected = { id, name };
+    this.render();
+    this.#input.focus();
   }
 
   /** @returns {SavedChat} */
@@ -73,7 +90,8 @@ export class ChatPanel {
     // A scheduled lesson keeps its ID when it is restarted.
     const { error } = this.#session;
     const draft = error instanceof SignalingError && error.code === 'meeting_ended' ? '' : this.#input.value;
-    return { lessonID: this.#lessonID, draft, outbox: this.#listOutbox().map(({ text, chatID }) => ({ text, chatID })), readUnixMs: this.#readUnixMs };
+    const outbox = this.#listOutbox().map(({ text, audience, chatID }) => ({ text, audience, chatID }));
+    return { lessonID: this.#lessonID, draft, draftRoom: draft ? this.#draftRoom : undefined, recipient: this.#recipientPicker.selected, outbox, readUnixMs: this.#readUnixMs };
   }
 
   #listOutbox() {
@@ -86,13 +104,14 @@ export class ChatPanel {
   render() {
     const { self, settings, lessonID } = this.#session;
     if (self && lessonID !== this.#lessonID) {
-      [this.#lessonID, this.#input.value] = [lessonID, ''];
+      [this.#lessonID, this.#input.value, this.#draftRoom] = [lessonID, '', undefined];
       this.#log.replaceChildren();
       this.#unreadCount = Math.min(this.#unreadCount, this.#newEntries.length);
     }
     const isDisabled = Boolean(settings.chat_disabled) && self?.role !== 'teacher';
     this.#input.disabled = findElement('#chat-form button', HTMLButtonElement).disabled = isDisabled;
-    this.#input.placeholder = isDisabled ? 'The chat is turned off' : 'Message everyone';
+    this.#input.placeholder = isDisabled ? 'The chat is turned off' : 'Write a message';
+    this.#recipientPicker.render();
     if (this.#newEntries.length > 0) this.#appendEntries();
     this.#renderUnreadCount();
   }
@@ -116,13 +135,24 @@ export class ChatPanel {
     return excessCount === 0;
   }
 
-  /** @param {string} text */
-  #addOutboxRow(text) {
+  #submitDraft() {
+    const message = { text: this.#input.value, audience: this.#recipientPicker.getAudience() };
+    if (!message.text.trim() || !this.#checkLength()) return;
+    const { room } = message.audience;
+    const hasMoved = room !== undefined && room !== (this.#draftRoom ?? room);
+    this.#draftRoom = hasMoved ? room : undefined;
+    if (hasMoved) return setText('#chat-problem', 'You began this message in another room. Send it again if it is for this room.');
+    this.#input.value = '';
+    this.#sendRow(this.#addOutboxRow(message), message);
+  }
+
+  /** @param {UnsentMessage} message */
+  #addOutboxRow(message) {
     const row = cloneTemplate('#chat-outbox-template');
-    setText('.text', text, row);
+    setText('.text', message.text, row);
     // Both buttons disappear with their click.
     findElement('.choices', HTMLElement, row).addEventListener('click', () => (this.#input.disabled ? this.#log : this.#input).focus());
-    handleClick('.resend', () => this.#sendRow(row, text), row);
+    handleClick('.resend', () => this.#sendRow(row, message), row);
     handleClick('.discard', () => this.#removeRow(row), row);
     this.#outbox.append(row);
     return row;
@@ -130,31 +160,33 @@ export class ChatPanel {
 
   /**
    * @param {HTMLElement} row
-   * @param {string} text
+   * @param {UnsentMessage} message
    */
-  async #sendRow(row, text) {
+  async #sendRow(row, message) {
     // The map keeps the order of sending.
     this.#unsentMessages.delete(row);
-    this.#unsentMessages.set(row, { text, chatID: '', isSending: true });
+    this.#unsentMessages.set(row, { ...message, chatID: '', isSending: true });
     renderOutboxRow(row, '');
     this.#scrollToEnd();
     try {
-      await this.#session.sendChat(text);
+      await this.#session.sendChat(message.text, message.audience);
       this.#removeRow(row);
     } catch (error) {
-      this.#markUnsent(row, text, error instanceof SignalingError ? error.chatID : '', `Not sent. ${describeError(error)}`);
+      const { room } = this.#session;
+      const refusalText = (message.audience?.room ?? room) === room ? `Not sent. ${describeError(error)}` : 'Not sent, because you are now in another room.';
+      this.#markUnsent(row, message, error instanceof SignalingError ? error.chatID : '', refusalText);
     }
   }
 
   /**
    * @param {HTMLElement} row
-   * @param {string} text
+   * @param {UnsentMessage} message
    * @param {string} chatID Empty if the message was not stored, in which case the row shows refusalText.
    * @param {string} refusalText
    */
-  #markUnsent(row, text, chatID, refusalText) {
+  #markUnsent(row, message, chatID, refusalText) {
     if (!row.isConnected) return;
-    this.#unsentMessages.set(row, { text, chatID, isSending: false });
+    this.#unsentMessages.set(row, { ...message, chatID, isSending: false });
     renderOutboxRow(row, chatID ? UNKNOWN_OUTCOME_TEXT : refusalText);
   }
 
@@ -168,14 +200,20 @@ export class ChatPanel {
   #addMessage(message) {
     this.#newEntries.push(message);
     this.#newestUnixMs = Math.max(this.#newestUnixMs, message.unix_ms);
-    if (message.unix_ms > this.#readUnixMs && message.participant_id !== this.#session.self?.id) this.#unreadCount++;
+    if (message.unix_ms > this.#readUnixMs && message.participant_id !== this.#session.self?.id) {
+      this.#unreadCount++;
+      // The notice omits a private message's sender and text, because the screen may be shared.
+      if (this.#panel.hidden && message.to) showNotice('You have a new private message in the chat.');
+      if (this.#panel.hidden && message.all_rooms && this.#session.rooms) showNotice(`Message to all rooms: ${message.text}`);
+    }
     for (const { row, text, chatID } of this.#listOutbox()) if (chatID === message.id && text === message.text) this.#removeRow(row);
   }
 
   #appendEntries() {
     const log = this.#log;
     this.#observeScrolling();
-    log.append(...this.#newEntries.splice(0).map(createEntryElement));
+    const createElement = (/** @type {ChatMessage} */ message) => createMessageElement(message, this.#session.self?.id, (sender) => this.writeTo(sender));
+    log.append(...this.#newEntries.splice(0).map((message) => (message ? createElement(message) : cloneTemplate('#chat-gap-template'))));
     if (log.childElementCount > MAX_SHOWN_MESSAGE_COUNT) {
       while (log.childElementCount >= MAX_SHOWN_MESSAGE_COUNT) log.firstElementChild?.remove();
       log.prepend(cloneTemplate('#chat-gap-template'));
@@ -200,16 +238,6 @@ export class ChatPanel {
     this.#log.scrollTop = this.#log.scrollHeight;
     this.#observeScrolling();
   }
-}
-
-/** @param {ChatMessage | null} message */
-function createEntryElement(message) {
-  if (!message) return cloneTemplate('#chat-gap-template');
-  const element = cloneTemplate('#chat-template');
-  setText('.name', getDisplayName({ id: message.participant_id, name: message.name }), element);
-  setText('time', new Date(message.unix_ms).toLocaleTimeString([], { timeStyle: 'short' }), element);
-  setText('.text', message.text, element);
-  return element;
 }
 
 /**

@@ -74,6 +74,7 @@ export class Controls {
     }
     setVisible('#sharing', this.#devices.tracks.screen !== null && Boolean(self?.screen));
     setVisible('#devices', self !== undefined && (self.role !== 'viewer' || self.permission === 'speak'));
+    setText('#hand span', self?.room ? 'Ask for help' : 'Raise hand');
     renderToggle('#hand', this.#isHandShown(), this.#actions.isPending('hand'));
     if (this.#renderedSelf?.hand_order && !self?.hand_order && this.#isHandRequested) recordStateChange(findElement('#hand', Element));
     this.#renderedSelf = self;

@@ -8,12 +8,17 @@ import { findElement, runAction, setText } from './dom.js';
  * @param {Choice[]} choices
  */
 export function openChoiceDialog(title, choices) {
+  const dialog = findElement('#action-dialog', HTMLDialogElement);
   const buttons = choices.map(({ value, label, isDestructive, onSelect }) => {
     const button = Object.assign(document.createElement('button'), { value, textContent: label, className: isDestructive ? 'danger' : '' });
-    button.addEventListener('click', () => runAction(onSelect));
+    button.addEventListener('click', () => {
+      // A choice can move the focus only after the dialog has returned it.
+      dialog.close();
+      runAction(onSelect);
+    });
     return button;
   });
   setText('#action-title', title);
   findElement('#action-buttons', HTMLElement).replaceChildren(...buttons);
-  findElement('#action-dialog', HTMLDialogElement).showModal();
+  dialog.showModal();
 }

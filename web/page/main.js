@@ -5,7 +5,7 @@
 import { MeetingSession } from '../client/galemeet.js';
 import { SOURCE_KINDS } from '../client/sources.js';
 import { ActionTracker } from './actions.js';
-import { AttendanceDownload } from './attendance.js';
+import { Activities } from './activities.js';
 import { ChatPanel } from './chat.js';
 import { startClickGuard, trackDisplacements } from './click_guard.js';
 import { Controls } from './controls.js';
@@ -14,6 +14,7 @@ import { runDeviceCheck } from './device_check.js';
 import { DevicePicker } from './device_picker.js';
 import { LocalDevices } from './devices.js';
 import { findElement, handleClick, setText, setVisible } from './dom.js';
+import { Downloads } from './downloads.js';
 import { describeEnd } from './errors.js';
 import { getSlotOptions } from './layout.js';
 import { decodeClaims, findLinkProblem } from './link.js';
@@ -72,7 +73,10 @@ async function runMeeting(token, devices, picker, saved, { meeting: meetingID, r
     // Animation frames stop in a background tab, where audio must still follow the session.
     setTimeout(render);
   };
-  const teacherControls = new TeacherControls(session, actions);
+  const teacherControls = new TeacherControls(session, actions, (member) => {
+    panels.showPanel('chat');
+    chatPanel.writeTo(member);
+  });
   const stage = new Stage(session, devices, requestRender, saved?.view);
   const panels = new Panels(session, requestRender, saved?.panelName);
   const chatPanel = new ChatPanel(session, saved?.chat);
@@ -91,7 +95,8 @@ async function runMeeting(token, devices, picker, saved, { meeting: meetingID, r
     new PeoplePanel(session, stage, teacherControls),
     chatPanel,
     teacherControls,
-    new AttendanceDownload(session, token, meetingID),
+    new Activities(session, panels, teacherControls, actions, meetingID),
+    new Downloads(session, token, meetingID),
   ];
   const render = () => {
     // After the end, the flag stays set and nothing is rendered again.

@@ -1,4 +1,4 @@
-/** @import { LobbyParticipant, Member } from '../client/messages.js' */
+/** @import { ActionParameters, LobbyParticipant, Member } from '../client/messages.js' */
 /** @import { MeetingSession } from '../client/session.js' */
 /** @import { ActionTracker } from './actions.js' */
 /** @import { Choice } from './dialog.js' */
@@ -8,7 +8,7 @@ import { REACTION_TIME_MS, recordStateChange } from './click_guard.js';
 import { openChoiceDialog } from './dialog.js';
 import { cloneTemplate, findElement, handleClick, KeyedList, setText, setVisible, showNotice } from './dom.js';
 import { hasTile } from './layout.js';
-import { getDisplayName } from './names.js';
+import { getDisplayName, getRoomName } from './names.js';
 
 /** Each setting, with the actions that turn it on and off. */
 const SETTING_ACTIONS = /** @type {const} */ ([
@@ -50,6 +50,12 @@ const ACTION_LABELS = {
   disable_screens: 'Let only teachers share screens',
   enable_screens: 'Let students share screens',
   set_teacher_absence: 'Change what happens if no teacher is left',
+  open_rooms: 'Open rooms',
+  close_rooms: 'Close rooms',
+  set_room_timer: 'Change the timer',
+  move_to_room: 'Move to another room',
+  open_poll: 'Start poll',
+  close_poll: 'End poll',
 };
 const DESTRUCTIVE_ACTIONS = ['remove', 'ban', 'end'];
 const KEY_PREFIX = 'moderate';
@@ -66,12 +72,15 @@ export class TeacherControls {
   #announcedHandIDs = new Set();
   #session;
   #actions;
+  #writeTo;
 
   /**
    * @param {MeetingSession} session
    * @param {ActionTracker} actions
+   * @param {(member: Member) => void} writeTo Starts a private message.
    */
-  constructor(session, actions) {
+  constructor(session, actions, writeTo) {
+    this.#writeTo = writeTo;
     this.#actions = actions;
     this.#session = session;
     for (const [name, enableAction, disableAction] of SETTING_ACTIONS) {
@@ -126,7 +135,8 @@ export class TeacherControls {
     const raised = this.#session.members.filter((member) => member.hand_order);
     const added = raised.filter(({ id }) => !this.#announcedHandIDs.has(id));
     // The name comes last, so that its direction does not affect the other words.
-    if (added.length > 0) showNotice(added.length === 1 ? `Hand raised: ${getDisplayName(added[0])}` : `${added.length} hands raised.`);
+    if (added.length === 1 && added[0].room) showNotice(`Help requested in room ${added[0].room}: ${getDisplayName(added[0])}`);
+    else if (added.length > 0) showNotice(added.length === 1 ? `Hand raised: ${getDisplayName(added[0])}` : `${added.length} hands raised.`);
     this.#announcedHandIDs = new Set(raised.map(({ id }) => id));
   }
 
@@ -148,7 +158,17 @@ export class TeacherControls {
       remove: canModerate,
       ban: canModerate,
     };
-    openChoiceDialog(getDisplayName(member), Object.entries(availability).filter(([, isAvailable]) => isAvailable).map(([action]) => this.createChoice(action, member)));
+    const choices = Object.entries(availability).filter(([, isAvailable]) => isAvailable).map(([action]) => this.createChoice(action, member));
+    if (member !== this.#session.self) choices.unshift({ value: 'message', label: 'Send a private message', isDestructive: false, onSelect: () => this.#writeTo(member) });
+    openChoiceDialog(getDisplayName(member), choices);
+  }
+
+  /** @param {Member} member */
+  openRoomChoices(member) {
+    const rooms = [...Array((this.#session.rooms?.count ?? 0) + 1).keys()].filter((room) => room !== (member.room ?? 0));
+    openChoiceDialog(getDisplayName(member), rooms.map((room) => ({
+      value: String(room), label: getRoomName(room), isDestructive: false, onSelect: () => this.moderate('move_to_room', { participant: member, room }),
+    })));
   }
 
   /**
@@ -175,7 +195,7 @@ export class TeacherControls {
 
   /**
    * @param {string} action
-   * @param {{participant?: LobbyParticipant, policy?: string, lobbyVersion?: number}} [parameters]
+   * @param {{participant?: LobbyParticipant} & ActionParameters} [parameters]
    * @returns {Promise<boolean>} True once the action is enforced.
    */
   async moderate(action, { participant, ...parameters } = {}) {

@@ -21,6 +21,11 @@ export function getDisplayName({ id, name }) {
   return idsByName.has(name) && idsByName.get(name) !== id ? `${name} (${id})` : name;
 }
 
+/** @param {number} room */
+export function getRoomName(room) {
+  return room === 0 ? 'Main room' : `Room ${room}`;
+}
+
 /** @param {string} text Loses its case, diacritics, punctuation and white space. */
 function foldText(text) {
   return text.toLowerCase().normalize('NFKD').replaceAll(/[\p{Diacritic}\p{Punctuation}\s]/gu, '').replaceAll(/\P{ASCII}/gu, (letter) => LETTER_FOLDINGS[letter] ?? letter);

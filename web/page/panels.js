@@ -1,6 +1,6 @@
 import { findElement, handleClick, setPressed, setVisible } from './dom.js';
 
-const PANEL_NAMES = ['people', 'chat'];
+const PANEL_NAMES = ['people', 'chat', 'activities'];
 
 /** Shows one panel beside the stage, or none. */
 export class Panels {
@@ -18,9 +18,9 @@ export class Panels {
     this.#session = session;
     this.#requestRender = requestRender;
     this.openName = openName;
-    for (const name of PANEL_NAMES) handleClick(`#${name}`, () => this.#showPanel(this.openName === name ? '' : name));
+    for (const name of PANEL_NAMES) handleClick(`#${name}`, () => this.showPanel(this.openName === name ? '' : name));
     document.addEventListener('keydown', (event) => {
-      if (event.key === 'Escape' && !document.querySelector('dialog[open]')) this.#showPanel('');
+      if (event.key === 'Escape' && !document.querySelector('dialog[open]')) this.showPanel('');
     });
   }
 
@@ -32,7 +32,7 @@ export class Panels {
   }
 
   /** @param {string} name Empty to close the open panel. */
-  #showPanel(name) {
+  showPanel(name) {
     const previousName = this.openName;
     this.openName = name;
     this.render();

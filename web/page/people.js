@@ -17,7 +17,7 @@ export class PeoplePanel {
   #panel = findElement('#people-panel', HTMLElement);
   #search = findElement('#people-search', HTMLInputElement);
   #rows = new KeyedList(findElement('#people-list', HTMLElement), (/** @type {Member} */ member) => member.id, (member) => this.#createRow(member));
-  /** @type {WeakMap<HTMLElement, {member: Member, name: string, handRank: number, isPinned: boolean}>} The roster replaces a member that changes. */
+  /** @type {WeakMap<HTMLElement, {member: Member, name: string, handRank: number, isPinned: boolean, room: number}>} The roster replaces a member that changes. */
   #renderedByRow = new WeakMap();
   #session;
   #stage;
@@ -68,12 +68,13 @@ export class PeoplePanel {
     const rendered = this.#renderedByRow.get(row);
     const isPinned = this.#stage.isPinned(getTileKey(member, 'camera'));
     const name = getDisplayName(member);
-    if (rendered?.member === member && rendered.name === name && rendered.handRank === handRank && rendered.isPinned === isPinned) return;
-    this.#renderedByRow.set(row, { member, name, handRank, isPinned });
+    const { room } = this.#session;
+    if (rendered?.member === member && rendered.name === name && rendered.handRank === handRank && rendered.isPinned === isPinned && rendered.room === room) return;
+    this.#renderedByRow.set(row, { member, name, handRank, isPinned, room });
     row.dataset.memberId = member.id;
     renderAvatar(findElement('.avatar', HTMLElement, row), member);
     setText('.name', member === this.#session.self ? `${name} (you)` : name, row);
-    const details = [ROLE_TEXTS[member.role], handRank > 0 && `Hand ${handRank}`, member.spotlighted && 'In the spotlight', member.permission && PERMISSION_TEXTS[member.permission]];
+    const details = [ROLE_TEXTS[member.role], member.room && `Room ${member.room}`, handRank > 0 && `Hand ${handRank}`, member.spotlighted && 'In the spotlight', member.permission && PERMISSION_TEXTS[member.permission]];
     setText('.detail', details.filter(Boolean).join(' · '), row);
     const isTeacher = this.#session.self?.role === 'teacher';
     const canModerate = isTeacher && member.role !== 'teacher';
@@ -84,7 +85,7 @@ export class PeoplePanel {
     const renderButton = (selector, isVisible, label) => Object.assign(findElement(selector, HTMLElement, row), { hidden: !isVisible, ariaLabel: label });
     renderButton('.call-on', canModerate && handRank > 0, `Call on ${name}`);
     renderButton('.mute-member', canModerate && Boolean(member.microphone), `Mute ${name}`);
-    renderButton('.pin-member', hasTile(member), `Pin to the stage: ${name}`);
+    renderButton('.pin-member', hasTile(member) && (member.room ?? 0) === room, `Pin to the stage: ${name}`);
     renderButton('.actions', isTeacher, `Actions for ${name}`);
     setPressed('.pin-member', isPinned, row);
   }

@@ -36,9 +36,11 @@ export function publishDevices(session, devices) {
   });
   devices.addEventListener('problem', (event) => showNotice(/** @type {CustomEvent<string>} */ (event).detail));
   session.addEventListener('unpublished', (event) => {
-    const { detail: kind, isAfterRestore } = /** @type {CustomEvent<SourceKind> & {isAfterRestore: boolean}} */ (event);
+    const { detail: kind, isAfterRestore, isAfterMove } = /** @type {CustomEvent<SourceKind> & {isAfterRestore: boolean, isAfterMove: boolean}} */ (event);
     publishedTracks[kind] = null;
     devices.stopPublishedSource(kind);
+    // RoomBanner announces a move together with its effects.
+    if (isAfterMove) return;
     showNotice(isAfterRestore ? `Your ${kind} was turned off while the service was recovering.` : `The teacher turned off your ${kind}.`);
   });
 }

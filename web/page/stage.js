@@ -71,7 +71,8 @@ export class Stage {
   render() {
     const session = this.#session;
     const isFullScreen = Boolean(document.fullscreenElement);
-    const layout = (this.#layout = computeLayout(session, this.view, applyCPULimit(this.#updateLimits(), session.cpuLimitLevel), isFullScreen));
+    const room = { members: session.roomMembers, self: session.self, speaker: session.speaker };
+    const layout = (this.#layout = computeLayout(room, this.view, applyCPULimit(this.#updateLimits(), session.cpuLimitLevel), isFullScreen));
     if (session.self) this.view = { ...this.view, dismissedKeys: this.view.dismissedKeys.filter((key) => layout.presentedKeys.includes(key)) };
     const tiles = [...layout.main, ...layout.side, ...layout.others];
     session.setTiles(tiles.filter((tile) => !tile.isSelf && tile.member[tile.kind]));
@@ -106,7 +107,7 @@ export class Stage {
 
   /** @param {StageTile[]} tiles */
   #renderHiddenSpeaker(tiles) {
-    const { members, self, audibleSpeakerIndex } = this.#session;
+    const { roomMembers: members, self, audibleSpeakerIndex } = this.#session;
     const isShown = audibleSpeakerIndex === self?.index || tiles.some((tile) => tile.kind === 'camera' && tile.member.index === audibleSpeakerIndex);
     const member = isShown ? undefined : members.find(({ index, microphone }) => index === audibleSpeakerIndex && microphone);
     setVisible('#hidden-speaker', member !== undefined);

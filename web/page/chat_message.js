@@ -1,0 +1,35 @@
+/** @import { ChatMessage, LobbyParticipant } from '../client/messages.js' */
+
+import { splitLinks } from './chat_links.js';
+import { cloneTemplate, findElement, handleClick, setText, setVisible } from './dom.js';
+import { getDisplayName, getRoomName } from './names.js';
+
+/**
+ * @param {ChatMessage} message
+ * @param {string | undefined} selfID
+ * @param {(sender: LobbyParticipant) => void} onReply
+ */
+export function createMessageElement(message, selfID, onReply) {
+  const element = cloneTemplate('#chat-template');
+  const sender = { id: message.participant_id, name: message.name };
+  element.classList.toggle('private', Boolean(message.to));
+  setText('.name', getDisplayName(sender), element);
+  setText('time', new Date(message.unix_ms).toLocaleTimeString([], { timeStyle: 'short' }), element);
+  setText('.audience', describeAudience(message, selfID), element);
+  const createLink = (/** @type {string} */ text, /** @type {string} */ href) =>
+    Object.assign(document.createElement('a'), { href, textContent: text, target: '_blank', rel: 'noopener noreferrer', dir: 'ltr' });
+  findElement('.text', HTMLElement, element).append(...splitLinks(message.text).map(({ text, url }) => (url ? createLink(text, url) : text)));
+  setVisible('.reply', Boolean(message.to) && message.to === selfID && !sender.id.startsWith('api/'), element);
+  handleClick('.reply', () => onReply(sender), element);
+  return element;
+}
+
+/**
+ * @param {ChatMessage} message
+ * @param {string | undefined} selfID
+ */
+function describeAudience({ to, to_name: name, all_rooms: isForAllRooms, room }, selfID) {
+  if (to) return to === selfID ? 'Privately to you' : `Privately to ${getDisplayName({ id: to, name })}`;
+  if (isForAllRooms) return 'To all rooms';
+  return room ? getRoomName(room) : '';
+}

@@ -1,0 +1,52 @@
+/** @import { PollDefinition } from '../client/messages.js' */
+/** @import { MeetingSession } from '../client/session.js' */
+/** @import { TeacherControls } from './moderation.js' */
+
+import { findElement, setText } from './dom.js';
+
+const MAX_QUESTION_BYTES = 500;
+const MAX_OPTION_BYTES = 200;
+const MAX_OPTION_COUNT = 10;
+
+/** A teacher's next poll. */
+export class PollForm {
+  #form = findElement('#poll-form', HTMLFormElement);
+  #session;
+
+  /**
+   * @param {MeetingSession} session
+   * @param {TeacherControls} teacherControls
+   */
+  constructor(session, teacherControls) {
+    this.#session = session;
+    const [question, button] = [findElement('#poll-text', HTMLInputElement), findElement('#open-poll', HTMLButtonElement)];
+    this.#form.addEventListener('submit', async (event) => {
+      event.preventDefault();
+      const options = findElement('#poll-options', HTMLTextAreaElement).value.split('\n').map((line) => line.trim()).filter(Boolean);
+      const poll = { question: question.value.trim(), options, anonymous: findElement('#poll-anonymous', HTMLInputElement).checked };
+      const problem = findProblem(poll);
+      setText('#poll-problem', problem);
+      if (problem) return;
+      findElement('#poll-section summary', HTMLElement).focus();
+      button.disabled = true;
+      if (await teacherControls.moderate('open_poll', { poll })) question.value = '';
+      button.disabled = false;
+    });
+  }
+
+  render() {
+    const { self, poll } = this.#session;
+    this.#form.hidden = self?.role !== 'teacher' || (poll !== undefined && !poll.closed);
+  }
+}
+
+/** @param {PollDefinition} poll */
+function findProblem({ question, options }) {
+  const countBytes = (/** @type {string} */ text) => new TextEncoder().encode(text).length;
+  if (!question) return 'Write a question.';
+  if (countBytes(question) > MAX_QUESTION_BYTES) return 'The question is too long.';
+  if (options.length < 2 || options.length > MAX_OPTION_COUNT) return `Write 2 to ${MAX_OPTION_COUNT} answers, one per line.`;
+  if (new Set(options).size < options.length) return 'Two answers are the same.';
+  const longIndex = options.findIndex((option) => countBytes(option) > MAX_OPTION_BYTES);
+  return longIndex < 0 ? '' : `Answer ${longIndex + 1} is too long.`;
+}
