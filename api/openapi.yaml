@@ -185,11 +185,11 @@ paths:
               schema: {type: object, properties: {roster_version: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/meetings/{meeting_id}/polls:
-    parameters: [{$ref: "#/components/parameters/MeetingID"}, {$ref: "#/components/parameters/RunningLessonID"}]
+    parameters: [{$ref: "#/components/parameters/MeetingID"}, {name: lesson_id, in: query, required: true, schema: {$ref: "#/components/schemas/LessonID"}}]
     get:
       operationId: listPolls
       tags: [meetings]
-      summary: List the polls of a running lesson. They are deleted when it ends.
+      summary: List the polls of a running or past lesson.
       responses:
         "200":
           description: The polls in order of opening.
@@ -198,11 +198,11 @@ paths:
               schema: {type: object, required: [polls], properties: {polls: {type: array, items: {$ref: "#/components/schemas/Poll"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/meetings/{meeting_id}/polls.csv:
-    parameters: [{$ref: "#/components/parameters/MeetingID"}, {$ref: "#/components/parameters/RunningLessonID"}]
+    parameters: [{$ref: "#/components/parameters/MeetingID"}, {name: lesson_id, in: query, required: true, schema: {$ref: "#/components/schemas/LessonID"}}]
     get:
       operationId: exportPolls
       tags: [meetings]
-      summary: The polls as CSV, with one row per named vote and one per option without any.
+      summary: The polls as CSV, with one row per named vote and one for each option's other votes.
       responses:
         "200":
           description: "Columns: poll_number, question, option, vote_count, participant_id, name."
@@ -758,7 +758,7 @@ components:
       properties:
         id: {type: integer}
         closed: {type: boolean}
-        vote_count: {type: integer, default: 0}
+        vote_count: {type: integer, description: "Absent if 0. For an open anonymous poll, only describeMeeting has it."}
         counts: {type: array, items: {type: integer}, description: The votes for each option. Absent while an anonymous poll is open.}
         votes:
           type: array
@@ -804,6 +804,7 @@ components:
               description: Present while breakout rooms are open.
               properties: {count: {type: integer}, self_select: {type: boolean}, end_unix_ms: {type: integer}}
         lesson_id: {$ref: "#/components/schemas/LessonID"}
+        poll: {$ref: "#/components/schemas/Poll", description: "The latest one, with its first 100 votes."}
         bans:
           type: object
           properties:
@@ -903,7 +904,9 @@ components:
             required: [id, kind, time]
             properties:
               id: {type: string, description: "Equal in every delivery of the event, also after a restore."}
-              kind: {enum: [joined, left, moderated, changed], description: Only audit logs have changed.}
+              kind: {enum: [joined, left, moderated, changed, poll, voted], description: Only audit logs have changed. An anonymous vote has no event.}
+              poll: {$ref: "#/components/schemas/Poll", description: "At its opening, and with the counts at its close."}
+              vote: {type: object, properties: {poll_id: {type: integer}, option: {type: integer}}}
               time: {type: string, format: date-time}
               meeting_id: {$ref: "#/components/schemas/ID"}
               roster_version: {type: integer, description: Orders the events of a meeting. The number after the last slash of id orders those of one version. Absent for changed.}

@@ -22,8 +22,9 @@ import (
 //go:embed *.html *.css *.svg service_worker.js client dashboard page
 var files embed.FS
 
-// contentSecurityPolicy allows only the embedded scripts. Clients may connect to any gateway, probe it and send it a beacon.
-const contentSecurityPolicy = "default-src 'self'; connect-src 'self' ws: wss: http://*:*/icon.svg https://*:*/icon.svg http://*:*/v1/signal https://*:*/v1/signal; " +
+// contentSecurityPolicy allows only the embedded scripts. Clients may connect to any gateway, probe it, send it a beacon and download from it.
+const contentSecurityPolicy = "default-src 'self'; connect-src 'self' ws: wss: http://*:*/icon.svg https://*:*/icon.svg http://*:*/v1/signal https://*:*/v1/signal " +
+	"http://*:*/lesson-attendance.csv https://*:*/lesson-attendance.csv http://*:*/lesson-polls.csv https://*:*/lesson-polls.csv; " +
 	"img-src 'self' data:; object-src 'none'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'"
 
 // assetPrefix is followed by a build's version, a slash and a file's path.

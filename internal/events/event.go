@@ -5,6 +5,7 @@
 package events
 
 import (
+	"encoding/json"
 	"fmt"
 	"time"
 
@@ -60,6 +61,9 @@ type Event struct {
 	Action        string           `json:"action,omitempty"`
 	ActorID       string           `json:"actor_id,omitempty"`
 	TokenID       string           `json:"token_id,omitempty"`
+	// Poll is a signaling.Poll, and Vote a signaling.Vote.
+	Poll json.RawMessage `json:"poll,omitempty"`
+	Vote json.RawMessage `json:"vote,omitempty"`
 }
 
 // DescribeEvent returns the public form of stored.
@@ -82,6 +86,10 @@ func DescribeEvent(stored *StoredEvent) Event {
 		event.Action, event.RosterVersion = stored.Detail, 0
 	case roster.EventModerated:
 		event.Action = stored.Detail
+	case roster.EventPoll:
+		event.Poll = json.RawMessage(stored.Detail)
+	case roster.EventVoted:
+		event.Vote = json.RawMessage(stored.Detail)
 	default:
 		event.JoinedAt, event.EndReason = time.UnixMilli(stored.JoinUnixMs).UTC(), stored.Detail
 	}

@@ -241,8 +241,10 @@ func (g *gateway) newHandler(providers *providerexchange.Monitor) http.Handler {
 		Admin: g.admin, Providers: providers, Logger: g.environment.Logger,
 	}))
 	downloads := httpapi.NewTeacherDownloadHandler(g.admin, g.router.verifyToken)
-	mux.Handle(httpapi.TeacherAttendancePattern, downloads)
-	mux.Handle(httpapi.TeacherPollsPattern, downloads)
+	for _, path := range []string{httpapi.TeacherAttendancePath, httpapi.TeacherPollsPath} {
+		mux.Handle("GET "+path, downloads)
+		mux.Handle("OPTIONS "+path, downloads)
+	}
 	mux.HandleFunc("POST /check-token", g.router.checkToken)
 	mux.Handle("/", web.NewHandler())
 	return mux

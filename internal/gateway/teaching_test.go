@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -51,7 +52,7 @@ func TestPortalRunsRoomsChatAndPolls(t *testing.T) {
 	require.NoError(t, student.SendAddressedChat(t.Context(), signaling.Chat{Text: "question", To: "teacher"}))
 	require.Equal(t, "teacher", readNextEvent[client.ChatEvent](t, student).To)
 
-	require.JSONEq(t, `{"polls": []}`, c.callAPI(t, http.StatusOK, http.MethodGet, "/v1/meetings/math/polls", ""))
+	require.JSONEq(t, `{"polls": []}`, c.callAPI(t, http.StatusOK, http.MethodGet, fmt.Sprint("/v1/meetings/math/polls?lesson_id=", lessonID), ""))
 	for _, isAnonymous := range []bool{true, false} {
 		postBody(http.StatusOK, "moderation", fmt.Sprintf(`{"action": "open_poll", "poll": {"question": "1, or -1?", "options": ["1", "-1"], "anonymous": %t}}`, isAnonymous))
 		poll := readNextEvent[client.PollEvent](t, student)
@@ -60,9 +61,13 @@ func TestPortalRunsRoomsChatAndPolls(t *testing.T) {
 		}
 		require.NoError(t, student.Vote(t.Context(), signaling.Vote{PollID: poll.ID, Option: 1}))
 	}
+	exportPath := fmt.Sprint("/v1/meetings/math/polls.csv?lesson_id=", lessonID)
+	c.callAPI(t, http.StatusNotFound, http.MethodGet, exportPath+"0", "")
 	expected := "\ufeffpoll_number,question,option,vote_count,participant_id,name\r\n" +
 		"1,\"1, or -1?\",1,0,,\r\n1,\"1, or -1?\",'-1,1,,\r\n2,\"1, or -1?\",'-1,1,student,'=Zoë\r\n2,\"1, or -1?\",1,0,,\r\n"
-	require.Equal(t, expected, c.callAPI(t, http.StatusOK, http.MethodGet, "/v1/meetings/math/polls.csv", ""))
+	require.Equal(t, expected, c.callAPI(t, http.StatusOK, http.MethodGet, exportPath, ""))
+	postBody(http.StatusOK, "moderation", `{"action": "end"}`)
+	require.Equal(t, 1, strings.Count(c.callAPI(t, http.StatusOK, http.MethodGet, "/v1/meetings/math/audit", ""), `"student"`))
 	downloadPolls := func(token string, expectedStatus int) string {
 		caller := *c
 		caller.apiToken = token
@@ -72,4 +77,6 @@ func TestPortalRunsRoomsChatAndPolls(t *testing.T) {
 	downloadPolls(studentToken, http.StatusForbidden)
 	teacher.ParticipantID = "absent-teacher"
 	downloadPolls(issueToken(teacher), http.StatusForbidden)
+	c.runCommand(t, "history", "erase", "student")
+	require.Equal(t, strings.Replace(expected, "'-1,1,student,'=Zoë\r\n2,\"1, or -1?\",1,0,,", "1,0,,\r\n2,\"1, or -1?\",'-1,1,,", 1), c.callAPI(t, http.StatusOK, http.MethodGet, exportPath, ""))
 }

@@ -104,6 +104,7 @@ func (d *draft) closeLesson() {
 
 // endLesson writes no record of a former member: the higher LessonNumber makes its decisions void.
 func (d *draft) endLesson() {
+	d.closePoll(nil)
 	d.head.Lesson, d.head.Settings = Lesson{}, signaling.Settings{}
 	d.head.Rooms = signaling.Rooms{}
 	d.head.LessonNumber++

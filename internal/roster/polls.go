@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -102,28 +103,22 @@ func (p *Poll) countVotes() (voteCount int) {
 	return voteCount
 }
 
-// DescribePollForTeacher returns what a teacher may know of a committed poll, with at most maxVoteCount named votes.
-func (r *Roster) DescribePollForTeacher(poll *Poll, maxVoteCount int) *signaling.Poll {
+// DescribePollForTeacher returns what a teacher may know of the latest poll, or nil.
+func (r *Roster) DescribePollForTeacher() *signaling.Poll {
+	poll := r.FindLatestPoll()
+	if poll == nil {
+		return nil
+	}
 	description := poll.DescribeForVoter(false)
 	if description.VoteCount = poll.countVotes(); poll.Anonymous {
 		return description
 	}
 	description.Counts = poll.Counts
-	for index := range r.polls.ballots {
-		if ballot := &r.polls.ballots[index]; ballot.PollID == poll.ID && len(description.Votes) < maxVoteCount {
-			description.Votes = append(description.Votes, ballot.NamedVote)
-		}
+	ballots := r.polls.ballots[len(r.polls.ballots)-description.VoteCount:]
+	for _, ballot := range ballots[:min(len(ballots), signaling.MaxListedVoteCount)] {
+		description.Votes = append(description.Votes, ballot.NamedVote)
 	}
 	return description
-}
-
-// ListPolls returns the lesson's polls for an export.
-func (r *Roster) ListPolls() []*signaling.Poll {
-	descriptions := make([]*signaling.Poll, len(r.polls.polls))
-	for index, poll := range r.polls.polls {
-		descriptions[index] = r.DescribePollForTeacher(poll, signaling.MaxVoteCount)
-	}
-	return descriptions
 }
 
 func validatePollParameters(moderate *signaling.Moderate) error {
@@ -197,11 +192,13 @@ func (d *draft) openPoll(request *Request) {
 	}
 	d.closePoll(request)
 	d.polls.polls = append(d.polls.polls, opened)
+	d.logPollEvent(Event{Kind: EventPoll}, opened.DescribeForVoter(false))
 }
 
 func (d *draft) closePoll(*Request) {
 	if poll := d.findLatestPoll(); poll != nil && !poll.IsClosed {
 		d.editLatestPoll().IsClosed = true
+		d.logPollEvent(Event{Kind: EventPoll}, d.findLatestPoll().DescribeForVoter(false))
 	}
 }
 
@@ -227,10 +224,19 @@ func (d *draft) applyVote(voter *Participant, request *Request) *signaling.Error
 	}
 	if !poll.Anonymous {
 		ballot.Name, ballot.Option = voter.Name, vote.Option
+		d.logPollEvent(Event{Kind: EventVoted, ParticipantID: voter.ID, Name: voter.Name, Role: voter.Role}, vote)
 	}
 	d.editLatestPoll().Counts[vote.Option]++
 	d.polls.ballots = append(d.polls.ballots, ballot)
 	d.polls.indexBallot(&ballot)
 	d.byteCount += ballotOverheadBytes + len(voter.ID) + len(ballot.Name)
 	return nil
+}
+
+func (d *draft) logPollEvent(event Event, detail any) {
+	// The message types have no field that JSON cannot represent.
+	encoded, _ := json.Marshal(detail)
+	event.UnixMs, event.LessonID, event.Detail = d.unixMs, d.head.Lesson.ID, string(encoded)
+	d.events = append(d.events, event)
+	d.byteCount += eventOverheadBytes + len(encoded) + len(event.ParticipantID) + len(event.Name)
 }

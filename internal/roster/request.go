@@ -115,6 +115,10 @@ const (
 	EventJoined    EventKind = "joined"
 	EventLeft      EventKind = "left"
 	EventModerated EventKind = "moderated"
+	// EventPoll follows the opening and the close of a poll. Its Detail is a signaling.Poll as JSON.
+	EventPoll EventKind = "poll"
+	// EventVoted is a vote in a poll that is not anonymous. Its Detail is the signaling.Vote as JSON.
+	EventVoted EventKind = "voted"
 )
 
 // Event is one entry of the attendance or audit log. It is durable together with its change.

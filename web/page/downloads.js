@@ -2,6 +2,7 @@
 
 /** @import { MeetingSession } from '../client/galemeet.js' */
 
+import { buildHTTPURL } from '../client/gateway_probe.js';
 import { handleClick, setVisible } from './dom.js';
 import { PageError } from './errors.js';
 
@@ -27,12 +28,17 @@ const listButtonSelectors = (name) => [`#download-${name}`, `#download-final-${n
 /**
  * @param {string} name A key of ERROR_TEXTS.
  * @param {string} token
- * @param {number} lessonID
+ * @param {MeetingSession} session
  * @returns {Promise<Blob>} Rejected if the response is truncated.
  */
-async function fetchFile(name, token, lessonID) {
-  const options = { headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(DOWNLOAD_TIMEOUT_MS) };
-  const response = await fetch(`/lesson-${name}.csv?lesson_id=${lessonID}`, options).catch(() => null);
+async function fetchFile(name, token, { lessonID, gatewayURLs }) {
+  /** @type {Response | null} */
+  let response = null;
+  // The gateway that served the page may be down.
+  for (const gatewayURL of new Set([...gatewayURLs, location.origin])) {
+    const options = { headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(DOWNLOAD_TIMEOUT_MS) };
+    response ??= await fetch(`${buildHTTPURL(gatewayURL, `/lesson-${name}.csv`)}?lesson_id=${lessonID}`, options).catch(() => null);
+  }
   const content = response?.ok && (await response.blob().catch(() => null));
   const status = response?.status === 401 ? 403 : (response?.status ?? 0);
   if (!content) throw new PageError(ERROR_TEXTS[name][status] ?? ERROR_TEXTS[name][0]);
@@ -51,7 +57,7 @@ export class Downloads {
   constructor(session, token, meetingID) {
     this.#session = session;
     const downloadFile = async (/** @type {string} */ name) => {
-      const href = URL.createObjectURL(await fetchFile(name, token, session.lessonID));
+      const href = URL.createObjectURL(await fetchFile(name, token, session));
       // This locale has the ISO order.
       const localTime = new Date().toLocaleString('sv', { dateStyle: 'short', timeStyle: 'short' }).replace(/\D/g, '-');
       Object.assign(document.createElement('a'), { href, download: `${name}-${meetingID}-${localTime}.csv` }).click();

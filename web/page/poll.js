@@ -45,10 +45,11 @@ export class PollView {
     setVisible('#poll-section', isTeacher || poll !== undefined);
     setVisible('#poll', poll !== undefined);
     setVisible('#ballot', canVote);
-    setVisible('#poll-banner', canVote && this.#ballot.closest('[hidden], details:not([open])') !== null);
+    const isHidden = findElement('#poll', HTMLElement).closest('[hidden], details:not([open])') !== null;
+    setVisible('#poll-banner', canVote && isHidden);
     if (!poll) return;
     if (poll.id !== this.#shownPoll?.id) this.#createRows(poll);
-    else if (poll.closed && !this.#shownPoll.closed && !isTeacher) showNotice('The poll has ended. Its results are under Activities.');
+    else if (poll.closed && !this.#shownPoll.closed && isHidden) showNotice('The poll has ended. Its results are under Activities.');
     if (poll !== this.#shownPoll) this.#renderResults(poll);
     this.#shownPoll = poll;
     findElement('#vote', HTMLButtonElement).disabled = this.#actions.isPending('vote');

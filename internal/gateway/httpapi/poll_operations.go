@@ -12,7 +12,7 @@ func (h *handler) readPolls(request *apiRequest) ([]*signaling.Poll, error) {
 	if err != nil {
 		return nil, err
 	}
-	return h.Admin.ListPolls(request.Context(), request.caller.ID, request.meetingID, lessonID)
+	return h.Admin.ListPolls(request.Context(), request.meetingID, lessonID)
 }
 
 func (h *handler) listPolls(request *apiRequest) (any, error) {

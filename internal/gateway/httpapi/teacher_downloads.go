@@ -12,8 +12,8 @@ import (
 
 // The meeting page's downloads. Unlike the operations below PathPrefix, they take a meeting token.
 const (
-	TeacherAttendancePattern = "GET /lesson-attendance.csv"
-	TeacherPollsPattern      = "GET /lesson-polls.csv"
+	TeacherAttendancePath = "/lesson-attendance.csv"
+	TeacherPollsPath      = "/lesson-polls.csv"
 )
 
 type teacherDownloadHandler struct {
@@ -29,6 +29,12 @@ func NewTeacherDownloadHandler(client *admin.Client, verifyToken func(string) (a
 }
 
 func (h *teacherDownloadHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	// A page turns to another gateway if its own is down. No cookie authorizes a request, so any origin may send one.
+	writer.Header().Set("Access-Control-Allow-Origin", "*")
+	if request.Method == http.MethodOptions {
+		writer.Header().Set("Access-Control-Allow-Headers", "Authorization")
+		return
+	}
 	result, err := h.readDocument(request)
 	writeResponse(writer, request, result, err)
 }
@@ -47,7 +53,7 @@ func (h *teacherDownloadHandler) readDocument(request *http.Request) (any, error
 		return nil, err
 	}
 	defer releaseSlot()
-	if request.Pattern == TeacherPollsPattern {
+	if request.URL.Path == TeacherPollsPath {
 		polls, err := h.admin.ListTeacherPolls(request.Context(), &claims, lessonID)
 		return encodePollsCSV(polls), err
 	}

@@ -10,19 +10,12 @@ import (
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
-// ErrNotPresentTeacher refuses a Call.TeacherID.
-var ErrNotPresentTeacher = &signaling.Error{Code: signaling.CodeForbidden, Message: "only a teacher who is in the lesson can read its polls"}
-
-// Call is an operator's request. With none of Moderate, Chat, ListsPolls and ParticipantID it describes the meeting.
+// Call is an operator's request. With none of Moderate, Chat and ParticipantID it describes the meeting.
 type Call struct {
 	// CallerID is recorded in the audit log. It must not be empty.
-	CallerID   string              `json:"caller_id"`
-	Moderate   *signaling.Moderate `json:"moderate,omitempty"`
-	Chat       *signaling.Chat     `json:"chat,omitempty"`
-	ListsPolls bool                `json:"lists_polls,omitempty"`
-	// TeacherID, if set, restricts ListsPolls to a lesson that has this teacher as a member since LatestJoinUnixMs or earlier.
-	TeacherID        string `json:"teacher_id,omitempty"`
-	LatestJoinUnixMs int64  `json:"latest_join_unix_ms,omitempty"`
+	CallerID string              `json:"caller_id"`
+	Moderate *signaling.Moderate `json:"moderate,omitempty"`
+	Chat     *signaling.Chat     `json:"chat,omitempty"`
 	// LessonID, unless it is zero, makes the call fail with roster.ErrOtherLesson in any other lesson.
 	LessonID int64 `json:"lesson_id,omitempty"`
 	// ParticipantID asks for that member's downlink.
@@ -38,7 +31,6 @@ type Reply struct {
 	Acknowledgement *signaling.Acknowledgement `json:"acknowledgement,omitempty"`
 	Meeting         *Description               `json:"meeting,omitempty"`
 	Participant     *ParticipantDescription    `json:"participant,omitempty"`
-	Polls           []*signaling.Poll          `json:"polls,omitzero"`
 }
 
 // Description is the state of a running meeting.
@@ -50,7 +42,8 @@ type Description struct {
 	Lobby        *signaling.Lobby          `json:"lobby"`
 	Bans         signaling.Bans            `json:"bans"`
 	// LessonID is absent between two unscheduled lessons.
-	LessonID int64 `json:"lesson_id,omitempty"`
+	LessonID int64           `json:"lesson_id,omitempty"`
+	Poll     *signaling.Poll `json:"poll,omitempty"`
 }
 
 // ParticipantDescription is one member with its connections.
@@ -115,12 +108,6 @@ func (m *Meeting) buildReply(call *Call, outcome roster.Outcome) *Reply {
 		return &Reply{Error: AddRetryInterval(outcome.Err)}
 	case call.IsWrite():
 		return &Reply{Acknowledgement: &signaling.Acknowledgement{RosterVersion: outcome.Version}}
-	case call.ListsPolls:
-		teacher := m.roster.FindParticipant(call.TeacherID)
-		if call.TeacherID != "" && (!teacher.IsMember() || teacher.Role != signaling.RoleTeacher || teacher.Session.JoinUnixMs > call.LatestJoinUnixMs) {
-			return &Reply{Error: ErrNotPresentTeacher}
-		}
-		return &Reply{Polls: m.roster.ListPolls()}
 	case call.ParticipantID != "":
 		return &Reply{Participant: m.describeParticipant(call.ParticipantID)}
 	default:
@@ -129,6 +116,7 @@ func (m *Meeting) buildReply(call *Call, outcome roster.Outcome) *Reply {
 		lobby.Version = 0 // The HTTP API takes no lobby_version.
 		return &Reply{Meeting: &Description{
 			meetingID, m.services.GatewayName, describeAssignment(m.assignment), m.roster.GetSnapshot(), lobby, *m.roster.ListBans(), cmp.Or(m.getScheduledID(), m.roster.GetLesson().ID),
+			m.roster.DescribePollForTeacher(),
 		}}
 	}
 }

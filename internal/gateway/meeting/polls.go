@@ -22,7 +22,7 @@ func (b *broadcaster) describePoll(participant *roster.Participant) *signaling.P
 	case poll == nil || !participant.IsMember():
 		return nil
 	case participant.Role == signaling.RoleTeacher:
-		return b.roster.DescribePollForTeacher(poll, signaling.MaxListedVoteCount)
+		return b.roster.DescribePollForTeacher()
 	default:
 		return poll.DescribeForVoter(b.roster.HasVoted(poll, participant.ID))
 	}
@@ -47,5 +47,5 @@ func (b *broadcaster) flushPoll() {
 		return
 	}
 	state.sentToTeachers, state.nextResultTime = poll, b.now+pollResultInterval
-	b.sendToTeachers(&signaling.ServerMessage{Poll: b.roster.DescribePollForTeacher(poll, signaling.MaxListedVoteCount)})
+	b.sendToTeachers(&signaling.ServerMessage{Poll: b.roster.DescribePollForTeacher()})
 }

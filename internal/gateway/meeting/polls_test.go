@@ -77,12 +77,12 @@ func TestAnonymousVoteNamesNobody(t *testing.T) {
 		require.Equal(t, events, c.store.ListEvents())
 		expected := &signaling.Poll{ID: pollID, PollDefinition: voter.findPoll().PollDefinition, VoteCount: 1}
 		require.Equal(t, expected, teacher.findPoll())
-		require.Equal(t, []*signaling.Poll{expected}, c.owner.RunCall(&Call{CallerID: "portal", ListsPolls: true}).Polls)
+		require.Equal(t, expected, c.owner.RunCall(&Call{CallerID: "portal"}).Meeting.Poll)
 
 		teacher.moderate(signaling.ActionClosePoll, "")
 		expected.Closed, expected.Counts = true, []uint32{0, 1}
 		require.Equal(t, expected, teacher.findPoll())
-		require.Equal(t, []*signaling.Poll{expected}, c.owner.RunCall(&Call{CallerID: "portal", ListsPolls: true}).Polls)
+		require.Equal(t, expected, c.owner.RunCall(&Call{CallerID: "portal"}).Meeting.Poll)
 		for _, message := range teacher.messages {
 			require.NotContains(t, string(Encode(message)), "voter")
 		}
@@ -111,6 +111,6 @@ func TestAssemblyVotesAtOnce(t *testing.T) {
 		require.Equal(t, []uint32{2000, 1000}, teacher.findPoll().Counts)
 		require.Len(t, teacher.findPoll().Votes, signaling.MaxListedVoteCount)
 		c.replaceOwner()
-		require.Len(t, c.owner.RunCall(&Call{CallerID: "portal", ListsPolls: true}).Polls[0].Votes, voterCount)
+		require.Equal(t, voterCount, teacher.resume().Poll.VoteCount)
 	})
 }

@@ -26,7 +26,8 @@ func TestNewOwnerLoadsPollsUntilLessonEnds(t *testing.T) {
 	state, err := loadState(s, ownerEpoch)
 	require.NoError(t, err)
 	loaded := roster.New(state, roster.Options{}, 0)
-	require.Equal(t, r.ListPolls(), loaded.ListPolls())
+	require.Equal(t, r.DescribePollForTeacher(), loaded.DescribePollForTeacher())
+	require.True(t, state.Polls[0].IsClosed && state.Polls[0].Anonymous)
 	require.True(t, loaded.HasVoted(state.Polls[0], "a"))
 
 	commitEach(t, s, loaded, ownerEpoch, time.Now(), makeModeration(signaling.ActionEnd, ""))

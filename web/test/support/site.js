@@ -11,7 +11,8 @@ import { findExecutable, waitUntil } from './browser.js';
 import { BINARY, createOperator } from './cluster.js';
 
 export const CONTROLLER_ADDRESS = '192.0.2.1';
-const GATEWAY_ADDRESS = '192.0.2.2';
+const GATEWAY_ADDRESSES = ['192.0.2.2', '192.0.2.12', '192.0.2.13'];
+const [GATEWAY_ADDRESS] = GATEWAY_ADDRESSES;
 export const FORWARDER_ADDRESSES = ['192.0.2.3', '192.0.2.4'];
 export const FORWARDER_IPV6_ADDRESSES = ['2001:db8::3', '2001:db8::4'];
 
@@ -58,10 +59,11 @@ export async function createHomeNetwork(context) {
 }
 
 // Follows docs/deployment.md, with the default ports. publicAddresses has the forwarders' addresses for clients.
-export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSES, mediaAddresses = FORWARDER_ADDRESSES, nodeLease = '2s', outageLease = '1m', listForwarderFlags = () => [] } = {}) {
+export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSES, mediaAddresses = FORWARDER_ADDRESSES, nodeLease = '2s', outageLease = '1m', listForwarderFlags = () => [], gatewayCount = 1 } = {}) {
   const directory = mkdtempSync(join(tmpdir(), 'galemeet-site-'));
   const configPath = join(directory, 'galemeet.yaml');
-  execFileSync(BINARY, ['init', directory, '--zone', `main=${CONTROLLER_ADDRESS}`, '--public-host', GATEWAY_ADDRESS]);
+  const gatewayAddresses = GATEWAY_ADDRESSES.slice(0, gatewayCount);
+  execFileSync(BINARY, ['init', directory, '--zone', `main=${CONTROLLER_ADDRESS}`, ...gatewayAddresses.flatMap((address) => ['--public-host', address])]);
   // Browsers can saturate a small machine.
   runShell(`sed -i 's/node_duration: .*/node_duration: ${nodeLease}/; s/outage_duration: .*/outage_duration: ${outageLease}/' ${configPath}`);
   const readinessURLs = [];
@@ -76,7 +78,11 @@ export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSE
   let storeMembers = startStore();
   for (const index of [1, 2, 3]) startNode('zone-controller', `main-controller-${index}`);
   execFileSync(BINARY, ['bootstrap', '--config', configPath]);
-  startNode('gateway', 'gateway-1', '--zone', 'main', '--address', GATEWAY_ADDRESS, '--listen', `${GATEWAY_ADDRESS}:443`);
+  const gateways = new Map(gatewayAddresses.map((address, index) => {
+    if (index > 0) runShell(`ip address add ${address}/24 dev site`);
+    return [`gateway-${index + 1}`, startNode('gateway', `gateway-${index + 1}`, '--zone', 'main', '--address', address, '--listen', `${address}:443`)];
+  }));
+  const killGateway = (name) => gateways.get(name).kill('SIGKILL');
   const forwarderURLs = [];
   const startForwarder = (address, index) => {
     const mediaFlags = ['--media-address', mediaAddresses[index], '--public-address', publicAddresses[index], ...listForwarderFlags(index)];
@@ -116,5 +122,5 @@ export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSE
       storeMembers = startStore();
     };
   };
-  return { ...operator, configPath, gatewayURL: `https://${GATEWAY_ADDRESS}`, killForwarder, restartForwarder, sumMetric, createBackup };
+  return { ...operator, configPath, gatewayURL: `https://${GATEWAY_ADDRESS}`, killGateway, killForwarder, restartForwarder, sumMetric, createBackup };
 }

@@ -1,0 +1,63 @@
+package eventdb
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/database"
+	"github.com/galewood-learning/galemeet/internal/ordered"
+	"github.com/galewood-learning/galemeet/internal/roster"
+)
+
+// ListPolls returns the polls of a lesson in the order of their opening, each with all named votes by participant ID.
+func (t *Tables) ListPolls(ctx context.Context, meetingID string, lessonID int64) ([]*signaling.Poll, error) {
+	rows, err := database.QueryRows(ctx, t.database, func(e *roster.Event) []any { return []any{&e.Kind, &e.Detail, &e.ParticipantID, &e.Name} },
+		`SELECT kind, action, participant_id, name FROM audit_events WHERE meeting_id = $1 AND lesson_id = $2 AND kind IN ($3, $4)
+		ORDER BY commit_order, roster_key, event_index`, meetingID, lessonID, string(roster.EventPoll), string(roster.EventVoted))
+	// After a restore of the store, a poll can close twice and a participant can vote again. The last event counts.
+	pollsByID, votesByPollID := map[int64]*signaling.Poll{}, map[int64]map[string]signaling.NamedVote{}
+	for _, event := range rows {
+		if event.Kind == roster.EventPoll {
+			poll := &signaling.Poll{}
+			err = cmp.Or(err, json.Unmarshal([]byte(event.Detail), poll))
+			pollsByID[poll.ID] = poll
+			continue
+		}
+		var vote signaling.Vote
+		if err = cmp.Or(err, json.Unmarshal([]byte(event.Detail), &vote)); votesByPollID[vote.PollID] == nil {
+			votesByPollID[vote.PollID] = map[string]signaling.NamedVote{}
+		}
+		votesByPollID[vote.PollID][event.ParticipantID] = signaling.NamedVote{ParticipantID: event.ParticipantID, Name: event.Name, Option: vote.Option}
+	}
+	polls := []*signaling.Poll{}
+	for pollID, poll := range ordered.Entries(pollsByID) {
+		polls, err = append(polls, poll), cmp.Or(err, addVotes(poll, votesByPollID[pollID]))
+	}
+	return polls, err
+}
+
+// addVotes keeps the counts of a closed poll that include erased votes.
+func addVotes(poll *signaling.Poll, votes map[string]signaling.NamedVote) error {
+	if poll.Anonymous {
+		return nil
+	}
+	counts := make([]uint32, len(poll.Options))
+	if poll.Counts == nil {
+		poll.Counts = slices.Clone(counts)
+	}
+	for _, vote := range ordered.Entries(votes) {
+		if vote.Option >= len(counts) {
+			return fmt.Errorf("a vote in poll %d has option %d; expected less than %d", poll.ID, vote.Option, len(counts))
+		}
+		poll.Votes = append(poll.Votes, vote)
+		if counts[vote.Option]++; counts[vote.Option] > poll.Counts[vote.Option] {
+			poll.Counts[vote.Option]++
+			poll.VoteCount++
+		}
+	}
+	return nil
+}
