@@ -18,7 +18,7 @@ import (
 // Check identifies a promise check.
 type Check int
 
-// The checks. Those up to CheckBaseLayer are the safety checks.
+// The checks. Those up to CheckBaseLayer, and CheckRooms, are the safety checks.
 const (
 	CheckAcknowledgement Check = iota + 1
 	CheckDurability
@@ -32,10 +32,13 @@ const (
 	CheckLayerFit
 	CheckOverflow
 	CheckSentLayers
+	CheckRooms
 
 	// CheckCount is the number of checks.
-	CheckCount = int(CheckSentLayers)
+	CheckCount = int(CheckRooms)
 )
+
+func (c Check) isSafetyCheck() bool { return c <= CheckBaseLayer || c == CheckRooms }
 
 // maxExampleCount is the number of violations of each type that are described.
 const maxExampleCount = 10
@@ -46,7 +49,7 @@ var promises = [CheckCount]string{
 	"Saved only once acknowledged", "Roster survives any crash", "Members see the same roster",
 	"Exactly one assignment", "Stale forwarders never deliver", "In order, no duplicates",
 	"Switches only at keyframes", "Redirect or explicit refusal", "Never below the base layer under overload",
-	"Layers fit within 2 s", "Overflow within a minute", "Sent layers fit within 2 s of feedback",
+	"Layers fit within 2 s", "Overflow within a minute", "Sent layers fit within 2 s of feedback", "Media stays in its room",
 }
 
 // Result is the outcome of one check.
@@ -108,6 +111,7 @@ func New(scorer *score.Scorer) *Checker {
 // CheckMeeting runs the checks that need only one meeting. It adds the roster convergence times to tally.
 func (c *Checker) CheckMeeting(meeting *history.Meeting, tally *score.Tally) {
 	c.checkRosters(meeting, tally)
+	c.checkRooms(meeting)
 	assignments := c.checkAssignments(meeting)
 	for _, session := range meeting.Sessions {
 		c.checkStaleForwarders(session, assignments)
@@ -133,7 +137,7 @@ func (c *Checker) CheckRun(summary *score.Summary) {
 		result := &c.Results[index]
 		result.trimExamples()
 		summary.Metrics["promise_violation_count"] += float64(result.ViolationCount)
-		if result.Check <= CheckBaseLayer {
+		if result.Check.isSafetyCheck() {
 			summary.Metrics["safety_violation_count"] += float64(result.ViolationCount)
 		}
 	}

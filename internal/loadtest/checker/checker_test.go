@@ -61,7 +61,7 @@ func runInjections(t *testing.T, injections []injection) {
 				return strings.Contains(violation.Message, current.message)
 			}), "expected %q in check %d: %+v", current.message, current.check, checks.Results)
 			require.Positive(t, summary.Metrics["promise_violation_count"])
-			require.Equal(t, current.check <= CheckBaseLayer, summary.Metrics["safety_violation_count"] > 0)
+			require.Equal(t, current.check <= CheckBaseLayer || current.check == CheckRooms, summary.Metrics["safety_violation_count"] > 0)
 		})
 	}
 }

@@ -37,6 +37,10 @@ func groupRequests(meeting *history.Meeting) meetingRequests {
 		grouped.all = append(grouped.all, listRequests(session)...)
 	}
 	for _, r := range grouped.all {
+		if r.Operation == history.OperationModerate && r.TargetID == "" {
+			grouped.addMeetingAction(meeting, r)
+			continue
+		}
 		id := cmp.Or(r.TargetID, r.session.Participant.GetIdentity())
 		requests := grouped.byParticipant[id]
 		switch r.Operation {
@@ -50,6 +54,15 @@ func groupRequests(meeting *history.Meeting) meetingRequests {
 		grouped.byParticipant[id] = requests
 	}
 	return grouped
+}
+
+// addMeetingAction adds a moderation that concerns every member.
+func (g meetingRequests) addMeetingAction(meeting *history.Meeting, r *request) {
+	for _, member := range meeting.Members {
+		requests := g.byParticipant[member.GetIdentity()]
+		requests.moderations = append(requests.moderations, r)
+		g.byParticipant[member.GetIdentity()] = requests
+	}
 }
 
 // listRequests groups a session's attempts to write by request, in the order of sending.

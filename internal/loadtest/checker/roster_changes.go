@@ -27,6 +27,9 @@ func (r *request) applyToEntry(entry signaling.Member, handOrder uint32) signali
 			entry.HandOrder = 0
 		}
 	case history.OperationModerate:
+		if r.Action == signaling.ActionOpenRooms {
+			entry.Room = findPlannedRoom(r.session.Participant.Meeting, entry.ID)
+		}
 		return applyModeration(r.Action, entry)
 	default:
 	}
@@ -45,6 +48,8 @@ func applyModeration(action signaling.Action, entry signaling.Member) signaling.
 		if entry.Microphone = false; entry.Permission == signaling.PermissionSpeak {
 			entry.Permission = ""
 		}
+	case signaling.ActionCloseRooms:
+		entry.Microphone, entry.Room = entry.Microphone && entry.Room == signaling.MainRoom, signaling.MainRoom
 	case signaling.ActionLowerHand:
 		entry.HandOrder = 0
 	default:

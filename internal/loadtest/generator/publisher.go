@@ -110,13 +110,17 @@ func (s *session) startMicrophone() {
 	participant, at := s.plan.Participant, s.plan.Start
 	// changes[0] is the current turn.
 	changes := participant.Meeting.SpeakerChanges
+	var breakoutTurn scenario.Interval
+	if participant.GetBreakoutSpeaker() == participant {
+		breakoutTurn = participant.Meeting.Breakout.Interval
+	}
 	var sendPacket func(now time.Duration)
 	sendPacket = func(now time.Duration) {
 		for len(changes) > 1 && changes[1].At <= at {
 			changes = changes[1:]
 		}
 		switch {
-		case changes[0].Speaker == participant:
+		case changes[0].Speaker == participant || breakoutTurn.Contains(at):
 			s.encoder.PublishAudio(now, s.engine)
 			at += synthetic.AudioFrameInterval
 		case participant.IsNoisy:
@@ -124,7 +128,9 @@ func (s *session) startMicrophone() {
 			at += synthetic.AudioFrameInterval
 		default:
 			s.encoder.PublishSilence(now, s.engine)
-			at += synthetic.SilenceInterval
+			if at += synthetic.SilenceInterval; breakoutTurn.Contains(at) {
+				at = breakoutTurn.Start
+			}
 			for index := 1; index < len(changes) && changes[index].At < at; index++ {
 				if changes[index].Speaker == participant {
 					at = changes[index].At

@@ -87,7 +87,7 @@ func (s *session) replaceMember(id string, member *signaling.Member) (isPublishe
 	s.digest += hash - s.memberHashes[participant.MemberIndex]
 	s.memberHashes[participant.MemberIndex] = hash
 	if participant == s.plan.Participant && member != nil {
-		s.ownEntry = *member
+		s.observeOwnEntry(member)
 	}
 	if len(participant.Camera) == 0 && !participant.IsHost() && !participant.IsNoisy {
 		return false

@@ -99,6 +99,7 @@ func startSession(owner *loop, planned *scenario.Session) (err error) {
 	s.startPublisher()
 	s.startViewer()
 	s.startRosterChurn()
+	s.scheduleBreakout()
 	if planned.End < owner.plan.Scenario.Duration {
 		s.scheduleTask(planned.End, s.leaveMeeting)
 	}

@@ -120,7 +120,7 @@ func (s *session) subscribeToTiles(now time.Duration, tiles []scenario.Tile) {
 	if s.watchedScreenID != 0 {
 		subscriptions = slices.Insert(subscriptions, 0, client.Subscription{SourceID: s.watchedScreenID, MaxLayer: uint8(s.plan.Participant.Layout.MainMaxLayer)})
 	}
-	if err := s.engine.Subscribe(now, subscriptions); err != nil {
+	if err := s.engine.Subscribe(now, append(subscriptions, s.listForbiddenSubscriptions(now)...)); err != nil {
 		s.loop.reportError(err)
 	}
 }

@@ -409,7 +409,10 @@ func codeMember(c *codec, member *signaling.Member) {
 	codeInteger(c, &member.Index)
 	codeString(c, &member.Name)
 	codeString(c, &member.Role)
-	c.codeFlags(&member.Microphone, &member.Camera, &member.Screen, &member.AskedToSpeak, &member.Spotlighted)
+	hasRoom := member.Room != signaling.MainRoom
+	if c.codeFlags(&member.Microphone, &member.Camera, &member.Screen, &member.AskedToSpeak, &member.Spotlighted, &hasRoom); hasRoom {
+		codeInteger(c, &member.Room)
+	}
 	codeString(c, &member.Permission)
 	codeInteger(c, &member.HandOrder)
 }

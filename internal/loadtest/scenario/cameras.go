@@ -52,6 +52,9 @@ func planMicrophones(meeting *Meeting) {
 	for _, change := range meeting.SpeakerChanges {
 		change.Speaker.HasOpenMicrophone = true
 	}
+	for _, speaker := range meeting.Members[1 : 1+meeting.Breakout.RoomCount] {
+		speaker.HasOpenMicrophone = true
+	}
 	meeting.NoisyMembers = filterMembers(meeting.Members, func(member *Participant) bool { return member.IsNoisy })
 }
 
@@ -86,6 +89,8 @@ func applyEvent(meeting *Meeting, event Event, random stream) []promotion {
 				meeting.Screen = MergeIntervals(append(meeting.Screen, session.Intersect(interval))...)
 			}
 		}
+	case EventOpenRooms:
+		return planBreakout(meeting, drawInterval(), event.RoomSize)
 	case EventPromoteViewer:
 		interval := drawInterval()
 		viewers := filterMembers(meeting.Members, func(member *Participant) bool {

@@ -49,7 +49,7 @@ var scalarMetrics = []string{
 // ListMetricNames returns the name of every metric that a pass criterion may bound, sorted.
 func ListMetricNames() []string {
 	names := slices.Concat(scalarMetrics, rosterMetrics, PopulationMetrics)
-	for unit, distributions := range map[string][]string{"_ms": slices.Concat(durationDistributions, rosterDistributions), "": countDistributions} {
+	for unit, distributions := range map[string][]string{"_ms": slices.Concat(durationDistributions, rosterDistributions, roomDistributions), "": countDistributions} {
 		for _, name := range distributions {
 			names = append(names, name+unit)
 			for _, percentile := range Percentiles {

@@ -41,7 +41,8 @@ type Meeting struct {
 	// NoisyMembers are the members whose microphone is audible all the time.
 	NoisyMembers []*Participant
 	// Screen is the time during which the host shares its screen. Each interval lies within one session.
-	Screen Intervals
+	Screen   Intervals
+	Breakout Breakout
 }
 
 // SpeakerChange makes Speaker the one member that sends audio, from At until the next change.

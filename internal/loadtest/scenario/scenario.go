@@ -272,6 +272,7 @@ const (
 	EventRepeatKeyframeRequests = "repeat_keyframe_requests"
 	EventPromoteViewer          = "promote_viewer_to_speaker"
 	EventShareScreen            = "share_screen"
+	EventOpenRooms              = "open_rooms"
 )
 
 // AllGroups is the value of Event.Group that selects every meeting group.
@@ -289,6 +290,7 @@ type Event struct {
 	// ParticipantShare is 1 if omitted.
 	ParticipantShare  float64 `key:"participant_share,share"`
 	RequestsPerSecond float64 `key:"requests_per_s,positive"`
+	RoomSize          int     `key:"room_size,positive"`
 }
 
 // Types of fault.

@@ -43,11 +43,11 @@ func (m *Meeting) findPreviousSpeaker(speaker *Participant, at time.Duration) *P
 // checker passes the schedule and the admissions, so a late announcement counts against the servers.
 func (p *Participant) SelectTiles(at time.Duration, speaker *Participant, isPublishing func(*Session) bool) []Tile {
 	meeting := p.Meeting
-	if speaker == nil {
-		speaker = meeting.GetSpeaker(at)
+	if speaker == nil || meeting.Breakout.Contains(at) {
+		speaker = p.GetRoomSpeaker(at)
 	}
 	isEligible := func(publisher *Participant) bool {
-		return publisher != nil && publisher != p && publisher.Camera.Contains(at) && isPublishing(publisher.FindSession(at))
+		return publisher != nil && publisher != p && p.SharesRoomWith(publisher, at) && publisher.Camera.Contains(at) && isPublishing(publisher.FindSession(at))
 	}
 	main := speaker
 	if !isEligible(main) {
@@ -82,11 +82,11 @@ func (p *Participant) IsWatchingScreen(at time.Duration) bool {
 
 // IsAudible reports whether the participant sends speech or noise at a time.
 func (p *Participant) IsAudible(at time.Duration) bool {
-	return (p.IsNoisy || p.Meeting.GetSpeaker(at) == p) && p.FindSession(at) != nil
+	return (p.IsNoisy || p.GetRoomSpeaker(at) == p) && p.FindSession(at) != nil
 }
 
 // ListTileChangeTimes returns the ascending times at which the schedule can change the tiles of
-// the meeting's members: starts and stops of cameras and screens, and speaker changes. Each viewer adds its own
+// the meeting's members: starts and stops of cameras, screens and rooms, and speaker changes. Each viewer adds its own
 // PageChanges.
 func (m *Meeting) ListTileChangeTimes() []time.Duration {
 	var times []time.Duration
@@ -97,6 +97,9 @@ func (m *Meeting) ListTileChangeTimes() []time.Duration {
 	}
 	for _, interval := range m.Screen {
 		times = append(times, interval.Start, interval.End)
+	}
+	if m.Breakout.RoomCount > 0 {
+		times = append(times, m.Breakout.Start, m.Breakout.End)
 	}
 	for _, change := range m.SpeakerChanges[1:] {
 		times = append(times, change.At)

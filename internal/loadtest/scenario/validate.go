@@ -44,6 +44,7 @@ var (
 	eventRules = map[string]keyRule{
 		EventEnableCameras:          {"at_s publisher_share", "group duration_s spread_s"},
 		EventRepeatKeyframeRequests: {"at_s requests_per_s", "group duration_s spread_s participant_share"},
+		EventOpenRooms:              {"at_s room_size", "group duration_s spread_s"},
 		EventShareScreen:            {"at_s", "group duration_s spread_s"},
 		EventPromoteViewer:          {"at_s", "group duration_s spread_s"},
 	}
@@ -317,6 +318,9 @@ func (v *validator) validateEvent(path string, event *Event) {
 	v.checkKeys(path, event.Type, eventRules)
 	v.checkStartTime(path+".at_s", event.At)
 	v.applyChoice(path+".group", &event.Group, append([]string{AllGroups}, v.groupNames...)...)
+	if event.Type == EventOpenRooms {
+		v.validateRoomEvent(path, event)
+	}
 	if event.Duration == 0 {
 		event.Duration = v.scenario.Duration
 	}

@@ -24,6 +24,7 @@ func (v *viewer) countAudioFrames(turnStartExclusion, horizon time.Duration, lis
 			turns[change.Speaker] = append(turns[change.Speaker], turn)
 		}
 	}
+	v.addBreakoutTurn(turns, horizon)
 	for participant, speech := range turns {
 		for _, session := range participant.Sessions {
 			if speaker := m.findViewer(session.ID); speaker.isAdmitted {

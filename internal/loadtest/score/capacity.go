@@ -181,7 +181,7 @@ func (s *Scorer) computeFairShare(members map[*scenario.Participant]*accessLink,
 
 // hearsSpeaker reports whether the scheduled speaker adds an audio stream for viewer.
 func hearsSpeaker(viewer *scenario.Participant, at time.Duration) bool {
-	speaker := viewer.Meeting.GetSpeaker(at)
+	speaker := viewer.GetRoomSpeaker(at)
 	return speaker != viewer && !speaker.IsNoisy && speaker.IsAudible(at)
 }
 
@@ -198,7 +198,7 @@ func (s *Scorer) getPriorityKbps(viewer *scenario.Participant, at time.Duration)
 		}
 	}
 	for _, member := range viewer.Meeting.NoisyMembers {
-		if member != viewer && audibleCount < signaling.MaxAudioSlotCount && member.IsAudible(at) {
+		if member != viewer && audibleCount < signaling.MaxAudioSlotCount && member.IsAudible(at) && member.SharesRoomWith(viewer, at) {
 			audibleCount++
 		}
 	}

@@ -92,6 +92,7 @@ func (t *Tally) addSession(v *viewer) {
 		t.addDisruptions(v, &session)
 		session.mediaTotals = v.measureMediaTotals()
 		t.addRepair(v)
+		t.addRoomChange(v)
 		t.addFeedbackRate(v)
 		t.UnexplainedFreezes = append(t.UnexplainedFreezes, v.listUnexplainedFreezes(freezes, t.explainedFreezeCounts)...)
 		for _, freeze := range freezes {
