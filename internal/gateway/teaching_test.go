@@ -67,7 +67,7 @@ func TestPortalRunsRoomsChatAndPolls(t *testing.T) {
 		"1,\"1, or -1?\",1,0,,\r\n1,\"1, or -1?\",'-1,1,,\r\n2,\"1, or -1?\",'-1,1,student,'=Zoë\r\n2,\"1, or -1?\",1,0,,\r\n"
 	require.Equal(t, expected, c.callAPI(t, http.StatusOK, http.MethodGet, exportPath, ""))
 	postBody(http.StatusOK, "moderation", `{"action": "end"}`)
-	require.Equal(t, 1, strings.Count(c.callAPI(t, http.StatusOK, http.MethodGet, "/v1/meetings/math/audit", ""), `"student"`))
+	require.Equal(t, 1, strings.Count(c.callAPI(t, http.StatusOK, http.MethodGet, "/v1/meetings/math/audit", ""), `"participant_id":"student"`))
 	downloadPolls := func(token string, expectedStatus int) string {
 		caller := *c
 		caller.apiToken = token

@@ -102,6 +102,9 @@ link_changes:
 
 func TestReportHasExactlyTheMetricsThatCriteriaMayName(t *testing.T) {
 	result, _ := evaluateFixture(t, synthesizeEventfulRun(t))
+	// Rooms exclude that run's events.
+	withRooms, _ := evaluateFixture(t, historytest.Synthesize(t, historytest.Class+"events: [{at_s: 10, type: open_rooms, room_size: 2}]"))
+	maps.Copy(result.Metrics, withRooms.Metrics)
 	require.Equal(t, scenario.ListMetricNames(), slices.Sorted(maps.Keys(result.Metrics)))
 }
 
