@@ -16,8 +16,8 @@ import (
 // ListPolls returns the polls of a lesson in the order of their opening, each with all named votes by participant ID.
 func (t *Tables) ListPolls(ctx context.Context, meetingID string, lessonID int64) ([]*signaling.Poll, error) {
 	rows, err := database.QueryRows(ctx, t.database, func(e *roster.Event) []any { return []any{&e.Kind, &e.Detail, &e.ParticipantID, &e.Name} },
-		`SELECT kind, action, participant_id, name FROM audit_events WHERE meeting_id = $1 AND lesson_id = $2 AND kind IN ($3, $4)
-		ORDER BY commit_order, roster_key, event_index`, meetingID, lessonID, string(roster.EventPoll), string(roster.EventVoted))
+		`SELECT kind, action, participant_id, name FROM audit_events WHERE meeting_id = $1 AND lesson_id = $2 AND kind IN ($3, $4) AND participant_id <> $5
+		ORDER BY commit_order, roster_key, event_index`, meetingID, lessonID, string(roster.EventPoll), string(roster.EventVoted), ErasedID)
 	// After a restore of the store, a poll can close twice and a participant can vote again. The last event counts.
 	pollsByID, votesByPollID := map[int64]*signaling.Poll{}, map[int64]map[string]signaling.NamedVote{}
 	for _, event := range rows {
