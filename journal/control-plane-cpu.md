@@ -28,3 +28,18 @@ After a wake-up, the monitor thread sleeps for 20 µs at a time. It also moves t
 | Fewer heartbeats | Not built: a client would notice a lost gateway later |
 
 The monitor thread starts before `main`, and changing another thread's slack needs `CAP_SYS_NICE`. So a node sets its slack and executes itself again. systemd's `TimerSlackNSec` would not cover containers.
+
+## Both changes on idle cores
+
+4,800 members in `first_frame` mode join 3 zones at 400 per second, with 2 control cores. Real processes on an idle 32-vCPU AMD EPYC VM, alternating. The sampling script failed in one of each version's three runs. Cores in use:
+
+| | No member | Joins | Idle members |
+|---|---|---|---|
+| 601d6a0 | 0.67, 0.62 | 1.93, 1.97 | 1.11, 1.06 |
+| With both | 0.55, 0.55 | 1.86, 1.84 | 0.75, 0.72 |
+
+An idle member fell from 92 to about 40 µs per second. Both versions nearly saturate the cores during the joins, so those figures do not give a join's cost. **It was not halved.** The pacing of groups was not measured alone.
+
+Both rows include a defect that this measurement exposed: the zone controllers used 0.25 cores, against 0.14 at 1bae2d4. Each followed the topology at the global controllers, which refuse that role, so it repeated three TLS handshakes about twice per second. They no longer do.
+
+Next ideas: parse an offer only at the owner, send clients to the owner instead of proxying them, and defer the deltas of cameras that no layout shows.

@@ -118,7 +118,7 @@ Scale 4.8 with seed 880203 on one VM confirms the regression: 604 ms at p99 on 4
 
 The tail is one more keyframe interval. In one run, 56 viewers of one lecture had it. The one examined, on fiber, resumed on the base layer with the publisher's first keyframe, at 609 ms. It stopped two pictures after the second keyframe, at 1,109 ms, and resumed on the base layer with the third. One lecture exceeds 1% of the faulted viewers, so it decides the p99.
 
-**The commit was not found.** The first suspects are those that changed what a late loop does after a large keyframe: af8b991, 7345cc7 and 8f8d3e8. The simulator does not reproduce it (540 and 514 ms on the same seed), so a bisection needs real processes.
+[6ecc812 caused the higher median](early-successors.md). **The commit of the tail was not found.** The first suspects are those that changed what a late loop does after a large keyframe: af8b991, 7345cc7 and 8f8d3e8. The simulator does not reproduce it (540 and 514 ms on the same seed), so a bisection needs real processes.
 
 ## 1b3e0ba against 1bae2d4
 

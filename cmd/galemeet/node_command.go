@@ -105,7 +105,10 @@ func runNode(ctx context.Context, options nodeFlags, run runFunc) (err error) {
 		}
 		defer server.Close()
 	}
-	environment.FollowTopology()
+	// A zone controller gets the topology with the leader's queries. Global controllers refuse its connections.
+	if identity.Role != pki.RoleZoneController {
+		environment.FollowTopology()
+	}
 	return run(ctx, environment)
 }
 
