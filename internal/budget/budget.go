@@ -13,13 +13,15 @@ import (
 )
 
 const (
-	// cpuShare is the part of the CPU that is capacity. A loop with less idle time is late after each keyframe.
-	cpuShare = 0.85
+	// cpuShare is the part of the CPU that is capacity. A loop with less idle time withholds enhancement layers.
+	cpuShare = 0.9
 	// Base costs may fill these parts of the CPU and of the egress limit. Nothing can be
 	// shed beyond them, so the rest must hold keyframes, repairs and handshakes.
-	baseCPUShare, baseEgressShare = 0.765, 0.85
-	// minBaseReserve is kept from joins in a fleet of any size. When all cameras come on at once,
-	// their first keyframes and subscriptions take that much more for some seconds.
+	baseCPUShare, baseEgressShare = 0.88, 0.85
+	// surgeSlack is kept free per unit of idle CPU time. When all cameras come on at once,
+	// their first keyframes and subscriptions exceed their steady cost for some seconds.
+	surgeSlack = 0.2
+	// minBaseReserve is kept from joins in a fleet of any size.
 	minBaseReserve = 0.15
 	// referenceCoreKbps expresses CPU time as the egress that a school's mix of layouts reaches with it.
 	referenceCoreKbps = 2_000_000
@@ -34,7 +36,7 @@ const (
 	// KindNewMeeting is the first member of a meeting.
 	KindNewMeeting Kind = iota
 	// KindRunningMeeting is a further member, or a member's larger layout. It may use half of
-	// Options.FailoverReserve for enhancement layers, so that it rarely needs a relay, and Reserve.ExtraShare.
+	// Options.FailoverReserve, so that it rarely needs a relay, and Reserve.ExtraShare.
 	KindRunningMeeting
 	// KindRehoming is a member that changes its forwarder, after a failure or in a planned move.
 	// It needs only its base cost, and may use the Reserve.
@@ -86,6 +88,10 @@ type Budget struct {
 	reserve   Reserve
 	// idle is the part of committed that is reserved for cameras that are off, and for their tiles.
 	idle Cost
+	// peakIdleCPUTime is the recent maximum of idle.Base.CPUTime, which keeps a surge from releasing its own slack.
+	peakIdleCPUTime time.Duration
+	// previousActiveCPUTime is the full cost without its idle part at the last Sample.
+	previousActiveCPUTime time.Duration
 	// joinCostFactor is the cost factor of base costs at the latest join, when the Reserve was last known to be free.
 	joinCostFactor float64
 	processor
@@ -141,16 +147,31 @@ func (b *Budget) ReplaceCost(previous, next Cost) {
 func (b *Budget) GetCommitted() Cost { return b.committed }
 
 func (b *Budget) computeLimit(kind Kind) Cost {
-	usableShare := 1 - b.options.FailoverReserve
-	baseShare, fullShare := usableShare*(1-b.reserve.GetKeptBaseShare()), usableShare
-	switch factor := 1 + b.reserve.ExtraShare; kind {
+	// The reserve was promised at the speed of the latest join. If the CPU has become slower since, that takes the slack.
+	rehomingCPUShare := min(baseCPUShare*max(b.base.costFactor/b.joinCostFactor, 1), 1)
+	usableShare, joinLevel := 1-b.options.FailoverReserve, 1.0
+	switch kind {
 	case KindRunningMeeting:
-		baseShare, fullShare = min(factor*baseShare, usableShare), factor*(usableShare+b.options.FailoverReserve/2)
-	case KindRehoming, KindPreemptible:
-		// The reserve was promised at the speed of the latest join. If the CPU has become slower since, that takes the slack.
-		return Cost{Base: b.scaleSupply(b.base, min(baseCPUShare*max(b.base.costFactor/b.joinCostFactor, 1), 1), baseEgressShare)}
+		usableShare, joinLevel = ComputeRunningShare(b.options.FailoverReserve), 1+b.reserve.ExtraShare
+	case KindRehoming:
+		return Cost{Base: b.scaleSupply(b.base, rehomingCPUShare/b.computeSurgeFactor(), baseEgressShare)}
+	case KindPreemptible:
+		return Cost{Base: b.scaleSupply(b.base, rehomingCPUShare, baseEgressShare)}
 	}
-	return Cost{b.scaleSupply(b.base, baseShare*baseCPUShare, baseShare*baseEgressShare), b.scaleSupply(b.full, fullShare*cpuShare, fullShare)}
+	baseShare, fullShare := usableShare*min(joinLevel*(1-b.reserve.GetKeptBaseShare()), 1), usableShare*joinLevel
+	return Cost{
+		Base: b.scaleSupply(b.base, baseShare*baseCPUShare/b.computeSurgeFactor(), baseShare*baseEgressShare),
+		Full: b.scaleSupply(b.full, fullShare*cpuShare, fullShare),
+	}
+}
+
+// ComputeRunningShare returns the share of the capacity that members of running meetings may fill.
+func ComputeRunningShare(failoverReserve float64) float64 { return 1 - failoverReserve/2 }
+
+// computeSurgeFactor returns the CPU time of the base layers during a surge of cameras, as a multiple of their cost.
+func (b *Budget) computeSurgeFactor() float64 {
+	idleCPUTime := max(b.idle.Base.CPUTime, b.peakIdleCPUTime)
+	return 1 + surgeSlack*min(float64(idleCPUTime)/float64(max(b.committed.Base.CPUTime, 1)), 1)
 }
 
 func (b *Budget) scaleSupply(calibrated calibration, cpuFactor, egressFactor float64) Resources {
@@ -169,7 +190,7 @@ func (b *Budget) GetCapacityKbps() int64 {
 
 // GetLoopKbps returns the media rate that saturates the CPU of one loop.
 func (b *Budget) GetLoopKbps() int64 {
-	return int64(referenceCoreKbps * b.computeReferenceCores(b.full) / float64(b.options.LoopCount))
+	return int64(referenceCoreKbps * b.computeReferenceCores(b.base) / float64(b.options.LoopCount))
 }
 
 // ConvertToKbps returns cost as the one number on which placement works: the egress that would use the same share

@@ -1,6 +1,9 @@
 package budget
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// pollingShare is the part of its core that a busy loop spends outside its work: on polling and in the
@@ -10,7 +13,7 @@ const (
 	// A sample weighs its duration times its load beyond minLoad, below which the polling hides the cost of the work.
 	// The measurement at the start has initialWeight, and maxWeight is the memory: 16 s at half load.
 	minLoad       = 0.25
-	initialWeight = 300 * time.Millisecond
+	initialWeight = 100 * time.Millisecond
 	maxWeight     = 4 * time.Second
 	// A forwarder is starved if a loop that lacks time is busy beyond saturatedUtilization,
 	// while the process gets the CPU for less than starvedCPUShare of its loops' busy time.
@@ -18,6 +21,8 @@ const (
 	starvedCPUShare      = 0.7
 	// stallRecoveryTime is how long a single stall can keep a loop shedding and its smoothed utilization high.
 	stallRecoveryTime = time.Second
+	// surgeMemory is the time constant with which the slack for a surge is released once the cameras are on.
+	surgeMemory = 30 * time.Second
 	// RecoveryTime is how long a starved forwarder needs to count on all its cores again. Once it is relieved, it cannot see the cause.
 	RecoveryTime = 30 * time.Second
 )
@@ -63,7 +68,8 @@ func (c *calibration) addSample(costFactor float64, weight time.Duration) {
 
 // processor is what a Budget knows of its CPU.
 type processor struct {
-	// full covers the samples without shedding, and base all of them.
+	// base is the CPU time per unit of delivered work. full is that per unit of reserved full cost,
+	// of which links and encoders leave a part undelivered.
 	full, base calibration
 	// coreCount is the CPU time per second that the loops may use. The host has recently withheld deniedShare of it.
 	coreCount, deniedShare float64
@@ -83,8 +89,18 @@ func (p *processor) computeReferenceCores(calibrated calibration) float64 {
 	return p.coreCount * (1 - p.deniedShare) * (1 - pollingShare) / calibrated.costFactor
 }
 
-// Calibrate corrects the capacity by the CPU time that delivered work has taken. Committed costs have no part in it.
-func (p *processor) Calibrate(sample Sample) {
+// Calibrate corrects the capacity by the CPU time that delivered work has taken. Committed costs have no part in the limit of base costs.
+func (b *Budget) Calibrate(sample Sample) {
+	retainedShare := math.Exp(-float64(sample.Duration) / float64(surgeMemory))
+	b.peakIdleCPUTime = max(b.idle.Base.CPUTime, time.Duration(retainedShare*float64(b.peakIdleCPUTime)))
+	// A member who was admitted during the sample has received nothing yet.
+	activeCPUTime := b.committed.Subtract(b.idle).Full.CPUTime
+	b.addSample(sample, min(activeCPUTime, b.previousActiveCPUTime).Seconds())
+	b.previousActiveCPUTime = activeCPUTime
+}
+
+// addSample learns from a sample in which the subscribed tiles and their sources had a full cost of reservedCores.
+func (p *processor) addSample(sample Sample, reservedCores float64) {
 	var workCores, expectedCores, busyCores float64
 	var isShedding, isSaturated, isConfirmed bool
 	for _, loop := range sample.Loops {
@@ -112,8 +128,9 @@ func (p *processor) Calibrate(sample Sample) {
 	if weight := time.Duration((load - minLoad) * float64(sample.Duration)); weight > 0 {
 		costFactor := p.base.costFactor * usedCores / expectedCores
 		p.base.addSample(costFactor, weight)
-		if !isShedding {
-			p.full.addSample(costFactor, weight)
+		// With shedding, the sample is only a lower bound.
+		if fullFactor := costFactor * workCores / max(reservedCores, workCores); !isShedding || fullFactor > p.full.costFactor {
+			p.full.addSample(fullFactor, weight)
 		}
 	}
 }

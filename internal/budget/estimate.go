@@ -3,6 +3,6 @@ package budget
 // EstimateKbps approximates Budget.ConvertToKbps for a caller that knows only a forwarder's capacity and
 // Reserve.BaseShare. It assumes that CPU and egress both limit that capacity, so it errs on the high side.
 func EstimateKbps(cost Cost, baseShare float64) int64 {
-	baseKbps := max(float64(cost.Base.Kbps)/baseEgressShare, float64(ConvertCPUToKbps(cost.Base.CPUTime))*cpuShare/baseCPUShare)
+	baseKbps := max(float64(cost.Base.Kbps)/baseEgressShare, float64(ConvertCPUToKbps(cost.Base.CPUTime))*(1+surgeSlack)*cpuShare/baseCPUShare)
 	return max(cost.Full.Kbps, ConvertCPUToKbps(cost.Full.CPUTime), int64(baseKbps/(1-max(baseShare, minBaseReserve))))
 }

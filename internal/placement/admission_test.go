@@ -72,6 +72,7 @@ func newFullFleet(t *testing.T) *Fleet {
 func TestRestartedForwarderTakesRunningMeetingsFirst(t *testing.T) {
 	fleet := newFullFleet(t)
 	require.Equal(t, budget.Reserve{BaseShare: 1.0 / 3}, fleet.UpdateReserve())
+	fleet.recordRefusal()
 	require.Len(t, removeForwarders(fleet, []uint64{1}), 5)
 	require.Equal(t, budget.Reserve{BaseShare: 1.0 / 3, ExtraShare: -1}, fleet.UpdateReserve(), "the members of the failed forwarder come first")
 	fleet.AdvanceClock(fleet.now + sustainedTime)
@@ -91,6 +92,17 @@ func TestRestartedForwarderTakesRunningMeetingsFirst(t *testing.T) {
 	require.InDelta(t, 2-510.0/200, fleet.UpdateReserve().ExtraShare, 0.011, "joins leave capacity for the excess of the survivors")
 	require.GreaterOrEqual(t, runMoves(fleet, time.Minute), 3)
 	require.InDelta(t, 0, fleet.UpdateReserve().ExtraShare, 0.03)
+}
+
+func TestRunningMeetingsGrowThroughAnOutageWhileNoJoinWaits(t *testing.T) {
+	fleet := newFullFleet(t)
+	removeForwarders(fleet, []uint64{1})
+	require.InDelta(t, 0.5, fleet.UpdateReserve().ExtraShare, 1e-9)
+	fleet.AdvanceClock(fleet.now + time.Second)
+	fleet.AddForwarder(4, fleet.zones[0], forwarderKbps)
+	require.InDelta(t, 0.5, fleet.UpdateReserve().ExtraShare, 1e-9, "the survivors still carry every class")
+	runMoves(fleet, openReserveTime)
+	require.Zero(t, fleet.UpdateReserve().ExtraShare)
 }
 
 func TestRestartedForwarderFillsEvenlyAndAtALimitedPace(t *testing.T) {

@@ -3,6 +3,8 @@ package placement
 import (
 	"slices"
 	"time"
+
+	"github.com/galewood-learning/galemeet/internal/budget"
 )
 
 // relayMemberCount members cost as much as the relay of a class to one other forwarder, with every camera on.
@@ -12,7 +14,7 @@ const relayMemberCount = 6
 // has refused. Only present load can refuse them. A class moves as a whole if the forwarders have no capacity for its relay.
 func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, memberCount int, requiredKbps int64, isRehoming bool) error {
 	f.now = now
-	query := search{kbps: requiredKbps, fitHorizon: horizonImminent, rankHorizon: horizonImminent, maxUtilization: f.getUsableShare() * (1 + f.reserve.ExtraShare), meeting: meeting}
+	query := search{kbps: requiredKbps, fitHorizon: horizonImminent, rankHorizon: horizonImminent, maxUtilization: budget.ComputeRunningShare(f.options.FailoverReserve) * (1 + f.reserve.ExtraShare), meeting: meeting}
 	fallback := query
 	fallback.kbps, fallback.fitHorizon, fallback.rankHorizon, fallback.includesAvoided = requiredKbps/int64(max(memberCount, 1)), horizonPresent, horizonPresent, true
 	if isRehoming {

@@ -157,6 +157,8 @@ type Fleet struct {
 	// The fleet last had completeCount active forwarders at completeAt. failedAt is the latest failover.
 	completeCount             int
 	now, completeAt, failedAt time.Duration
+	// outageJoinPercent is the join level that has replaced the capacity lost at failedAt, or zero.
+	outageJoinPercent int
 }
 
 // Work counts the steps of a Fleet's calls, from which the simulator computes their time.

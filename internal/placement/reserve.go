@@ -17,13 +17,36 @@ func (f *Fleet) UpdateReserve() budget.Reserve {
 	if summary.ForwarderCount >= f.completeCount || f.now >= f.completeAt+openReserveTime {
 		f.completeCount, f.completeAt, f.reserve.BaseShare = summary.ForwarderCount, f.now, 0
 	}
-	permittedKbps := summary.CapacityKbps
-	// The members of a failed forwarder take their part first. A fleet with free capacity needs no reserve for joins.
-	if f.failedAt >= f.completeAt && f.now >= f.failedAt+sustainedTime && summary.Load.Present > scaleKbps(summary.CapacityKbps, f.getComfortableUtilization()) {
-		permittedKbps = permittedKbps * int64(f.completeCount) / int64(summary.ForwarderCount)
+	// When one of three forwarders fails, joins must not take the base reserve that is now needed.
+	f.reserve = budget.Reserve{BaseShare: max(baseShare, f.reserve.BaseShare), ExtraShare: float64(f.updateJoinPercent(summary)-100) / 100}
+	if f.now >= f.nextBaseShareSampleAt {
+		f.pastBaseShares, f.nextBaseShareSampleAt = [2]float64{f.pastBaseShares[1], f.reserve.BaseShare}, f.now+sustainedTime
+	}
+	return f.reserve
+}
+
+// updateJoinPercent returns the join level, which scales each forwarder's limits for the members of running meetings.
+func (f *Fleet) updateJoinPercent(summary Summary) int {
+	if summary.ForwarderCount == 0 {
+		// The meetings that remain on draining forwarders keep their usual limits.
+		return 100
+	}
+	permittedKbps, maxPercent := summary.CapacityKbps, 100*f.completeCount/summary.ForwarderCount
+	// Refused clients retry all the time, so they would take any capacity before those for whom it is meant.
+	hasWaitingJoins := f.now < f.refusalExpiresAt
+	// A fleet with free capacity needs no reserve for joins.
+	isFull := summary.Load.Present > scaleKbps(summary.CapacityKbps, f.getComfortableUtilization())
+	if f.failedAt >= f.completeAt && isFull && (!hasWaitingJoins || f.now >= f.failedAt+sustainedTime) {
+		permittedKbps, f.outageJoinPercent = permittedKbps*int64(f.completeCount)/int64(summary.ForwarderCount), maxPercent
+	} else if f.now >= f.failedAt+openReserveTime {
+		f.outageJoinPercent = 0
+	}
+	if f.outageJoinPercent > 0 && !hasWaitingJoins && summary.Load.Present <= permittedKbps {
+		// The survivors keep their classes whole until balancing has filled the restarted forwarder.
+		return f.outageJoinPercent
 	}
 	// Moves can fill a forwarder beyond its capacity. Joins may then fill the others only to the level at which the total fits.
-	extraPercent := sort.Search(100*f.completeCount/max(summary.ForwarderCount, 1), func(percent int) bool {
+	return sort.Search(maxPercent, func(percent int) bool {
 		var kbps int64
 		for _, zone := range f.zones {
 			for _, forwarder := range zone.scanForwarders() {
@@ -33,17 +56,7 @@ func (f *Fleet) UpdateReserve() budget.Reserve {
 			}
 		}
 		return kbps > permittedKbps
-	}) - 100
-	if summary.ForwarderCount == 0 {
-		// The meetings that remain on draining forwarders keep their usual limits.
-		extraPercent = 0
-	}
-	// When one of three forwarders fails, joins must not take the base reserve that is now needed.
-	f.reserve = budget.Reserve{BaseShare: max(baseShare, f.reserve.BaseShare), ExtraShare: float64(extraPercent) / 100}
-	if f.now >= f.nextBaseShareSampleAt {
-		f.pastBaseShares, f.nextBaseShareSampleAt = [2]float64{f.pastBaseShares[1], f.reserve.BaseShare}, f.now+sustainedTime
-	}
-	return f.reserve
+	})
 }
 
 // computeDrainUtilization returns the reported utilization at which the active forwarders keep their base
