@@ -39,6 +39,8 @@ const (
 	raiseEgress = 0.97
 	// starvationHoldTime bridges the moments in which a starved loop is on time.
 	starvationHoldTime = time.Second
+	// rotationInterval is the shedding time after which the ranks rotate, so that no class bears a whole shortage.
+	rotationInterval = time.Second
 )
 
 // Governor measures one event loop, and derives the rates that its Ledger may grant. Rates count the media
@@ -57,6 +59,8 @@ type Governor struct {
 	lastRoundTime          time.Duration
 	lateness               time.Duration
 	starvedUntil           time.Duration
+	// sheddingTime counts from the last rotation of the ranks.
+	sheddingTime time.Duration
 	// The loop plans to send keyframes without a pause from keyframeStartTime to keyframeEndTime.
 	keyframeStartTime, keyframeEndTime time.Duration
 }
@@ -175,6 +179,14 @@ func (g *Governor) Update(now time.Duration, mediaBytes uint64, supply Supply) {
 		spareKbps = min(spareKbps, (raiseEgress-g.egressUtilization)*supply.EgressKbps)
 	}
 	g.SetLimits(g.keepLimitKbps, int(g.mediaKbps+spareKbps))
+	g.endRotation()
+	// A loop that is still giving up layers has no time for the keyframes of a rotation.
+	if g.IsShedding() && meanLateness <= targetLateness {
+		if g.sheddingTime += elapsed; g.sheddingTime >= rotationInterval {
+			g.sheddingTime = 0
+			g.rotateRanks()
+		}
+	}
 }
 
 // IsLate reports whether the services are so late that other work should wait.

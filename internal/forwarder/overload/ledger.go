@@ -37,7 +37,7 @@ type Claim struct {
 	tierKbps [tierCount]int32
 	// forwardedKbps also counts the layers that continue until their source's next keyframe.
 	forwardedKbps int32
-	// Rank, below RankCount, orders the viewers within a tier; the highest loses its layer first. It must not change.
+	// Rank, below RankCount, orders the viewers within a tier, cyclically from Ledger.firstRank. The last loses its layer first. It must not change.
 	Rank uint8
 	// revokedTiers has a bit for each tier in which the ledger has taken a layer that continues until its keyframe.
 	// Such a layer returns only within the raise limit: a full loop that catches up briefly must still shed it.
@@ -80,19 +80,22 @@ func getCumulativeKbps(rates *allocation.Rates, layer int8) int32 {
 // Ledger divides a loop's rate among its viewers. Audio and reserved base layers are always granted. A tile gets
 // any other layer only out of what remains, so added load cannot make the loop late before a measurement shows it.
 type Ledger struct {
-	// priorityKbps sums the claims by priority, which is tier*RankCount + rank.
+	// priorityKbps sums the claims by tier*RankCount + rank. A priority counts the rank from firstRank.
 	priorityKbps                        [priorityCount]int32
 	demandKbps, baseKbps, forwardedKbps int
 	// Layers are kept within keepLimitKbps, and added within raiseLimitKbps, which is never higher.
 	keepLimitKbps, raiseLimitKbps int
+	// rotationLimitKbps is a further limit of the layers that are kept.
+	rotationLimitKbps int
 	// The priorities below keepCutoff and raiseCutoff fit those limits, unless areCutoffsStale.
 	keepCutoff, raiseCutoff int
 	areCutoffsStale         bool
+	firstRank               uint8
 }
 
 // NewLedger returns an empty ledger with no limits.
 func NewLedger() Ledger {
-	return Ledger{keepLimitKbps: NoLimit, raiseLimitKbps: NoLimit, areCutoffsStale: true}
+	return Ledger{keepLimitKbps: NoLimit, raiseLimitKbps: NoLimit, rotationLimitKbps: NoLimit, areCutoffsStale: true}
 }
 
 // SetLimits replaces the total rates up to which layers are kept and added.
@@ -113,16 +116,28 @@ func (l *Ledger) findCutoff(limitKbps int) int {
 		return priorityCount
 	}
 	cutoff := RankCount
-	for limitKbps -= l.baseKbps; cutoff < priorityCount && int(l.priorityKbps[cutoff]) <= max(limitKbps, 0); cutoff++ {
-		limitKbps -= int(l.priorityKbps[cutoff])
+	for limitKbps -= l.baseKbps; cutoff < priorityCount && l.getPriorityKbps(cutoff) <= max(limitKbps, 0); cutoff++ {
+		limitKbps -= l.getPriorityKbps(cutoff)
 	}
 	return cutoff
 }
 
+func (l *Ledger) getPriorityKbps(priority int) int {
+	return int(l.priorityKbps[priority-priority%RankCount+(priority+int(l.firstRank))%RankCount])
+}
+
+// rotateRanks makes the last rank the first. Until endRotation, other viewers give up the rate that it needs.
+func (l *Ledger) rotateRanks() {
+	l.firstRank = (l.firstRank + RankCount - 1) % RankCount
+	l.rotationLimitKbps, l.areCutoffsStale = max(l.forwardedKbps, l.raiseLimitKbps), true
+}
+
+func (l *Ledger) endRotation() { l.rotationLimitKbps, l.areCutoffsStale = NoLimit, true }
+
 // LimitTiles sets the MaxLayer of each tile, whose Layer is its previous target. subscriptions[i] describes tiles[i].
 func (l *Ledger) LimitTiles(claim *Claim, tiles []allocation.Tile, subscriptions []Subscription) {
 	if l.areCutoffsStale {
-		l.keepCutoff, l.raiseCutoff, l.areCutoffsStale = l.findCutoff(l.keepLimitKbps), l.findCutoff(l.raiseLimitKbps), false
+		l.keepCutoff, l.raiseCutoff, l.areCutoffsStale = l.findCutoff(min(l.keepLimitKbps, l.rotationLimitKbps)), l.findCutoff(l.raiseLimitKbps), false
 	}
 	spareKbps, revokedTiers := l.raiseLimitKbps-l.forwardedKbps, claim.revokedTiers
 	claim.revokedTiers = 0
@@ -138,7 +153,7 @@ func (l *Ledger) LimitTiles(claim *Claim, tiles []allocation.Tile, subscriptions
 			if layer <= tile.Layer && tier != tierExcess && revokedTiers&(1<<tier) == 0 {
 				cutoff = l.keepCutoff
 			}
-			isGranted := tier*RankCount+int(claim.Rank) < cutoff
+			isGranted := tier*RankCount+int((claim.Rank+RankCount-l.firstRank)%RankCount) < cutoff
 			if isGranted && layer > max(tile.Layer, subscription.ForwardedLayer, 0) {
 				spareKbps -= int(rates.CumulativeKbps[layer] - rates.CumulativeKbps[layer-1])
 				isGranted = spareKbps >= 0
