@@ -16,7 +16,7 @@ func (l *testLeader) requireReserve(forwarderCount int, baseShare, extraShare fl
 	newest := map[uint64]*clusterpb.Assignment{}
 	for _, assignment := range l.assignments {
 		for _, incarnation := range listIncarnations(assignment) {
-			if assignment.Epoch > newest[incarnation].GetEpoch() {
+			if newest[incarnation] == nil || assignment.Reserve.IsNewerThan(newest[incarnation].Reserve) {
 				newest[incarnation] = assignment
 			}
 		}

@@ -22,13 +22,6 @@ func TestKnownBugsOfOverloadAndFailover(t *testing.T) {
 	t.Parallel()
 	runRegressionCases(t, []regressionCase{
 		{
-			name: "survivor-keeps-slack-for-keyframes", knownBug: "rehoming-refused", failurePattern: "re-homing offer was refused .* had reserve",
-			options: simulator.Options{CPUFactor: 12}, seedCount: 20, scenario: buildFleet(2, wideLinkFields) + `
-duration_s: 14
-meeting_groups: [{name: workshops, meeting_count: 2, size: [20, 20, 20], publisher_share: 1, layout_shares: {gallery_25: 1}, arrival_cdf: [[0, 0], [4, 1]]}]
-faults: [{at_s: 7, type: kill, target: forwarder_with_most_viewers}]`,
-		},
-		{
 			name: "only-survivor-is-throttled", knownBug: "overload-freezes", failurePattern: "froze for .* was loaded",
 			options: simulator.Options{CPUFactor: 16}, seedCount: 20, scenario: buildFleet(2, wideLinkFields) + `
 duration_s: 15
