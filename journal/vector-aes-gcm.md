@@ -32,6 +32,8 @@ AMD family 25, model 1 has VAES on 256-bit vectors only. That code has no byte m
 
 `golang.org/x/sys/cpu` reports VAES only together with AVX-512, so the package reads CPUID itself. The code ran in the family 25 capacity runs of `forwarder-cpu.md`; its gain there was not measured alone.
 
+The partial blocks later moved into the assembly, which needs two calls instead of seven, and full chunks got Karatsuba's three multiplications instead of four. In 30 alternating runs on the busy family 26 machine, the means fell from 158, 288 and 359 ns to 127, 233 and 294 ns.
+
 ## Choice
 
 The widest vector code that the CPU can run, else the standard library. The test compares each with `crypto/cipher` at every text and header length up to 1,600 bytes, and checks that no byte beyond the tag is written.

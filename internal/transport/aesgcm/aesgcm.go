@@ -43,7 +43,7 @@ func (c *Cipher) Seal(nonce *[NonceBytes]byte, body, associatedData []byte) {
 		c.standard.Seal(text[:0], nonce[:], text, associatedData)
 		return
 	}
-	applyKeystream(&c.vector, nonce, text)
+	applyKeystream(&c.vector, nonce, body)
 	computeTag(&c.vector, nonce, associatedData, text, tag)
 }
 
@@ -63,6 +63,6 @@ func (c *Cipher) Open(nonce *[NonceBytes]byte, body, associatedData []byte) bool
 	if subtle.ConstantTimeCompare(expectedTag[:], body[len(text):]) != 1 {
 		return false
 	}
-	applyKeystream(&c.vector, nonce, text)
+	applyKeystream(&c.vector, nonce, body)
 	return true
 }

@@ -43,7 +43,7 @@ func compareWithStandardLibrary(t *testing.T, random *rand.ChaCha8, text, associ
 		subject.Seal(&nonce, body, associatedData)
 		require.Equal(t, slices.Concat(expected, guard), buffer, "%s: %d text and %d associated bytes", name, len(text), len(associatedData))
 		require.True(t, subject.Open(&nonce, body, associatedData), name)
-		require.True(t, bytes.Equal(text, body[:len(text)]), name)
+		require.Equal(t, slices.Concat(text, expected[len(text):], guard), buffer, name)
 
 		corrupted := slices.Concat(associatedData, expected)
 		bitIndex := random.Uint64() % uint64(8*len(corrupted))

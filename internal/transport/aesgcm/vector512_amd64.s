@@ -179,16 +179,9 @@ nextInput:
 	TESTQ CX, CX
 	JNZ   chunk
 
-	// The last block has both lengths in bits.
 	VMOVQ   ciphertext_len+48(FP), X1
 	VPINSRQ $1, associatedData_len+24(FP), X1, X1
-	VPSLLQ  $3, X1, X1
-	VPXOR   X1, X0, X0
-	VMOVDQU (vectorKey_hashPowers+240)(AX), X4
-	MULTIPLY_BLOCKS
-	VPSHUFB X13, X3, X3
-	VPXOR   X12, X3, X3
 	MOVQ    tag+64(FP), DI
-	VMOVDQU X3, (DI)
+	STORE_TAG
 	VZEROUPPER
 	RET

@@ -3,7 +3,6 @@
 package aesgcm
 
 import (
-	"crypto/subtle"
 	"encoding/binary"
 
 	"golang.org/x/sys/cpu"
@@ -47,41 +46,21 @@ func (k *vectorKey) expand(key *[KeyBytes]byte) {
 	}
 }
 
-// applyKeystream XORs text with the keystream that starts at counter 2.
-func applyKeystream(key *vectorKey, nonce *[NonceBytes]byte, text []byte) {
-	if vectorBits == 512 {
+// applyKeystream XORs body, except its last TagBytes, with the keystream that starts at counter 2.
+func applyKeystream(key *vectorKey, nonce *[NonceBytes]byte, body []byte) {
+	if text := body[:len(body)-TagBytes]; vectorBits == 512 {
 		applyKeystream512(key, nonce, text)
-		return
+	} else {
+		applyKeystream256(key, nonce, text)
 	}
-	var keystream [32]byte
-	wholeBytes := len(text) &^ 31
-	encryptVectors256(key, nonce, keystream[:], uint32(2+wholeBytes/16))
-	encryptVectors256(key, nonce, text, 2)
-	subtle.XORBytes(text[wholeBytes:], text[wholeBytes:], keystream[:])
 }
 
 func computeTag(key *vectorKey, nonce *[NonceBytes]byte, associatedData, ciphertext []byte, tag *[TagBytes]byte) {
 	if vectorBits == 512 {
 		computeTag512(key, nonce, associatedData, ciphertext, tag)
-		return
+	} else {
+		computeTag256(key, nonce, associatedData, ciphertext, tag)
 	}
-	// lastBlocks holds the partial block of each input, filled with zeros, and their lengths in bits.
-	var lastBlocks [48]byte
-	associatedRest := copy(lastBlocks[:], associatedData[len(associatedData)&^15:])
-	textRest := copy(lastBlocks[16:], ciphertext[len(ciphertext)&^15:])
-	binary.BigEndian.PutUint64(lastBlocks[32:], 8*uint64(len(associatedData)))
-	binary.BigEndian.PutUint64(lastBlocks[40:], 8*uint64(len(ciphertext)))
-
-	var vector [32]byte
-	hash := (*[16]byte)(vector[:])
-	hashBlocks256(key, hash, associatedData)
-	if associatedRest > 0 {
-		hashBlocks256(key, hash, lastBlocks[:16])
-	}
-	hashBlocks256(key, hash, ciphertext)
-	hashBlocks256(key, hash, lastBlocks[(32-textRest)&^15:])
-	encryptVectors256(key, nonce, vector[:], 1)
-	*tag = *hash
 }
 
 // expandKey fills expanded.roundKeys, and hashKey with the encryption of the zero block.
@@ -101,12 +80,10 @@ func applyKeystream512(key *vectorKey, nonce *[NonceBytes]byte, text []byte)
 //go:noescape
 func computeTag512(key *vectorKey, nonce *[NonceBytes]byte, associatedData, ciphertext []byte, tag *[TagBytes]byte)
 
-// encryptVectors256 XORs the whole 32-byte vectors of text with the keystream that starts at firstCounter.
+// applyKeystream256 also reads the 16 bytes after text, and writes them back unchanged.
 //
 //go:noescape
-func encryptVectors256(key *vectorKey, nonce *[NonceBytes]byte, text []byte, firstCounter uint32)
+func applyKeystream256(key *vectorKey, nonce *[NonceBytes]byte, text []byte)
 
-// hashBlocks256 adds the whole 16-byte blocks of blocks to a GHASH value.
-//
 //go:noescape
-func hashBlocks256(key *vectorKey, hash *[16]byte, blocks []byte)
+func computeTag256(key *vectorKey, nonce *[NonceBytes]byte, associatedData, ciphertext []byte, tag *[TagBytes]byte)

@@ -65,3 +65,13 @@ GLOBL polynomial<>(SB), RODATA|NOPTR, $16
 	VPXOR   X1, X1, X1;                         \
 	VPXOR   X2, X2, X2;                         \
 	VPXOR   X3, X3, X3
+
+// Adds the last block, both lengths of X1 in bits, to the hash in X0. Then it stores that hash, masked with X12, at DI.
+#define STORE_TAG \
+	VPSLLQ  $3, X1, X1;                         \
+	VPXOR   X1, X0, X0;                         \
+	VMOVDQU (vectorKey_hashPowers+240)(AX), X4; \
+	MULTIPLY_BLOCKS;                            \
+	VPSHUFB X13, X3, X3;                        \
+	VPXOR   X12, X3, X3;                        \
+	VMOVDQU X3, (DI)
