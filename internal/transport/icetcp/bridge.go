@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
+	"github.com/galewood-learning/galemeet/internal/transport/udp"
 )
 
 const (
@@ -200,19 +201,25 @@ func readFrame(reader io.Reader, buffer []byte) ([]byte, error) {
 	return buffer[:length], err
 }
 
-func copyDownlink(client *net.TCPConn, loop *net.UDPConn, onDatagram func()) {
-	frame := make([]byte, lengthBytes+maxDatagramBytes)
-	for timeout := authenticationTimeout; ; timeout = idleTimeout {
-		deadline := time.Now().Add(timeout)
-		_, _ = loop.SetReadDeadline(deadline), client.SetWriteDeadline(deadline.Add(idleTimeout))
-		length, err := loop.Read(frame[lengthBytes:])
-		if err != nil {
+// copyDownlink writes each message of the loop with one system call. The first one authenticates the client.
+func copyDownlink(client *net.TCPConn, loop *net.UDPConn, onAuthentication func()) {
+	_ = loop.SetReadDeadline(time.Now().Add(authenticationTimeout))
+	response := make([]byte, maxDatagramBytes)
+	length, err := loop.Read(response)
+	if err != nil {
+		return
+	}
+	onAuthentication()
+	var frames []byte
+	for message, readMessage := (udp.Message{Payload: response[:length]}), udp.NewSegmentReader(loop); err == nil; message, err = readMessage() {
+		frames = frames[:0]
+		for datagram := range message.ListDatagrams() {
+			frames = append(binary.BigEndian.AppendUint16(frames, uint16(len(datagram))), datagram...)
+		}
+		_ = client.SetWriteDeadline(time.Now().Add(idleTimeout))
+		if _, err := client.Write(frames); err != nil {
 			return
 		}
-		onDatagram()
-		binary.BigEndian.PutUint16(frame, uint16(length))
-		if _, err := client.Write(frame[:lengthBytes+length]); err != nil {
-			return
-		}
+		_ = loop.SetReadDeadline(time.Now().Add(idleTimeout))
 	}
 }

@@ -104,8 +104,7 @@ type controlValues struct {
 	segmentBytes int
 }
 
-func (b *headerBatch) parseControl(index int) (values controlValues) {
-	control := b.controls[index][:b.headers[index].Controllen]
+func parseControl(control []byte) (values controlValues) {
 	for len(control) >= unix.CmsgLen(0) {
 		header := (*unix.Cmsghdr)(unsafe.Pointer(&control[0]))
 		data := control[unix.CmsgLen(0):header.Len]

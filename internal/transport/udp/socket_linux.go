@@ -142,7 +142,7 @@ func (s *batchSocket) Receive() ([]Message, error) {
 		if header.Flags&unix.MSG_TRUNC != 0 {
 			continue
 		}
-		control := s.incoming.parseControl(index)
+		control := parseControl(s.incoming.controls[index][:header.Controllen])
 		if control.dropCount != 0 {
 			s.receiveDropCount.Store(uint64(control.dropCount))
 		}
