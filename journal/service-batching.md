@@ -36,3 +36,39 @@ Simulation of 609 viewers with the meetings and links of `school-hour.yaml` on o
 - **No feedback on request.** Firefox lacks it, and Chromium does not offer it. Browsers report only after new packets, so three pictures per service give 11 reports per second anyway.
 
 A first version started RED also for Firefox, which had not negotiated it and played no audio at all. Only the browser test with a forced policy showed that.
+
+## CPU time
+
+Real processes on a shared 32-vCPU AMD EPYC VM with AVX-512: the same 609 viewers on one pinned core, with the policy of 80% utilization. Cells are ms per second from a profile of 10 s, one run each. The machine's speed varies by 10% between runs; `recvmmsg` does the same work in each, and shows that.
+
+| Version | Path | Total | `sendmmsg` | `recvmmsg` | Services in user space | Events to the gateways |
+|---|---|---|---|---|---|---|
+| Before | Loopback | 765 | 404 | 48 | 157 | 13 |
+| Two pictures and padding | Loopback | 616 | 287 | 44 | 141 | 12 |
+| Before | veth | 546 | 166 | 47 | 157 | 15 |
+| Two pictures and padding | veth | 480 | 108 | 49 | 144 | 17 |
+| Also the changes below | veth | 416 | 99 | 51 | 116 | 8 |
+
+I had expected half the services to halve their cost. Most of it was cache misses that the prefetching had not covered:
+
+- **Go's nil check of an array pointer loads the array's first line.** That was one miss per slot for the retransmission history, which is now a slice.
+- Each service followed source, stream list, stream and log for every slot, and the session's protobuf parameters for audio. It now has four prefetch stages, only for bound slots, down to the log entries.
+- Each received datagram had two map lookups by address. A direct-mapped cache precedes the map.
+- Wide links are allocated every 133 ms instead of after each feedback: 21 to 12 ms.
+- Routine viewer statuses wait for the maintenance, so that they share one write.
+
+Temporary switches, drawn at random every 250 ms for 85 s on veth at 39% utilization, ±0.8%:
+
+| Switch | CPU | Kept |
+|---|---|---|
+| Three pictures instead of two. The switch acts up to 133 ms late, so this understates it | -5.1% | From 88% utilization |
+| Polling every 6 instead of 3 ms | -4.7% | 4 ms, which the pacer tolerates |
+| Rounds of sending of 4 instead of 1 ms | -1.0% | Yes |
+| `nanosleep` instead of a Go timer | -5.6% | No. A full loop rarely sleeps, and the runtime would read the gateways' commands only every 10 ms |
+| Batches of 256 instead of 96 KB | +1.1% | No |
+| Prefetching payloads for every viewer | 0.0% | No |
+| No prefetching for received datagrams | +6.5% | No |
+
+## Media over TCP
+
+The bridge read and wrote each datagram by itself. It now receives a segmented message whole and writes it once. `BenchmarkDownlink` on one core, with the loop's and the client's system calls, three alternating runs: 13 datagrams take 26, 26 and 33 µs instead of 140, 133 and 140. An authenticated connection has 64 KB more buffer.

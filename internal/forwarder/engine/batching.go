@@ -29,7 +29,7 @@ const (
 	lowPairUtilization, highPairUtilization     = 0.45, 0.6
 	lowTripleUtilization, highTripleUtilization = 0.88, 0.96
 	// The poll interval rises with the share of meetings that wait for a second picture.
-	minPollInterval, maxPollInterval = time.Millisecond, 3 * time.Millisecond
+	minPollInterval, maxPollInterval = time.Millisecond, 4 * time.Millisecond
 	// While the estimate is wideLinkHeadroom times the allocated rate, feedback causes no allocation in a deferred service.
 	wideLinkHeadroom = 4
 	// deferralCredit lengthens the pacer's burst to one pictureInterval, with a margin for large pictures.
@@ -44,7 +44,8 @@ type batchingPolicy struct {
 	deferredPictureCount float64
 }
 
-// getPollInterval returns the sleep of a busy loop. Waking for each datagram would cost more than handling it.
+// getPollInterval returns the sleep of a busy loop, and its longest round of sending.
+// Waking for each datagram would cost more than handling it.
 func (p batchingPolicy) getPollInterval() time.Duration {
 	return minPollInterval + time.Duration(min(p.deferredPictureCount, 1)*float64(maxPollInterval-minPollInterval)).Truncate(tickDuration)
 }

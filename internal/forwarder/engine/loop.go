@@ -20,8 +20,6 @@ const (
 	emptyMaintenanceInterval = 2 * time.Second
 	// maxReceiveBatchCount bounds the batches read between two rounds of sending.
 	maxReceiveBatchCount = 8
-	// maxSendDuration bounds the sending between two rounds of receiving.
-	maxSendDuration = time.Millisecond
 	// starvedRoundDuration bounds the sending, and the receiving, of a loop that runs for only a part of that time.
 	starvedRoundDuration = 40 * time.Millisecond
 	// toleratedLateness is the ordinary delay of a service, for which the pacer leaves room.
@@ -195,7 +193,7 @@ func (l *Loop) drainInbox() (messageCount int) {
 	return len(l.received.messages)
 }
 
-// serviceDueSessions sends for at most maxSendDuration and reports whether sessions are still due.
+// serviceDueSessions sends for at most one poll interval and reports whether sessions are still due.
 func (l *Loop) serviceDueSessions() bool {
 	if !l.config.Host.HoldsLease() {
 		// flushBatch enforces the lease. This check keeps the cursors in place, so that a short lapse loses nothing.
@@ -203,7 +201,7 @@ func (l *Loop) serviceDueSessions() bool {
 		l.observeLateness(0)
 		return false
 	}
-	sendDuration := maxSendDuration
+	sendDuration := l.batching.getPollInterval()
 	if l.isStarved() {
 		// The loop's other work grows with the time since the last round, and would leave it no share.
 		sendDuration = starvedRoundDuration

@@ -18,7 +18,12 @@ const speakerRepeatInterval = 500 * time.Millisecond
 
 // meeting is the part of a meeting that one loop serves.
 type meeting struct {
-	loop     *Loop
+	loop   *Loop
+	quorum quorumState
+	// clientBytes and relayBytes have not been added to state.Usage yet.
+	clientBytes, relayBytes uint64
+
+	// Services and packets read only the fields above.
 	state    MeetingState
 	sessions map[SessionKey]*session
 	// sources holds every source that has a stream or a subscriber.
@@ -28,9 +33,6 @@ type meeting struct {
 
 	mainRoom      room
 	breakoutRooms map[uint8]*room
-	// clientBytes and relayBytes have not been added to state.Usage yet.
-	clientBytes, relayBytes uint64
-	quorum                  quorumState
 	// isDiscarded means that a panic has ended the meeting, and that its streams must not be polled.
 	isDiscarded bool
 }

@@ -83,7 +83,7 @@ func (c *costedSocket) settle() {
 func TestLoopThatLosesCPUKeepsEveryBaseLayerOnTime(t *testing.T) {
 	t.Parallel()
 	// Audio and base layers alone fill the loop at a factor of about 2.4.
-	for _, costFactor := range []float64{1.5, 1.8, 2.2} {
+	for _, costFactor := range []float64{1.7, 1.9, 2.2} {
 		c := newCostedSocket(16, 5)
 		c.settle()
 		require.EqualValues(t, packetlog.TopLayer, c.runFor(time.Second, c.viewers))

@@ -1,14 +1,10 @@
 package engine
 
 import (
-	"encoding/binary"
 	"unsafe"
 
 	"github.com/galewood-learning/galemeet/internal/media/packetlog"
-	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 	"github.com/galewood-learning/galemeet/internal/prefetch"
-	"github.com/galewood-learning/galemeet/internal/transport/ice"
-	"github.com/galewood-learning/galemeet/internal/transport/udp"
 )
 
 // The kernel's work evicts a session's state from the cache between two uses, so each service or datagram would
@@ -16,14 +12,15 @@ import (
 // one has loaded. A nil check is such a read, so the address of a field waits for its struct's first line.
 
 const (
-	// hotSessionBytes covers the fields that every service and every datagram reads.
+	// hotSessionBytes covers the fields that every service reads.
 	hotSessionBytes = unsafe.Offsetof(session{}.connection)
 	hotSlotBytes    = unsafe.Offsetof(slot{}.cursor) + packetlog.HotCursorBytes
 	hotSourceBytes  = unsafe.Offsetof(source{}.meeting)
 	// maxPrefetchedTickCount bounds the search for the next due sessions.
 	maxPrefetchedTickCount = 4
-	// hotPublishingBytes covers a publishing up to the arrival times of its recorder.
-	hotPublishingBytes = unsafe.Offsetof(publishing{}.recorder) + 16
+	// recorderHeaderBytes covers a twcc.Recorder up to its arrival times.
+	recorderHeaderBytes = 16
+	hotPublishingBytes  = unsafe.Offsetof(publishing{}.recorder) + recorderHeaderBytes
 )
 
 // prefetchNextSessions advances the next four due sessions by one stage each.
@@ -66,7 +63,7 @@ var prefetchStages = [...]func(*session){
 	func(s *session) {
 		s.prefetchBandwidth()
 		prefetch.LoadSlice(s.viewing.tileSlots)
-		prefetch.LoadWhole(s.meeting)
+		prefetch.LoadValue(s.meeting, unsafe.Offsetof(meeting{}.state))
 		for slot := range s.listBoundSlots {
 			prefetch.LoadValue(slot, hotSlotBytes)
 		}
@@ -113,67 +110,5 @@ func prefetchSubscribers(sources []*source) {
 		for _, slot := range source.subscribers {
 			prefetch.LoadValue(slot.session, sessionBytes)
 		}
-	}
-}
-
-// receiver is the state that one received datagram will reach.
-type receiver struct {
-	datagram []byte
-	session  *session
-	uplink   *uplink
-}
-
-// prefetchReceivers loads what handleDatagram reads for messages. It authenticates nothing and changes nothing.
-func (l *Loop) prefetchReceivers(messages []udp.Message) {
-	feedback, media := make([]*session, 0, udp.BatchSize), make([]receiver, 0, udp.BatchSize)
-	for index := range messages {
-		message := &messages[index]
-		if index > 0 && message.Remote == messages[index-1].Remote {
-			continue
-		}
-		s := l.sessions.guessSession(message.Remote)
-		if s == nil {
-			continue
-		}
-		prefetch.LoadValue(s, hotSessionBytes)
-		if protocol := ice.ClassifyDatagram(message.Payload); protocol == ice.ProtocolRTCP {
-			feedback = append(feedback, s)
-		} else if protocol == ice.ProtocolRTP && len(message.Payload) >= rtpheader.MinBytes {
-			media = append(media, receiver{datagram: message.Payload, session: s})
-		}
-	}
-	for _, s := range feedback {
-		s.contexts.receive.PrefetchRTCPKey()
-		s.prefetchBandwidth()
-		prefetch.LoadSlice(s.rtcp.senders)
-	}
-	prefetchPublishers(media)
-	for _, s := range feedback {
-		s.bandwidth.controller.PrefetchFeedbackHistory()
-	}
-}
-
-func prefetchPublishers(receivers []receiver) {
-	for _, r := range receivers {
-		r.session.contexts.receive.PrefetchRTPKey()
-		prefetch.LoadValue(r.session.publishing, hotPublishingBytes)
-		prefetch.LoadWhole(r.session.meeting)
-	}
-	known := receivers[:0]
-	for _, r := range receivers {
-		if publishing := r.session.publishing; publishing != nil {
-			publishing.recorder.PrefetchNextEntry()
-			if r.uplink, _ = publishing.findUplink(binary.BigEndian.Uint32(r.datagram[8:])); r.uplink != nil {
-				prefetch.LoadWhole(r.uplink.stream)
-				known = append(known, r)
-			}
-		}
-	}
-	for _, r := range known {
-		prefetch.LoadWhole(r.uplink.stream.source)
-		prefetch.LoadWhole(r.uplink.stream.log)
-	}
-	for _, r := range known {
-		r.uplink.stream.log.PrefetchInsertion(len(r.datagram))
 	}
 }
