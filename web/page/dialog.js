@@ -10,7 +10,7 @@ import { findElement, runAction, setText } from './dom.js';
 export function openChoiceDialog(title, choices) {
   const dialog = findElement('#action-dialog', HTMLDialogElement);
   const buttons = choices.map(({ value, label, isDestructive, onSelect }) => {
-    const button = Object.assign(document.createElement('button'), { value, textContent: label, className: isDestructive ? 'danger' : '' });
+    const button = Object.assign(document.createElement('button'), { type: 'button', value, textContent: label, className: isDestructive ? 'danger' : '' });
     button.addEventListener('click', () => {
       // A choice can move the focus only after the dialog has returned it.
       dialog.close();

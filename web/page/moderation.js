@@ -159,6 +159,7 @@ export class TeacherControls {
       ban: canModerate,
     };
     const choices = Object.entries(availability).filter(([, isAvailable]) => isAvailable).map(([action]) => this.createChoice(action, member));
+    if (canModerate && this.#session.rooms) choices.unshift({ ...this.createChoice('move_to_room'), onSelect: () => this.openRoomChoices(member) });
     if (member !== this.#session.self) choices.unshift({ value: 'message', label: 'Send a private message', isDestructive: false, onSelect: () => this.#writeTo(member) });
     openChoiceDialog(getDisplayName(member), choices);
   }

@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { checkAccessibility } from './support/axe.js';
-import { joinMeeting, launchChromium, openPage, waitUntil } from './support/browser.js';
+import { joinMeeting, launchChromium, openPage, pressButton, waitUntil } from './support/browser.js';
 import { startCluster } from './support/cluster.js';
 
 const CONTROL_ROLES = ['button', 'checkbox', 'combobox', 'textbox', 'searchbox', 'DisclosureTriangle'];
@@ -92,6 +92,26 @@ test('a screen reader and a keyboard reach every control of the meeting page', a
     assert.equal(await getFocusedName(teacher), 'Actions for Ada');
     await teacher.keyboard.press('Escape');
     assert.match(await getFocusedName(teacher), /^People/);
+  });
+
+  await context.test('a poll and the breakout rooms', async () => {
+    await pressButton(teacher, '#activities');
+    assert.ok((await checkControls(teacher)).includes('Start poll'));
+    await teacher.focus('#rooms-section summary');
+    await teacher.keyboard.press('Enter');
+    await teacher.select('#room-mode', 'self_select');
+    assert.ok((await checkControls(teacher)).includes('Open rooms'));
+    await pressButton(teacher, '#open-rooms');
+    await pressButton(student, '#show-rooms');
+    await pressButton(student, '[data-room="2"] .enter-room');
+    await waitForAnnouncement(student, 'You are now in room 2');
+    await teacher.waitForSelector('[data-room="2"] [data-member-id="Ada"]');
+    assert.ok((await checkControls(teacher)).includes('Move Ada'));
+    for (const selector of ['#people', '#people-list [data-member-id="Ada"] .actions', 'dialog [value="move_to_room"]', 'dialog [value="1"]']) await pressButton(teacher, selector);
+    await waitForAnnouncement(student, 'You are now in room 1');
+    for (const selector of ['#people-list [data-member-id="Ada"] .actions', 'dialog [value="message"]']) await pressButton(teacher, selector);
+    await teacher.keyboard.type('hello\n');
+    await waitForAnnouncement(student, 'private message');
   });
 
   await context.test('the dashboard and its sign-in', async () => {

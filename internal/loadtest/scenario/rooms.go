@@ -23,6 +23,11 @@ type Breakout struct {
 	RoomCount int
 }
 
+// ChangesRoomsAt reports whether the rooms open or close at a time.
+func (b Breakout) ChangesRoomsAt(at time.Duration) bool {
+	return b.RoomCount > 0 && (at == b.Start || at == b.End)
+}
+
 // planBreakout returns the host's turn around the breakout. The host is in one session for all of that turn.
 func planBreakout(meeting *Meeting, interval Interval, roomSize int) []promotion {
 	host := meeting.Members[0].FindSession(interval.Start - hostTurnDuration)

@@ -120,7 +120,7 @@ func (v *viewer) measureFirstFrame() (duration time.Duration, isMeasured bool) {
 		return 0, false
 	}
 	start := s.reference[0].Start
-	if start == s.getChangeTime() && (start == v.scoredFrom || !v.Participant.IsWatchingScreen(start-1)) {
+	if start == s.getChangeTime() && !v.meeting.records.Breakout.ChangesRoomsAt(start) && (start == v.scoredFrom || !v.Participant.IsWatchingScreen(start-1)) {
 		camera := s.source.Participant.Camera
 		start = max(v.Start, camera[slices.IndexFunc(camera, func(period interval) bool { return period.Contains(s.Start) })].Start)
 	}

@@ -122,7 +122,7 @@ func (v *viewer) buildSpans() {
 // extendSpan continues the tile's span of the previous phase through part, or starts a new span.
 func (v *viewer) extendSpan(source *viewer, isMain bool, maxLayer int, part interval) *span {
 	// A source starts again at a keyframe in its new room.
-	if breakout := v.meeting.records.Breakout; len(v.phases) > 0 && part.Start != breakout.Start && part.Start != breakout.End {
+	if len(v.phases) > 0 && !v.meeting.records.Breakout.ChangesRoomsAt(part.Start) {
 		for _, s := range v.phases[len(v.phases)-1].spans {
 			if s.source == source && s.isMain == isMain && s.maxLayer == maxLayer {
 				s.End = part.End
