@@ -21,6 +21,7 @@ type publisherDemand struct {
 	// Until holdEndTime, viewers may still be about to subscribe, and the demand is at least heldLayerCount.
 	holdEndTime    time.Duration
 	heldLayerCount int
+	lossLimit      lossLimit
 }
 
 // raiseDemand applies a new subscriber's layerCount at once.
@@ -96,7 +97,8 @@ func (u *uplink) holdDemand() {
 
 // reportDemand tells the publisher of a video source how many layers are watched, if that has changed.
 func (u *uplink) reportDemand(layerCount int, isMinimum bool) {
-	demand := &u.demand
+	demand, roundTripTime := &u.demand, u.session.bandwidth.controller.GetPathRoundTripTime()
+	layerCount = min(layerCount, demand.lossLimit.updateLayerCount(u.session.loop.now, u.stream.log.GetLateLossTime(), roundTripTime))
 	if u.stream.source.audio || demand.isReported && layerCount == demand.layerCount && isMinimum == demand.isMinimum {
 		return
 	}

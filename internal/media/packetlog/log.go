@@ -56,6 +56,8 @@ type Log struct {
 	repairs []repair
 	// repairExtension lengthens RepairTimeout for a sender with a long round trip.
 	repairExtension time.Duration
+	// lateLossTime is the result of GetLateLossTime.
+	lateLossTime time.Duration
 }
 
 // NewLog returns an empty log. generation identifies the publisher's transport.

@@ -30,7 +30,13 @@ func (l *Log) observeRepair(now time.Duration, entry *Packet) {
 	if extension := delay + 2*requestInterval - RepairTimeout; entry.requestCount > 0 && delay > RepairTimeout/2 && extension <= maxRepairExtension {
 		l.repairExtension = max(extension, 0)
 	}
+	if entry.requestCount > 0 && delay > pictureDeadline {
+		l.lateLossTime = entry.ArrivalTime
+	}
 }
+
+// GetLateLossTime returns when the log detected the latest loss whose repair missed its picture's deadline, or zero.
+func (l *Log) GetLateLossTime() time.Duration { return l.lateLossTime }
 
 // isAwaitingRepair reports whether cursors still wait for entry.
 func (l *Log) isAwaitingRepair(now time.Duration, entry *Packet) bool {

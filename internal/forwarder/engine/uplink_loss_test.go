@@ -1,0 +1,22 @@
+package engine
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLateRepairsLowerTheDemandOfADistantPublisher(t *testing.T) {
+	const distant, near = 600 * time.Millisecond, 50 * time.Millisecond
+	var limit lossLimit
+	for _, step := range []struct {
+		nowS, lateLossS, roundTripTime time.Duration
+		expectedLayerCount             int
+	}{
+		{5, 0, distant, 3}, {10, 9, distant, 2}, {12, 11, distant, 2}, {20, 19, distant, 1}, {30, 29, distant, 1},
+		{91, 29, distant, 2}, {92, 29, near, 3}, {100, 99, near, 3},
+	} {
+		require.Equal(t, step.expectedLayerCount, limit.updateLayerCount(step.nowS*time.Second, step.lateLossS*time.Second, step.roundTripTime), "%+v", step)
+	}
+}
