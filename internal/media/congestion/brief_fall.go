@@ -38,6 +38,6 @@ func (c *Controller) toleratesFall(now time.Duration) bool {
 // below neither its recent mean nor the capacity that leaves them a margin.
 func (c *Controller) isFallWithinNoise() bool {
 	upperBound := c.estimate * (1 + (c.capacity.getUncertainty()-1)*significantDeviations/boundDeviations)
-	upperBound = min(upperBound, c.capacity.bound.rate)
+	upperBound = min(upperBound, c.bound.rate)
 	return c.delay.queueDelay < standingQueueDelay+c.delay.jitter && upperBound*raiseShare > c.allocatedRate && upperBound > c.variation.meanCapacity
 }

@@ -29,6 +29,9 @@ const (
 
 	// modelError is the relative error of a sample that averaging does not remove.
 	modelError = 0.02
+
+	// reboundGain bounds the error of a rate that was measured during an overload, or under unknown jitter.
+	reboundGain = 1.3
 )
 
 type capacitySample struct {
@@ -42,14 +45,13 @@ type capacitySample struct {
 // window lengths intersect, so it is fast after a large change and precise in a steady state.
 type capacityEstimator struct {
 	// estimate falls only when two consecutive samples agree, because a single stall of the path or
-	// the receiver looks like a collapse. lowerBound is at most estimate.
-	estimate, lowerBound rate
+	// the receiver looks like a collapse. It is between lowerBound and upperBound.
+	estimate, lowerBound, upperBound rate
 	// latest is the result for the newest sample, without that confirmation.
 	latest rate
 	// provenRate is the lower of the last two values of lowerBound. The bound is tested after every
 	// sample, so a single one is too often wrong.
 	provenRate rate
-	bound      capacityBound
 	// recent sums the samples since the last probe decision.
 	recent transfer
 	// pending sums samples until they have minSampleBytes.
@@ -60,7 +62,7 @@ type capacityEstimator struct {
 }
 
 func (e *capacityEstimator) reset(initial rate) {
-	*e = capacityEstimator{estimate: initial, lowerBound: initial, latest: initial, provenRate: initial, bound: capacityBound{rate: rateFromKbps(MaxKbps)}}
+	*e = capacityEstimator{estimate: initial, lowerBound: initial, latest: initial, provenRate: initial}
 }
 
 // addSample updates the estimate, and reports whether it used the sample. noiseSeconds is the standard
@@ -97,10 +99,9 @@ func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseS
 	if !isOverloadLikely && !isSignificant {
 		confirmed = max(confirmed, e.estimate*marginalDecay)
 	}
-	e.bound.addSample(now, sample, noiseSeconds, max(upperBound, confirmed))
-	e.estimate, e.latest = confirmed, latest
+	e.estimate, e.latest, e.upperBound = confirmed, latest, max(upperBound, confirmed)
 	lowerBound = min(lowerBound, e.estimate)
-	e.lowerBound, e.provenRate = lowerBound, min(lowerBound, e.lowerBound, e.bound.rate)
+	e.lowerBound, e.provenRate = lowerBound, min(lowerBound, e.lowerBound)
 	return true
 }
 

@@ -2,15 +2,27 @@ package congestion
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/link"
 )
 
-func TestCapacityBoundRisesOnlyAfterTwoSamples(t *testing.T) {
-	const noiseSeconds = 0.001
-	bound, fastSample := capacityBound{rate: rateFromKbps(500)}, transfer{byteCount: 2500, seconds: 0.004, trainCount: 1}
-	bound.addSample(0, fastSample, noiseSeconds, rateFromKbps(5000))
-	require.Equal(t, 500, bound.rate.toKbps())
-	bound.addSample(0, fastSample, noiseSeconds, rateFromKbps(5000))
-	require.Equal(t, 5000, bound.rate.toKbps())
+func TestLayerAboveTheSustainedRateIsAddedOnlyAfterARise(t *testing.T) {
+	for name, config := range map[string]link.Config{
+		"jitter":       {RateKbps: 5000, Jitter: 12 * time.Millisecond, QueueDuration: 300 * time.Millisecond},
+		"token-bucket": {RateKbps: 5000, TokenBucketBytes: 30_000, QueueBytes: 10_000},
+	} {
+		l := newClosedLoop(t, config, 0)
+		l.advance(t, 2*time.Second)
+		l.setRate(1100)
+		l.advance(t, 3*time.Second)
+		l.resetExtremes()
+		l.advance(t, 20*time.Second)
+		require.Equal(t, [2]int{556, 556}, [2]int{l.lowestKbps, l.highestKbps}, name)
+		l.setRate(5000)
+		l.advance(t, 1500*time.Millisecond)
+		require.Equal(t, 1310, l.highestKbps, name)
+	}
 }

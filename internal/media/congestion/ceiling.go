@@ -27,11 +27,6 @@ const (
 
 	// trialProvenShare of the rate at which a trial meets a shared queue had passed without delay.
 	trialProvenShare = 0.5
-
-	// After a failure at a token bucket, a trial first sends maxBucketBytes above the ceiling, so slowly that at most
-	// bucketQueueBytes queue until feedback ends it. Such a trial loses nothing.
-	maxBucketBytes   = 64_000
-	bucketQueueBytes = 4000
 )
 
 // ceiling limits the estimate where bursts pass at a high rate but sustained traffic does not:
@@ -86,10 +81,13 @@ func (c *Controller) updateCeiling(now time.Duration, r report, hasSample bool) 
 	l := &c.ceiling
 	if c.shared.IsCongested {
 		// The loss is not on the viewer's own link.
-		*l, c.bucket, c.loss.score = ceiling{setTime: now}, tokenBucket{}, 0
+		*l, c.loss.score = ceiling{setTime: now}, 0
 		return
 	}
-	c.detectTokenBucket(now, r, hasSample)
+	if c.capacity.estimate*keepShare < c.allocatedRate {
+		// The overload explains the loss of the packets in flight.
+		c.loss.score, c.loss.ignoreUntil = 0, max(c.loss.ignoreUntil, now)
+	}
 	if hasSample && l.isActive() {
 		l.peakCapacity = max(l.peakCapacity, c.capacity.latest)
 		if c.getCapacityShare(now)*raiseShare < l.lossyRate || c.capacity.latest*hiddenLimitGain < l.lossyCapacity {
@@ -114,7 +112,7 @@ func (c *Controller) updateCeiling(now time.Duration, r report, hasSample bool) 
 		c.loss.score, c.loss.ignoreUntil = 0, now
 	default:
 		c.setCeiling(now, limit)
-		l.lossyRate, l.lossyCapacity, c.bucket.tokenBytes = c.allocatedRate, c.loss.runCapacity, maxBucketBytes
+		l.lossyRate, l.lossyCapacity = c.allocatedRate, c.loss.runCapacity
 	}
 }
 
@@ -137,7 +135,6 @@ func (c *Controller) judgeCeiling(now time.Duration, r report) {
 	case isOverloaded && !l.isHiddenFromBursts():
 		// Either bursts measure the path, or the bucket has not refilled yet.
 		l.limit = 0
-		c.bucket.recordOverload(now, min(c.capacity.estimate, c.capacity.latest))
 	// A download's queue grows in any case, so a short shared one fails a trial only by loss.
 	case isOverloaded || hasQueueGrown && (!l.isShared || c.backoff.limit > 0 || c.delay.queueDelay > shortQueueDelay):
 		limit, lossyRate, lossyCapacity := l.limit, l.lossyRate, l.lossyCapacity
@@ -146,8 +143,8 @@ func (c *Controller) judgeCeiling(now time.Duration, r report) {
 			limit = max(limit, trialRate*trialProvenShare)
 		}
 		c.setCeiling(now, limit)
-		l.hasFailedTrial, l.lossyRate, l.lossyCapacity, c.bucket.tokenBytes = true, lossyRate, lossyCapacity, maxBucketBytes
-	case c.bucket.tokenBytes < 0 && !l.isShared || c.hasTrialPassed(r.lastSendTime):
+		l.hasFailedTrial, l.lossyRate, l.lossyCapacity = true, lossyRate, lossyCapacity
+	case c.hasTrialPassed(r.lastSendTime):
 		l.limit = 0
 	}
 }

@@ -46,7 +46,8 @@ func (c *Controller) isContended(now time.Duration) bool { return now < c.conten
 // getCapacityShare returns the part of the capacity that the transport may use.
 func (c *Controller) getCapacityShare(now time.Duration) rate {
 	if c.isContended(now) {
-		return c.contention.meanCapacity * contentionShare
+		// The first tile does not yield to a download.
+		return max(c.contention.meanCapacity*contentionShare, min(c.capacity.estimate, rateFromKbps(oneTileKbps)))
 	}
 	return c.capacity.estimate
 }

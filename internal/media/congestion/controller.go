@@ -64,12 +64,12 @@ type Controller struct {
 	queue      queueModel
 	delay      delayTracker
 	capacity   capacityEstimator
+	bound      capacityBound
 	ceiling    ceiling
 	prober     prober
 	loss       lossTracker
 	contention contention
 	backoff    backoff
-	bucket     tokenBucket
 	variation  variation
 	fall       briefFall
 	random     rand.PCG
@@ -133,17 +133,20 @@ func (c *Controller) Reset(now time.Duration, config Config) {
 	if config.InitialKbps > 0 && !config.IsUplink {
 		// The previous transport may still be sending, and cause loss.
 		c.prober.initialProbeCount, c.loss.ignoreUntil = initialProbeCount, now+stateDuration
-		// The estimate may be the rate of a token bucket, which has refilled since.
-		c.bucket = tokenBucket{rate: initial, reboundEnd: now + stateDuration, tokenBytes: maxBucketBytes}
 	}
 	c.delay.reset()
 	c.pacer.reset(now, initial)
 	c.setInitialEstimate(now, initial)
+	if c.prober.initialProbeCount > 0 {
+		// The estimate may be the rate of a token bucket, which has refilled since.
+		c.bound = capacityBound{rate: initial * maxBaseKeepShare, tokenBytes: maxBucketBytes, updateTime: now, withholdingEnd: now + stateDuration, reboundEnd: now + stateDuration}
+	}
 }
 
 func (c *Controller) setInitialEstimate(now time.Duration, initial rate) {
 	c.pathRate, c.estimate = initial, initial
 	c.capacity.reset(initial)
+	c.bound = capacityBound{rate: rateFromKbps(MaxKbps)}
 	c.pacer.setEstimate(initial, 0)
 	c.queue = queueModel{rate: initial, updateTime: now, coveredBytes: c.history.bytesInFlight}
 }
@@ -159,7 +162,7 @@ func (c *Controller) RaiseDefaultEstimate(now time.Duration, baseKbps int) bool 
 	return true
 }
 
-// HandlePathChange forgets what was learned about the previous path, except the estimate and the jitter.
+// HandlePathChange forgets what was learned about the previous path, except the estimate, its bound and the jitter.
 // It forgets nothing during congestion. A new address is often on the same link, whose standing queue would
 // become part of the new base delay, and so invisible. Another path is then handled as a change of route.
 func (c *Controller) HandlePathChange(now time.Duration) {
@@ -170,7 +173,7 @@ func (c *Controller) HandlePathChange(now time.Duration) {
 		return
 	}
 	c.ceiling, c.loss, c.protection = ceiling{setTime: now}, lossTracker{ignoreUntil: now}, protection{}
-	c.contention, c.bucket, c.pacingLimit, c.variation = contention{}, tokenBucket{}, pacingLimit{}, variation{}
+	c.contention, c.pacingLimit, c.variation = contention{}, pacingLimit{}, variation{}
 	c.backoff = backoff{}
 	c.queue = queueModel{rate: c.pathRate, updateTime: now, coveredBytes: c.history.bytesInFlight}
 	c.capacity.reset(c.pathRate)
@@ -215,9 +218,6 @@ func (c *Controller) SetRates(allocatedKbps, demandKbps int) {
 		c.fall.upshiftEnd = c.pacer.lastSendTime + stateDuration
 	}
 	c.allocatedRate, c.demandRate = rateFromKbps(allocatedKbps), rateFromKbps(demandKbps)
-	if allocatedKbps < demandKbps {
-		c.bucket.lowestAllocatedRate = min(c.bucket.lowestAllocatedRate, c.allocatedRate)
-	}
 }
 
 // EstimateKbps returns the estimated capacity of the path.

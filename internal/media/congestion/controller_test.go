@@ -280,7 +280,7 @@ func TestJitterOfAudioPacketsDoesNotCollapseTheEstimate(t *testing.T) {
 	for _, reboundDuration := range []time.Duration{0, stateDuration} {
 		path := newTestPath(2000)
 		path.exchangeBursts(t, 20)
-		path.controller.bucket.rate, path.controller.bucket.reboundEnd = rateFromKbps(2000), path.now+reboundDuration
+		path.controller.bound.rate, path.controller.bound.withholdingEnd = rateFromKbps(2000), path.now+reboundDuration
 		for range 3 {
 			path.exchangePair(t, 160, 10*time.Millisecond)
 		}

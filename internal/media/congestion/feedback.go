@@ -110,7 +110,8 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 	c.updateVariation(now, r)
 	c.updateCeiling(now, r, hasSample)
 	c.updateBackoff(now, r)
-	c.pathRate = c.capacity.estimate
+	c.updateBoundTrial(now, r)
+	c.pathRate = c.getSustainedRate(now)
 	if c.ceiling.isActive() {
 		c.pathRate = min(c.pathRate, c.ceiling.limit)
 	}
@@ -122,7 +123,7 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 	c.updateQueueModel(now, capacity)
 	c.setEstimate(now, min(c.pathRate, c.getCapacityShare(now)))
 	// A trial's padding must not use up the media's budget.
-	pacedRate := min(max(c.limitPacingRate(now, c.getPacedShare()), c.getTrialRate(now)), capacity)
+	pacedRate := min(max(c.limitPacingRate(now, c.getPacedShare()), c.getTrialRate(now), c.getBoundTrialRate(now)), capacity)
 	if c.HasShallowQueue() && c.IsRecovering(now) {
 		pacedRate /= pacingGain // The backlog of a downshift would overflow the queue again.
 	}
@@ -150,6 +151,9 @@ func (c *Controller) updateCapacity(now time.Duration, r report) (hasSample bool
 	if r.lostBytes > r.receivedBytes && d.queueDelay > standingQueueDelay && c.capacity.latest*hiddenLimitGain < c.capacity.estimate {
 		// A stall loses nothing, so the overflow confirms the fall. A full queue may pass no second burst for seconds.
 		c.capacity.estimate, hasSample = c.capacity.latest, true
+	}
+	if hasSample {
+		c.updateBound(now)
 	}
 	c.suspectTokenBucket(now, previousCapacity)
 	c.updatePacingLimit(now, r, previousCapacity)

@@ -28,22 +28,17 @@ const (
 // path has delivered nothing for stateDuration.
 func (c *Controller) GetLimits(now time.Duration) allocation.Limits {
 	current := c.getState(now)
-	// The last packets of a collapse's queue are as overdue, when it has already drained.
-	if c.measureOverdueTime(now) > stateDuration && (current != stateCollapsed || c.hasQueueOfCollapse(now) || c.isFeedbackMissing(now)) {
+	if c.measureOverdueTime(now) > stateDuration && now-c.queue.updateTime > restartDelay {
 		return allocation.Limits{}
 	}
 	keep, raise := c.getEnhancementLimits(current)
 	baseKeep, baseRaise := c.getBaseLimits(now, current)
 	if c.toleratesFall(now) {
 		baseKeep = max(baseKeep, c.allocatedRate/keepShare)
-		if c.isVarying(now) || c.allocatedRate >= c.demandRate {
+		if (c.isVarying(now) || c.allocatedRate >= c.demandRate) && !c.ceiling.isActive() {
 			baseRaise = max(baseRaise, c.variation.meanCapacity*meanRaiseShare) // A new tile may start during the fall.
 			baseKeep = max(baseKeep, baseRaise)
 		}
-	}
-	if current != stateSteady && now < c.bucket.reboundEnd && c.HasShallowQueue() {
-		// Faster bursts may only show the tokens that the downshift has saved.
-		baseRaise = min(baseRaise, c.bucket.rate*baseRaiseShare)
 	}
 	if c.isVarying(now) {
 		keep, raise = min(keep, c.variation.meanCapacity*meanKeepShare), min(raise, c.variation.meanCapacity*meanRaiseShare)
@@ -55,6 +50,9 @@ func (c *Controller) GetLimits(now time.Duration) allocation.Limits {
 		if current != stateSteady {
 			keep = min(keep, share)
 		}
+	}
+	if c.isContended(now) && c.delay.queueDelay > restartDelay {
+		keep, raise = 0, 0 // A large picture or a repair would miss its deadline.
 	}
 	if limit := c.backoff.limit; limit > 0 {
 		keep, raise = min(keep, limit), min(raise, limit*raiseShare)
@@ -68,7 +66,7 @@ func (c *Controller) GetLimits(now time.Duration) allocation.Limits {
 func (c *Controller) getEnhancementLimits(current state) (keep, raise rate) {
 	switch current {
 	case stateSteady:
-		return c.estimate * keepShare, min(min(c.estimate, c.capacity.bound.rate)*raiseShare, c.capacity.provenRate*boundShare)
+		return c.estimate * keepShare, min(min(c.estimate, c.bound.rate)*raiseShare, c.capacity.provenRate*boundShare)
 	case stateLate:
 		return c.estimate * sheddingShare, 0
 	case stateCollapsed:
@@ -84,7 +82,7 @@ func (c *Controller) getEnhancementLimits(current state) (keep, raise rate) {
 func (c *Controller) getBaseLimits(now time.Duration, current state) (keep, raise rate) {
 	oneTile := rateFromKbps(oneTileKbps)
 	// A viewer without video has too few samples for a tight lower bound, so its first tile needs none.
-	keep, raise = c.estimate*keepShare, min(c.estimate*baseRaiseShare, max(min(c.capacity.provenRate*maxBaseKeepShare, c.capacity.bound.rate*baseRaiseShare), oneTile))
+	keep, raise = c.estimate*keepShare, min(c.estimate*baseRaiseShare, max(min(c.capacity.provenRate*maxBaseKeepShare, c.bound.rate*baseRaiseShare), oneTile))
 	hasOwnQueue := c.delay.ownQueueDelay > standingQueueDelay+c.delay.jitter
 	switch {
 	case c.isContended(now) && !c.ceiling.isActive():
@@ -102,7 +100,7 @@ func (c *Controller) getBaseLimits(now time.Duration, current state) (keep, rais
 		keep = c.estimate * baseRaiseShare
 	case !hasOwnQueue && !c.ceiling.isActive():
 		uncertainRate := c.estimate * min(c.capacity.getUncertainty()*keepShare-(1-keepShare), maxBaseKeepShare)
-		keep = max(keep, min(uncertainRate, c.capacity.bound.rate*keepShare))
+		keep = max(keep, min(uncertainRate, c.bound.rate*keepShare))
 		if current == stateOverloaded && now-c.stateStart < lateQueueDelay {
 			// A fall that builds no queue may be the jitter's, and waiting for more samples delays no picture.
 			keep = max(keep, c.allocatedRate/keepShare)

@@ -45,6 +45,10 @@ const (
 
 	// probeFollowUpGain is the rise of the estimate after which the next probe is due at once.
 	probeFollowUpGain = 1.3
+
+	// One slow sample below suspectRatio times the allocated rate can be the first sign of an empty token bucket.
+	// The next may take seconds if the excess is small, so padding provokes it.
+	suspectRatio = 4
 )
 
 // prober adds bursts when the media's own bursts are too small to measure the capacity.
@@ -66,7 +70,7 @@ type prober struct {
 // every burst that leaves no backlog, and every UpdateInterval if there is no media.
 func (c *Controller) TakeProbeBytes(now time.Duration) int {
 	var probeBytes int
-	switch trialRate := c.getTrialRate(now); {
+	switch trialRate := max(c.getTrialRate(now), c.getBoundTrialRate(now)); {
 	case c.measureOverdueTime(now) > lateQueueDelay:
 		c.prober.paddedUntil = now
 	case c.shared.PaddingKbps > 0:
@@ -121,7 +125,7 @@ func (c *Controller) takeTrainBytes(now time.Duration) int {
 		// the whole link, so those of a few transports would keep the shared queue full.
 		return 0
 	}
-	isRising := c.capacity.estimate > p.lastEstimate*probeFollowUpGain && now >= c.bucket.reboundEnd
+	isRising := c.capacity.estimate > p.lastEstimate*probeFollowUpGain
 	if c.demandRate <= c.allocatedRate || c.ceiling.isActive() && c.ceiling.isHiddenFromBursts() || now < p.nextTime && !isRising {
 		return 0
 	}
@@ -161,4 +165,11 @@ func (c *Controller) takePaddingBytes(now time.Duration, paddingRate rate) int {
 
 func clampProbeBytes(byteCount float32) int {
 	return int(min(max(byteCount, minProbeBytes), maxProbeBytes))
+}
+
+// suspectTokenBucket starts the padding that verifies one slow sample after previousCapacity.
+func (c *Controller) suspectTokenBucket(now time.Duration, previousCapacity rate) {
+	if suspectRate := suspectRatio * c.allocatedRate; c.capacity.latest < suspectRate && previousCapacity > hiddenLimitGain*suspectRate {
+		c.prober.verificationEnd = now + stateDuration
+	}
 }

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 func TestVaryingPathSuspendsBaseLayersOnlyAfterLastingFall(t *testing.T) {
@@ -37,7 +35,5 @@ func TestTokenBucketCeilingLimitsBaseLayersOnVaryingPath(t *testing.T) {
 	require.LessOrEqual(t, controller.GetLimits(path.now).RaiseKbps, bucketKbps)
 
 	controller.variation.endTime = path.now + variationDuration
-	knownbug.ExpectFailure(t, "token-bucket-freezes", "RaiseKbps exceeds the ceiling", func(t *testing.T) {
-		require.LessOrEqual(t, controller.GetLimits(path.now).RaiseKbps, bucketKbps, "RaiseKbps exceeds the ceiling")
-	})
+	require.LessOrEqual(t, controller.GetLimits(path.now).RaiseKbps, bucketKbps)
 }
