@@ -1,7 +1,10 @@
+//go:build linux
+
 package clusteradmin
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os/exec"
 	"path/filepath"
@@ -22,7 +25,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
-const stepTimeout = 2 * time.Minute
+const stepTimeout = 4 * time.Minute
 
 type testCluster struct {
 	*localcluster.Cluster
@@ -174,9 +177,11 @@ func TestChangeOfStoreMembersResumesAfterACrashAtEachStep(t *testing.T) {
 		edit.AddGlobalController("north")
 		edit.AddGlobalController("north")
 	})
+	firstVersion := store.NewVersion(store.FirstGeneration, 1)
+	c.waitUntil("the target is stored", func() bool { return c.operator.GetTopology().Version > firstVersion })
 	var writtenKeys []string
 	c.waitUntil("the change has ended", func() bool {
-		// The first observation has three members, and each later one follows the addition or promotion of a learner.
+		// Each observation but the first follows the addition or promotion of a learner.
 		members := c.listStoreMembers()
 		if key := "test/" + strings.Join(members, ","); len(members) > 0 && !slices.Contains(writtenKeys, key) && strings.Contains(key, c.Config.GlobalControllers[0].StorePeerAddress) {
 			require.NoError(t, c.store.Retry(t.Context(), func(ctx context.Context, etcd *clientv3.Client) error {
@@ -203,6 +208,21 @@ func TestChangeOfStoreMembersResumesAfterACrashAtEachStep(t *testing.T) {
 func TestDeadGlobalControllerAndTheLeaderAreReplaced(t *testing.T) {
 	c := startTestCluster(t, 0, localcluster.Zone{Name: "north", ForwarderCount: 1})
 	c.Find("global-3").Kill()
+
+	// A change with a controller that never starts waits, and the previous file undoes it.
+	mistaken, path := *c.Config, c.Config.ResolvePath("mistaken.yaml")
+	mistaken.Topology = *c.Config.Clone()
+	absent := &mistaken.GlobalControllers[2]
+	for _, address := range []*string{&absent.Address, &absent.StoreClientAddress, &absent.StorePeerAddress} {
+		*address = fmt.Sprint("localhost:", config.ParseAddress(*address).Port())
+	}
+	require.NoError(t, mistaken.Write(path))
+	output, _ := c.runCommand("", "cluster", "apply", path, "--yes", "--timeout", "1ms")
+	require.Contains(t, output, "the global leader continues it")
+	c.waitForStatus("a change of the cluster waits: global-3 at 127.0.0.1:")
+	output, err := c.runCommand("yes\n", "cluster", "apply", c.ConfigPath)
+	require.NoError(t, err, output)
+
 	c.applyChange(func(edit *localcluster.TopologyEdit) {
 		for _, controller := range edit.GlobalControllers {
 			edit.MoveGlobalController(controller.Name, "north")

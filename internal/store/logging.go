@@ -2,14 +2,18 @@ package store
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
 	"github.com/galewood-learning/galemeet/internal/node"
 )
+
+var repeatedChangeErrors = []error{membership.ErrIDExists, membership.ErrIDRemoved, membership.ErrMemberNotLearner}
 
 // newEtcdLogger sends etcd's errors to logger. etcd warns about every slow request
 // and every unreachable peer, so its warnings are logged at debug level.
@@ -48,12 +52,17 @@ func (c *etcdLogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) 
 // whose keys contain participant identities.
 func (c *etcdLogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
 	var attributes []any
+	level := convertLogLevel(entry.Level)
 	for _, field := range slices.Concat(c.fields, fields) {
 		if field.Type == zapcore.ErrorType {
 			attributes = append(attributes, field.Key, field.Interface)
+			// A start replays changes of the members that its database already has.
+			if err, _ := field.Interface.(error); slices.ContainsFunc(repeatedChangeErrors, func(expected error) bool { return errors.Is(err, expected) }) {
+				level = slog.LevelDebug
+			}
 		}
 	}
-	c.logger.Log(context.Background(), convertLogLevel(entry.Level), entry.Message, attributes...)
+	c.logger.Log(context.Background(), level, entry.Message, attributes...)
 	if entry.Level >= zapcore.PanicLevel {
 		// etcd ends the process next.
 		node.GetStandardErrorWriter().Flush()

@@ -28,6 +28,8 @@ type node struct {
 	isSuperseded bool
 	// hasOutlivedRegistration is set if the process asked to be drained while it was superseded.
 	hasOutlivedRegistration bool
+	// hasReported is set by a forwarder's first load report of this term.
+	hasReported bool
 	// isExpired is set from ExpireNodes on, while the meetings leave the node.
 	isExpired bool
 	// isAwaitingLease is set from a registration in this term until the node reports its first lease.
@@ -207,6 +209,7 @@ func (l *Leader) ApplyLoad(now time.Duration, incarnation uint64, age time.Durat
 	}
 	l.ConfirmLease(incarnation)
 	if load := report.GetForwarder(); load != nil && reporter.forwarder != nil {
+		reporter.hasReported = true
 		l.fleet.ApplyReport(now, reporter.forwarder, now-age, load)
 		l.applyReachability(now, reporter, load)
 	}

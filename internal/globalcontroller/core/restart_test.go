@@ -49,3 +49,12 @@ func TestRestartOfAllNodesOverfillsNoForwarder(t *testing.T) {
 		}
 	}
 }
+
+func TestForwarderThatFailedBeforeTheTermCountsItsMeetings(t *testing.T) {
+	leader := newTestLeader(t, 1)
+	forwarder := listIncarnations(leader.createMeeting("class", 2))[0]
+	leader.startTerm()
+	leader.SetMemberCount(leader.now, "class", 2)
+	require.EqualValues(t, 1, leader.GetNodeStatus(forwarder).RunningMeetingCount)
+	require.EqualValues(t, 2, leader.GetNodeStatus(forwarder).MemberCount)
+}

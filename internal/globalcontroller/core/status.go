@@ -108,8 +108,13 @@ func (n *node) getStatus() *clusterpb.NodeStatus {
 		status.Unreachable = n.suspicion != nil
 		status.MeetingCount = uint32(len(forwarder.GetShares()))
 		for _, share := range forwarder.GetShares() {
-			status.MemberCount += uint32(share.GetReportedMemberCount())
-			status.RunningMeetingCount += uint32(min(1, share.GetReportedMemberCount()))
+			memberCount := share.GetReportedMemberCount()
+			if !n.hasReported {
+				// A forwarder that failed before this term never reports.
+				memberCount = share.Meeting.GetMemberCount() / len(share.Meeting.Shares)
+			}
+			status.MemberCount += uint32(memberCount)
+			status.RunningMeetingCount += uint32(min(1, memberCount))
 		}
 		status.CapacityKbps, status.MeasuredKbps = uint64(forwarder.GetCapacityKbps()), uint64(forwarder.GetMeasuredKbps())
 		status.PresentKbps, status.ReservedKbps = uint64(forwarder.GetLoad().Present), uint64(forwarder.GetLoad().Reserved)

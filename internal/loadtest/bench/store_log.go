@@ -25,6 +25,7 @@ func connectToStore(ctx context.Context, cluster *config.Cluster) (client *store
 	if err != nil {
 		return nil, nil, err
 	}
+	environment.FollowTopology()
 	if client, err = store.NewClusterClient(environment); err != nil {
 		return nil, nil, errors.Join(err, environment.Close())
 	}
