@@ -41,3 +41,14 @@ The provisioner's commands stay in the file. Gateways can write to the store, an
 
 ## Results
 
+Real processes on four cores of a 32-vCPU AMD EPYC VM that other work shared. A forwarder is killed within each change.
+
+| Scenario | Sessions | Violations | Fault freeze, p50 and longest | Outcome |
+|---|---|---|---|---|
+| `lost-zone.yaml`, seed 77, scale 0.13 | 181 | 0 | 0.89 s and 1.3 s, with the zone's loss | Valid, passes |
+| `cluster-changes.yaml`, seed 41, scale 0.25 | 580 | 0 | 0.64 s and 1.6 s | Invalid: the generator was 459 ms late at p99. 38% smooth |
+| The same, seed 77, scale 0.13 | 308 | 0 | 0.66 s and 0.82 s | Invalid: 133 ms late. 87% smooth, against a bound of 97% |
+
+In the last run, a change of voters or durations took 6 to 8 s, moving the leader 2.4 s, and adding two members 3.3 s. The first six fences expired 74 to 111 ms after their decision. No valid run has yet shown that a change freezes nothing by itself; that needs an idle machine.
+
+A wrong guess: zone controllers were first made to follow the global controllers like every other node. Those refuse their certificate, so they repeated six handshakes a second. They get the topology with the leader's views.

@@ -61,6 +61,23 @@ Chromium had pictures again within about 3 s of a zone's kill and 4 s of its pau
 
 The promise check passed a script of mostly zone faults, with seed 16601, on reserved cores. The same seed had failed at idle priority, with 6 freezes during outages. Both runs are the author's, so the independent check is still to be repeated.
 
+## Leaving a silent zone sooner
+
+A client waited until a heartbeat was 1 s late. It now waits 0.2 s if the forwarder is in the gateway's zone, leaves two checks unanswered, and the gateway has sent nothing since the media stopped.
+
+| `silent-zone.yaml`, scale 0.25 | Faulted viewers | Freeze before: p50, p90, longest | After |
+|---|---|---|---|
+| Seed 431. Only the earlier run also lost the global leader | 209 | 2.10, 2.44, 3.95 s | 1.33, 1.74, 2.87 s |
+| Seed 432 | 10 | 1.96, 2.29, 2.62 s | 1.63, 1.96, 2.39 s |
+
+These are real processes on four shared cores. All four runs were invalid, with a generator 26 to 410 ms late at p99, so halving is not shown. A client notices the silence only after 625 ms, and a class moves at the median of its heartbeats' phases.
+
+| Other option | Outcome |
+|---|---|
+| Leave at the first unanswered checks, whatever the heartbeat | Not built. In a slow failover of a large forwarder, clients of healthy gateways would all reconnect. A gateway whose heartbeats are over 0.2 s late then has a part of that risk now, which was not measured |
+| Report over HTTP to another zone, and keep the WebSocket | Not built. It costs a TLS handshake for each stall of a home link |
+| Pause a zone in the simulator | Built and dropped. It gave 4.2 to 4.4 s at p50, identical with and without the change, so it does not model this path |
+
 ## The freeze without a fault
 
 The three simulated failures had one cause. A speaker was named by roster index, so a member who joined while the speaker was away put another member into the main tile, and the check found the expected tile frozen. Speakers are now named by participant ID. A scenario with more churn went from 3 failures in 6 seeds to none in 24. The real run's 233 ms thumbnail freeze was not reproduced, so it may have another cause.
