@@ -14,7 +14,7 @@ import (
 
 const (
 	// cpuShare is the part of the CPU that is capacity. A loop with less idle time withholds enhancement layers.
-	cpuShare = 0.9
+	cpuShare = 0.95
 	// Base costs may fill these parts of the CPU and of the egress limit. Nothing can be
 	// shed beyond them, so the rest must hold keyframes, repairs and handshakes.
 	baseCPUShare, baseEgressShare = 0.88, 0.85

@@ -13,7 +13,8 @@ const (
 	sentDatagramCPUTime     = 2050 * time.Nanosecond
 	receivedDatagramCPUTime = 2550 * time.Nanosecond
 	relayByteCPUTime        = 10 * time.Nanosecond
-	handshakeCPUTime        = 2 * time.Millisecond
+	// minHandshakeCPUTime is the cryptography alone. With more, a join storm would make the core look faster than it is.
+	minHandshakeCPUTime = 550 * time.Microsecond
 )
 
 // The nominal rates of a member. A class rarely has more than one speaker for long.
@@ -46,7 +47,7 @@ func (w Work) ComputeCPUTime() time.Duration {
 	viewerSeconds := min(w.ViewerTime.Seconds(), float64(w.SentDatagrams)/(joinedAudioDatagramRate+thumbnailDatagramRate))
 	return time.Duration(viewerSeconds*float64(viewerCPUTime)) +
 		time.Duration(w.SentDatagrams)*sentDatagramCPUTime + time.Duration(w.ReceivedDatagrams)*receivedDatagramCPUTime +
-		time.Duration(w.RelayBytes)*relayByteCPUTime + time.Duration(w.Handshakes)*handshakeCPUTime
+		time.Duration(w.RelayBytes)*relayByteCPUTime + time.Duration(w.Handshakes)*minHandshakeCPUTime
 }
 
 // Resources is a rate of use.

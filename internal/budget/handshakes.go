@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// handshakeCPUTime is that of a whole join on a loaded reference core.
+const handshakeCPUTime = 2 * time.Millisecond
+
 // Joins may take handshakeShare of the CPU, and wait for it for maxHandshakeWait. Later ones would be admitted without a picture.
 const handshakeShare, maxHandshakeWait = 0.5, time.Second
 
