@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/galewood-learning/galemeet/internal/budget"
 )
 
 const (
@@ -145,8 +147,9 @@ func (f *Fleet) estimateClassKbps() float64 {
 func (f *Fleet) sumFreeKbps(zones []*Zone, request Request) int64 {
 	summary := SummarizeZones(zones...)
 	freeKbps := f.getUsableShare() * float64(summary.CapacityKbps)
+	var slowGrowthKbps int64
 	for _, zone := range zones {
-		summary.Load.Imminent += zone.slowGrowthKbps
+		slowGrowthKbps += zone.slowGrowthKbps
 		if !request.IsScheduled {
 			freeKbps -= float64(zone.ScheduledMemberCount-zone.OverQuotaMemberCount) * f.memberCost.estimateScheduledMemberKbps()
 		}
@@ -155,6 +158,9 @@ func (f *Fleet) sumFreeKbps(zones []*Zone, request Request) int64 {
 		// Waiting clients claim all of a new zone within a moment, and no other zone can take this meeting.
 		return int64(freeKbps) - summary.Load.Present
 	}
+	// Slow growth first takes the capacity that only running meetings may use.
+	runningOnlyShare := budget.ComputeRunningShare(f.options.FailoverReserve) - f.getUsableShare()
+	summary.Load.Imminent += max(slowGrowthKbps-scaleKbps(summary.CapacityKbps, runningOnlyShare), 0)
 	// The margin protects running meetings, so an idle fleet of any size takes its first one.
 	classKbps, loadKbps := f.estimateClassKbps(), float64(summary.Load.Imminent)
 	return int64(freeKbps - loadKbps - min(growthDeviationCount*math.Sqrt((classKbps+loadKbps-float64(summary.Load.Present))*classKbps), loadKbps))
