@@ -627,6 +627,7 @@ type Admit struct {
 	IsPreemptible bool `protobuf:"varint,23,opt,name=is_preemptible,json=isPreemptible,proto3" json:"is_preemptible,omitempty"`
 	// The member's microphone, camera and screen are off.
 	HasNoSource   bool `protobuf:"varint,24,opt,name=has_no_source,json=hasNoSource,proto3" json:"has_no_source,omitempty"`
+	IsTeacher     bool `protobuf:"varint,25,opt,name=is_teacher,json=isTeacher,proto3" json:"is_teacher,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -741,6 +742,13 @@ func (x *Admit) GetIsPreemptible() bool {
 func (x *Admit) GetHasNoSource() bool {
 	if x != nil {
 		return x.HasNoSource
+	}
+	return false
+}
+
+func (x *Admit) GetIsTeacher() bool {
+	if x != nil {
+		return x.IsTeacher
 	}
 	return false
 }
@@ -2013,11 +2021,13 @@ func (x *ViewerStatus) GetRoundTripMs() uint32 {
 // LayoutState answers tiles that exceed the viewer's reservation, if the forwarder has no capacity for
 // the difference. It forwards the part that is reserved, and reports again when that ends.
 type LayoutState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transport     *TransportKey          `protobuf:"bytes,1,opt,name=transport,proto3" json:"transport,omitempty"`
-	IsRefused     bool                   `protobuf:"varint,2,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Transport *TransportKey          `protobuf:"bytes,1,opt,name=transport,proto3" json:"transport,omitempty"`
+	IsRefused bool                   `protobuf:"varint,2,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	// The tiles of a preemptible transport for which the forwarder has no capacity.
+	WithheldSourceIds []uint32 `protobuf:"varint,3,rep,packed,name=withheld_source_ids,json=withheldSourceIds,proto3" json:"withheld_source_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LayoutState) Reset() {
@@ -2062,6 +2072,13 @@ func (x *LayoutState) GetIsRefused() bool {
 		return x.IsRefused
 	}
 	return false
+}
+
+func (x *LayoutState) GetWithheldSourceIds() []uint32 {
+	if x != nil {
+		return x.WithheldSourceIds
+	}
+	return nil
 }
 
 // LayerDemand tells a publisher how many layers viewers on any forwarder request.
@@ -2239,7 +2256,7 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x06camera\x18\x04 \x01(\bR\x06camera\x12\x16\n" +
 	"\x06screen\x18\x05 \x01(\bR\x06screen\x12\x1d\n" +
 	"\n" +
-	"is_teacher\x18\x06 \x01(\bR\tisTeacher\"\xd2\x04\n" +
+	"is_teacher\x18\x06 \x01(\bR\tisTeacher\"\xf1\x04\n" +
 	"\x05Admit\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12L\n" +
 	"\x0fadmission_class\x18\x02 \x01(\x0e2#.galemeet.cluster.v1.AdmissionClassR\x0eadmissionClass\x12\x1f\n" +
@@ -2255,7 +2272,9 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\fis_adoptable\x18\x14 \x01(\bR\visAdoptable\x12:\n" +
 	"\aadopted\x18\x15 \x01(\v2 .galemeet.cluster.v1.AssociationR\aadopted\x12%\n" +
 	"\x0eis_preemptible\x18\x17 \x01(\bR\risPreemptible\x12\"\n" +
-	"\rhas_no_source\x18\x18 \x01(\bR\vhasNoSourceJ\x04\b\x06\x10\a\"\xc5\x06\n" +
+	"\rhas_no_source\x18\x18 \x01(\bR\vhasNoSource\x12\x1d\n" +
+	"\n" +
+	"is_teacher\x18\x19 \x01(\bR\tisTeacherJ\x04\b\x06\x10\a\"\xc5\x06\n" +
 	"\x13TransportParameters\x12(\n" +
 	"\x10remote_ice_ufrag\x18\x01 \x01(\tR\x0eremoteIceUfrag\x12-\n" +
 	"\x12remote_fingerprint\x18\x02 \x01(\fR\x11remoteFingerprint\x12(\n" +
@@ -2357,11 +2376,12 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\restimate_kbps\x18\x02 \x01(\rR\festimateKbps\x120\n" +
 	"\x14suspended_source_ids\x18\x03 \x03(\rR\x12suspendedSourceIds\x12/\n" +
 	"\x05tiles\x18\x04 \x03(\v2\x19.galemeet.cluster.v1.TileR\x05tiles\x12\"\n" +
-	"\rround_trip_ms\x18\x05 \x01(\rR\vroundTripMs\"m\n" +
+	"\rround_trip_ms\x18\x05 \x01(\rR\vroundTripMs\"\x9d\x01\n" +
 	"\vLayoutState\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12\x1d\n" +
 	"\n" +
-	"is_refused\x18\x02 \x01(\bR\tisRefused\"\xab\x01\n" +
+	"is_refused\x18\x02 \x01(\bR\tisRefused\x12.\n" +
+	"\x13withheld_source_ids\x18\x03 \x03(\rR\x11withheldSourceIds\"\xab\x01\n" +
 	"\vLayerDemand\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12\x1b\n" +
 	"\tsource_id\x18\x02 \x01(\rR\bsourceId\x12\x1f\n" +

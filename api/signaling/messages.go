@@ -272,8 +272,10 @@ type Speaker struct {
 type ViewerStatus struct {
 	TransportID  uint16 `json:"transport_id"`
 	EstimateKbps uint32 `json:"estimate_kbps"`
-	// Suspended lists the subscribed sources that are paused for lack of bandwidth.
+	// Suspended lists the subscribed sources that are paused for lack of bandwidth, or because of Overloaded.
 	Suspended []SourceID `json:"suspended,omitempty"`
+	// Overloaded means that the forwarder withholds tiles, because failures have exceeded the failover reserve.
+	Overloaded bool `json:"overloaded,omitempty"`
 	// LayoutRefused means that the tiles exceed Join.SlotLayers and the forwarder is full. It
 	// sends the part that is reserved, and the rest as soon as it has capacity.
 	LayoutRefused bool `json:"layout_refused,omitempty"`

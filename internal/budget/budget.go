@@ -23,10 +23,12 @@ const (
 	surgeSlack = 0.2
 	// minBaseReserve is kept from joins in a fleet of any size.
 	minBaseReserve = 0.15
+	// maxBaseReserve bounds the reserve for several failures, each of which counts as that of the largest forwarder.
+	maxBaseReserve = 0.75
 	// referenceCoreKbps expresses CPU time as the egress that a school's mix of layouts reaches with it.
 	referenceCoreKbps = 2_000_000
-	// minProtectedForwarderCount is the smallest fleet that keeps capacity for the loss of its largest forwarder.
-	minProtectedForwarderCount = 3
+	// No capacity is kept for a failure that leaves fewer than minSurvivorCount forwarders.
+	minSurvivorCount = 2
 )
 
 // Kind selects the invariants of an admission.
@@ -42,7 +44,7 @@ const (
 	// It needs only its base cost, and may use the Reserve.
 	KindRehoming
 	// KindPreemptible is a member without media whom every forwarder has refused as KindRehoming. It may also
-	// use idle reservations, and must be released if NeedsPreemption.
+	// use idle reservations, and must give way if NeedsPreemption.
 	KindPreemptible
 )
 
@@ -60,12 +62,13 @@ type Reserve struct {
 // GetKeptBaseShare returns the share of the limit of base costs that joins leave free.
 func (r Reserve) GetKeptBaseShare() float64 { return max(r.BaseShare, minBaseReserve) }
 
-// ComputeBaseReserve returns the Reserve.BaseShare with which the base cost of any one of forwarderCount forwarders fits on the others.
-func ComputeBaseReserve(forwarderCount int, largestCapacityKbps, totalCapacityKbps int64) float64 {
-	if forwarderCount < minProtectedForwarderCount {
+// ComputeBaseReserve returns the Reserve.BaseShare with which the base cost of any failureCount of forwarderCount forwarders fits on the others.
+func ComputeBaseReserve(failureCount, forwarderCount int, largestCapacityKbps, totalCapacityKbps int64) float64 {
+	if failureCount = min(failureCount, forwarderCount-minSurvivorCount); failureCount <= 0 {
 		return 0
 	}
-	return float64(largestCapacityKbps) / float64(totalCapacityKbps)
+	largestShare := float64(largestCapacityKbps) / float64(totalCapacityKbps)
+	return max(min(float64(failureCount)*largestShare, maxBaseReserve), largestShare)
 }
 
 // Options configures New.

@@ -85,7 +85,7 @@ func TestBaseCostOfAnyForwarderFitsOnTheOthers(t *testing.T) {
 		}
 		failed, displacedCount := rapid.SampledFrom(budgets).Draw(t, "failed"), 0
 		for _, b := range budgets {
-			b.SetReserve(Reserve{BaseShare: ComputeBaseReserve(len(budgets), largestKbps, totalKbps)})
+			b.SetReserve(Reserve{BaseShare: ComputeBaseReserve(1, len(budgets), largestKbps, totalKbps)})
 			count := fillBudget(b, KindRunningMeeting, cost)
 			require.LessOrEqual(t, b.ConvertToKbps(b.GetCommitted()), b.GetCapacityKbps()*95/100+1)
 			if b == failed {
@@ -116,8 +116,43 @@ func TestCapacityFollowsTheCPUTimeOfDeliveredWork(t *testing.T) {
 		runLoops(b, time.Minute, 0.5, costFactor, false)
 		fillBudget(b, KindNewMeeting, stripCost)
 		loop := LoopSample{WorkCores: b.GetCommitted().Full.CPUTime.Seconds() / 4}
-		require.InDelta(t, 0.81, loop.ComputeUsedCores(costFactor), 0.04)
+		require.InDelta(t, 0.87, loop.ComputeUsedCores(costFactor), 0.04)
 	}
+}
+
+func TestBaseReserveCoversTheToleratedFailures(t *testing.T) {
+	require.InDelta(t, 0.3, ComputeBaseReserve(3, 10, 100, 1000), 1e-9)
+	require.InDelta(t, 0.5, ComputeBaseReserve(3, 4, 100, 400), 1e-9, "two forwarders must survive")
+	require.InDelta(t, maxBaseReserve, ComputeBaseReserve(3, 6, 500, 1000), 1e-9)
+	require.Zero(t, ComputeBaseReserve(3, 2, 100, 200))
+}
+
+func TestUndeliveredLayersRaiseTheCapacityButIdleTilesDoNot(t *testing.T) {
+	for isIdle, expectedRatio := range map[bool]float64{false: 1.25, true: 1} {
+		b := newTestBudget(1, 0)
+		capacityKbps, baseLimit := b.GetCapacityKbps(), b.computeLimit(KindRehoming).Base.CPUTime
+		b.ReplaceCost(Cost{}, Cost{Full: Resources{CPUTime: 500 * time.Millisecond}})
+		if isIdle {
+			b.ReplaceIdleCost(Cost{}, Cost{Full: Resources{CPUTime: 100 * time.Millisecond}})
+		}
+		runLoops(b, 3*time.Minute, 0.4, 1, false)
+		require.InEpsilon(t, expectedRatio*float64(capacityKbps), b.GetCapacityKbps(), 0.01)
+		require.InEpsilon(t, baseLimit, b.computeLimit(KindRehoming).Base.CPUTime, 0.001)
+	}
+}
+
+func TestSurgeSlackOutlastsTheSurge(t *testing.T) {
+	b, idleCount := newTestBudget(4, 0), 0
+	for ; b.Admit(KindRunningMeeting, galleryCost) == nil; idleCount++ {
+		b.ReplaceIdleCost(Cost{}, galleryCost)
+	}
+	runLoops(b, time.Second, 0.01, 1, false)
+	b.ReplaceIdleCost(b.GetCommitted(), Cost{})
+	runLoops(b, 3*time.Second, 0.5, 1, false)
+	addedCount := fillBudget(b, KindRunningMeeting, galleryCost)
+	require.Less(t, addedCount, idleCount/40)
+	runLoops(b, 5*time.Minute, 0.5, 1, false)
+	require.InEpsilon(t, surgeSlack*float64(idleCount), addedCount+fillBudget(b, KindRunningMeeting, galleryCost), 0.02)
 }
 
 func TestCheaperBaseServiceRaisesOnlyTheLimitOfBaseCosts(t *testing.T) {

@@ -15,6 +15,8 @@ type Placement struct {
 	Rebalancing bool `yaml:"rebalancing"`
 	// FailoverReserve is the share of capacity that new meetings may not use. Running meetings may use half of it, and re-homing all.
 	FailoverReserve float64 `yaml:"failover_reserve"`
+	// ToleratedForwarderFailures is the number of forwarders whose members keep their base layers if all fail together. Zero selects 1.
+	ToleratedForwarderFailures int `yaml:"tolerated_forwarder_failures,omitempty"`
 	// Policy is "reservations", or "least-loaded" or "two-choices" for comparisons.
 	Policy placement.Policy `yaml:"policy"`
 	// OverflowIdleTimeout is how long an overflow zone stays unneeded before it drains and stops.
@@ -29,6 +31,9 @@ func getDefaultPlacement() Placement {
 func (p Placement) Validate() error {
 	if !(p.FailoverReserve >= 0 && p.FailoverReserve <= 0.5) {
 		return fmt.Errorf("placement.failover_reserve is %v; expected 0 to 0.5", p.FailoverReserve)
+	}
+	if p.ToleratedForwarderFailures < 0 {
+		return fmt.Errorf("placement.tolerated_forwarder_failures is %d; expected 1 or more", p.ToleratedForwarderFailures)
 	}
 	if !slices.Contains(placement.ListPolicies(), p.Policy) {
 		return fmt.Errorf("placement.policy is %q; expected one of %q", p.Policy, placement.ListPolicies())

@@ -1,6 +1,8 @@
 package forwarder
 
 import (
+	"slices"
+
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/budget"
 	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
@@ -57,6 +59,11 @@ func (r *registry) reserveTransport(m *meeting, added *transport, admit *cluster
 		addedCost = budget.Cost{}
 	}
 	added.isPreemptible = admit.IsPreemptible && !isRetained
+	if added.isPreemptible {
+		// Only its audio must fit. Its tiles then compete with those of the other preemptible transports.
+		r.setIdleTiles(added, cost, nil)
+		r.preemptTransports(addedCost, added.getPriority())
+	}
 	var err error
 	if kind := convertAdmissionClass(admit); added.parameters == nil || added.isAdopted {
 		err = r.budget.Admit(kind, addedCost)
@@ -96,24 +103,34 @@ func (r *registry) setViewerCost(m *meeting, t *transport, cost budget.Cost) {
 // the difference, the viewer gets the part that it holds, and the gateway is told.
 func (r *registry) setTiles(m *meeting, key engine.SessionKey, tiles []*clusterpb.Tile) {
 	t := m.transports[key]
-	wasRefused := t.refusedTiles != nil
-	if t.refusedTiles = nil; !r.admitLayout(m, t, tiles) {
+	t.requestedTiles, t.admittedTiles = tiles, tiles
+	if t.isLayoutRefused = !r.admitLayout(m, t, tiles); t.isLayoutRefused {
 		r.refusalCount++
 		m.pendingKeys[key] = struct{}{}
-		t.refusedTiles, tiles = tiles, reduceTiles(tiles, t.cost)
+		t.admittedTiles = reduceTiles(tiles, t.cost)
 	}
+	r.applyTiles(m, key, t)
+}
+
+// applyTiles gives the loop the admitted tiles that t.degradation leaves, and tells the gateway of a changed layout state.
+func (r *registry) applyTiles(m *meeting, key engine.SessionKey, t *transport) {
+	tiles := t.degradation.selectTiles(t.admittedTiles)
 	r.setIdleTiles(t, t.cost, tiles)
 	r.loops[t.loopIndex].SetTiles(m.key, key, tiles)
-	if wasRefused || t.refusedTiles != nil {
-		state := &clusterpb.LayoutState{Transport: key.ConvertToProto(), IsRefused: t.refusedTiles != nil}
-		m.emitEvent(&clusterpb.Event{Kind: &clusterpb.Event_LayoutState{LayoutState: state}})
+	var withheldSourceIDs []uint32
+	for _, tile := range t.admittedTiles[len(tiles):] {
+		withheldSourceIDs = append(withheldSourceIDs, tile.SourceId)
+	}
+	if t.isLayoutRefused || t.layoutState.GetIsRefused() || !slices.Equal(withheldSourceIDs, t.layoutState.GetWithheldSourceIds()) {
+		t.layoutState = &clusterpb.LayoutState{Transport: key.ConvertToProto(), IsRefused: t.isLayoutRefused, WithheldSourceIds: withheldSourceIDs}
+		m.emitEvent(&clusterpb.Event{Kind: &clusterpb.Event_LayoutState{LayoutState: t.layoutState}})
 	}
 }
 
 // retryRefusedLayout grants a refused layout once it fits.
 func (r *registry) retryRefusedLayout(m *meeting, key engine.SessionKey, t *transport) {
-	if t.refusedTiles != nil && r.admitLayout(m, t, t.refusedTiles) {
-		r.setTiles(m, key, t.refusedTiles)
+	if t.isLayoutRefused && r.admitLayout(m, t, t.requestedTiles) {
+		r.setTiles(m, key, t.requestedTiles)
 	}
 }
 

@@ -91,7 +91,7 @@ func (r *registry) collectLoad(now time.Time) *clusterpb.ForwarderLoad {
 func (r *registry) collectMeetingLoad(m *meeting, now time.Time, interval time.Duration) *clusterpb.MeetingLoad {
 	for key := range ordered.SortEntries(m.pendingKeys, engine.SessionKey.Compare) {
 		switch transport := m.transports[key]; {
-		case transport == nil || transport.isCommitted && transport.refusedTiles == nil:
+		case transport == nil || transport.isCommitted && !transport.isLayoutRefused:
 			delete(m.pendingKeys, key)
 		case !transport.isCommitted && now.Sub(transport.admitTime) > commitTimeout:
 			r.releaseTransport(m, key)

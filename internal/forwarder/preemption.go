@@ -33,7 +33,7 @@ func (r *registry) setIdleCamera(t *transport, isIdle bool) {
 		idleCost = budget.ComputeIdleCameraCost()
 	}
 	r.budget.ReplaceIdleCost(t.idleCameraCost, idleCost)
-	t.idleCameraCost = idleCost
+	t.idleCameraCost, t.hasSource = idleCost, !isIdle
 }
 
 func (r *registry) clearIdleCosts(t *transport) {
@@ -50,22 +50,17 @@ func (r *registry) updatePreemptible() {
 	r.expireRetainedReservations()
 	if r.preemptible = slices.DeleteFunc(r.preemptible, r.isReleased); !r.budget.IsOvercommitted() {
 		for _, p := range r.preemptible {
-			p.transport.isPreemptible = false
+			r.grantReservation(p)
 		}
 		r.preemptible = nil
 	}
-	r.preemptTransports()
+	r.preemptTransports(budget.Cost{}, priorityReserved)
+	r.restoreTiles()
 }
 
-// preemptTransports releases the newest preemptible transports until the base layers of the cameras that are on fit.
-func (r *registry) preemptTransports() {
-	for len(r.preemptible) > 0 && r.budget.NeedsPreemption() {
-		lastIndex := len(r.preemptible) - 1
-		newest := r.preemptible[lastIndex]
-		if r.preemptible = r.preemptible[:lastIndex]; !r.isReleased(newest) {
-			r.releaseTransport(newest.meeting, newest.key)
-			state := &clusterpb.TransportState{Transport: newest.key.ConvertToProto(), IsPreempted: true}
-			newest.meeting.emitEvent(&clusterpb.Event{Kind: &clusterpb.Event_TransportState{TransportState: state}})
-		}
+// grantReservation ends p's preemptibility. The caller removes it from r.preemptible.
+func (r *registry) grantReservation(p preemptibleTransport) {
+	if p.transport.isPreemptible = false; p.transport.degradation != degradationNone {
+		r.setDegradation(p, degradationNone)
 	}
 }

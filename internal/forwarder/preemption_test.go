@@ -33,10 +33,16 @@ func (f *testForwarder) admitGallery(memberIndex uint32, isPreemptible bool) *cl
 	})
 }
 
-// subscribeGallery returns the number of transports that remain afterwards.
+// subscribeGallery returns the number of transports that have video afterwards.
 func (f *testForwarder) subscribeGallery(memberIndex, tileCount uint32) int {
 	f.execute(&clusterpb.Command{Kind: &clusterpb.Command_Subscribe{Subscribe: &clusterpb.Subscribe{Transport: makeGalleryKey(memberIndex), Tiles: makeGalleryTiles(tileCount)}}})
-	return int(f.registry.collectLoad(time.Now()).Meetings[0].MemberCount)
+	videoCount := int(f.registry.collectLoad(time.Now()).Meetings[0].MemberCount)
+	for _, p := range f.registry.preemptible {
+		if p.transport.degradation == degradationAudioOnly {
+			videoCount--
+		}
+	}
+	return videoCount
 }
 
 // startOvercommittedForwarder has member 1 with a reservation, and members 2 to 4 without.
@@ -55,11 +61,8 @@ func TestReservedTilesPreemptTheNewestPreemptibleTransport(t *testing.T) {
 	f := startOvercommittedForwarder(t)
 	require.Equal(t, 4, f.subscribeGallery(1, gallerySlotCount-1))
 	require.Equal(t, 3, f.subscribeGallery(1, gallerySlotCount))
-	event := f.findLastEvent(func(event *clusterpb.Event) bool { return event.GetTransportState().GetIsPreempted() })
-	require.EqualValues(t, 4, event.GetTransportState().GetTransport().GetMemberIndex())
-	requireRefusal(t, f.admitGallery(4, true), signaling.CodeOverloaded, "base egress would be 2288 of 2125 kbps")
-	f.subscribeGallery(1, 1)
-	require.NotNil(t, f.admitGallery(4, true).GetAdmitted())
+	require.Equal(t, 4, f.findLastPreemptedMember())
+	require.Equal(t, 4, f.subscribeGallery(1, 1))
 }
 
 func TestPreemptibleTransportGetsAReservationOnceItFits(t *testing.T) {
@@ -81,8 +84,8 @@ func (f *testForwarder) releaseGallery(memberIndex uint32) {
 }
 
 func (f *testForwarder) findLastPreemptedMember() int {
-	event := f.findLastEvent(func(event *clusterpb.Event) bool { return event.GetTransportState().GetIsPreempted() })
-	return int(event.GetTransportState().GetTransport().GetMemberIndex())
+	event := f.findLastEvent(func(event *clusterpb.Event) bool { return len(event.GetLayoutState().GetWithheldSourceIds()) > 0 })
+	return int(event.GetLayoutState().GetTransport().GetMemberIndex())
 }
 
 func TestReplacedTransportKeepsItsReservation(t *testing.T) {
@@ -101,11 +104,11 @@ func TestReplacedTransportKeepsItsReservation(t *testing.T) {
 
 func TestReplacedTransportPreemptsTheMemberThatTookItsCapacity(t *testing.T) {
 	f := startOvercommittedForwarder(t)
-	require.Equal(t, 3, f.subscribeGallery(2, gallerySlotCount))
 	f.releaseGallery(1)
-	require.NotNil(t, f.admitGallery(5, true).GetAdmitted())
+	f.subscribeGallery(2, gallerySlotCount)
+	require.Zero(t, f.findLastPreemptedMember())
 	require.NotNil(t, f.admitGallery(1, false).GetAdmitted())
-	require.Equal(t, 5, f.findLastPreemptedMember())
+	require.Equal(t, 2, f.findLastPreemptedMember())
 }
 
 func TestReplacedPreemptibleTransportGetsNoReservation(t *testing.T) {
@@ -123,7 +126,7 @@ func TestFirstTransportTakesOverTheReservationWithoutMedia(t *testing.T) {
 	require.NotNil(t, f.admitGallery(1, true).GetAdmitted())
 	f.execute(&clusterpb.Command{Kind: &clusterpb.Command_Release{Release: key}})
 	f.subscribeGallery(2, gallerySlotCount)
-	require.Equal(t, 1, f.subscribeGallery(1, gallerySlotCount))
+	require.Equal(t, 2, f.subscribeGallery(1, gallerySlotCount))
 	require.Equal(t, 2, f.findLastPreemptedMember())
 }
 

@@ -28,7 +28,7 @@ func (r *registry) retainReservation(m *meeting, memberIndex uint32, cost budget
 		return p.meeting == m && p.key.MemberIndex == memberIndex && !r.isReleased(p)
 	})
 	if successorIndex >= 0 {
-		r.preemptible[successorIndex].transport.isPreemptible = false
+		r.grantReservation(r.preemptible[successorIndex])
 		r.preemptible = slices.Delete(r.preemptible, successorIndex, successorIndex+1)
 		return
 	}

@@ -24,13 +24,18 @@ type transport struct {
 	reservation, cost budget.Cost
 	// idleTileCost is the part of cost that the subscribed tiles do not need. idleCameraCost is zero while a source is on.
 	idleTileCost, idleCameraCost budget.Cost
-	// refusedTiles is the viewer's layout while the budget refuses it, else nil.
-	refusedTiles []*clusterpb.Tile
-	parameters   *clusterpb.TransportParameters
-	credentials  ice.Credentials
-	admitTime    time.Time
-	isAdopted    bool
-	isCommitted  bool
+	// requestedTiles is the viewer's layout, and admittedTiles the part of it that cost covers.
+	requestedTiles, admittedTiles []*clusterpb.Tile
+	isLayoutRefused               bool
+	// layoutState is the last one that the gateway was sent.
+	layoutState          *clusterpb.LayoutState
+	degradation          degradation
+	isTeacher, hasSource bool
+	parameters           *clusterpb.TransportParameters
+	credentials          ice.Credentials
+	admitTime            time.Time
+	isAdopted            bool
+	isCommitted          bool
 	// isPreemptible is false for a transport with a reservation.
 	isPreemptible bool
 	// hasEverConnected is set by the first load report that finds the transport connected.
@@ -87,7 +92,7 @@ func (r *registry) admitTransport(m *meeting, admit *clusterpb.Admit) *clusterpb
 		}
 		r.releaseTransport(m, key)
 	}
-	added := &transport{parameters: admit.Parameters, isAdopted: admit.Adopted != nil, admitTime: r.system.ReadWallClock()}
+	added := &transport{parameters: admit.Parameters, isAdopted: admit.Adopted != nil, isTeacher: admit.IsTeacher, admitTime: r.system.ReadWallClock()}
 	if err := r.reserveTransport(m, added, admit); err != nil {
 		return newRefusal(signaling.CodeOverloaded, "the forwarder is full: %v", err)
 	}
@@ -98,8 +103,10 @@ func (r *registry) admitTransport(m *meeting, admit *clusterpb.Admit) *clusterpb
 	if added.parameters != nil {
 		r.startSession(m, key, added, admit)
 	}
-	if !added.isPreemptible {
-		r.preemptTransports()
+	if added.isPreemptible {
+		r.preemptTransports(budget.Cost{}, added.getPriority())
+	} else {
+		r.preemptTransports(budget.Cost{}, priorityReserved)
 	}
 	return r.describeTransport(added)
 }
@@ -181,7 +188,7 @@ func (r *registry) subscribeTransport(m *meeting, subscribe *clusterpb.Subscribe
 		return newRefusal(signaling.CodeInvalidRequest, "%v", err)
 	}
 	r.setTiles(m, key, subscribe.Tiles)
-	r.preemptTransports()
+	r.preemptTransports(budget.Cost{}, priorityReserved)
 	return &clusterpb.Event{}
 }
 

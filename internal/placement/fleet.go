@@ -47,6 +47,8 @@ type Options struct {
 	Policy Policy
 	// FailoverReserve is the share of each forwarder that new meetings may not use.
 	FailoverReserve float64
+	// ToleratedFailureCount is the number of forwarders whose base layers must fit on the others. It defaults to 1.
+	ToleratedFailureCount int
 	// Rebalancing enables moves other than those of a drain.
 	Rebalancing bool
 	// Random is required by PolicyTwoChoices.
@@ -175,6 +177,7 @@ func (f *Fleet) TakeWork() (work Work) {
 // NewFleet returns a fleet with no zones.
 func NewFleet(now time.Duration, options Options) *Fleet {
 	options.Policy = cmp.Or(options.Policy, PolicyReservations)
+	options.ToleratedFailureCount = cmp.Or(options.ToleratedFailureCount, 1)
 	return &Fleet{options: options, forwarders: map[uint64]*Forwarder{}, meetings: map[string]*Meeting{}, unservedMeetings: map[string]*Meeting{}, now: now, failedAt: now - 1}
 }
 

@@ -13,7 +13,7 @@ const openReserveTime = time.Minute
 // UpdateReserve returns what the forwarders must now keep free.
 func (f *Fleet) UpdateReserve() budget.Reserve {
 	summary := SummarizeZones(f.zones...)
-	baseShare := budget.ComputeBaseReserve(summary.ForwarderCount, summary.LargestCapacityKbps, summary.CapacityKbps)
+	baseShare := budget.ComputeBaseReserve(f.options.ToleratedFailureCount, summary.ForwarderCount, summary.LargestCapacityKbps, summary.CapacityKbps)
 	if summary.ForwarderCount >= f.completeCount || f.now >= f.completeAt+openReserveTime {
 		f.completeCount, f.completeAt, f.reserve.BaseShare = summary.ForwarderCount, f.now, 0
 	}
@@ -63,7 +63,7 @@ func (f *Fleet) updateJoinPercent(summary Summary) int {
 // reserve. A drain raises that reserve, and for some seconds the reports still assume the previous one.
 func (f *Fleet) computeDrainUtilization() float64 {
 	summary := SummarizeZones(f.zones...)
-	baseShare := budget.ComputeBaseReserve(summary.ForwarderCount, summary.LargestCapacityKbps, summary.CapacityKbps)
+	baseShare := budget.ComputeBaseReserve(f.options.ToleratedFailureCount, summary.ForwarderCount, summary.LargestCapacityKbps, summary.CapacityKbps)
 	return min(1, (1-baseShare)/(1-min(f.pastBaseShares[0], f.pastBaseShares[1])))
 }
 

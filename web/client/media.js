@@ -46,6 +46,7 @@ export class MediaConnection {
   audioStream = new MediaStream();
   estimateKbps = 0;
   isLayoutRefused = false;
+  isServerOverloaded = false;
   cpuMonitor = new CPUMonitor(navigator.hardwareConcurrency);
   voiceActivity = new VoiceActivity();
   /** @type {Set<number>} */
@@ -143,7 +144,7 @@ export class MediaConnection {
     const transport = this.#getTransports().find((candidate) => candidate.isConnected());
     if (!transport || transport.isFenced || this.#pathMonitor.isUnresponsive() || this.#isIdleAndLost(transport)) return { uplink: 'none', downlink: 'none' };
     const { uplink, downlink } = this.#qualityMonitor.quality;
-    return { uplink, downlink: this.tiles.some((tile) => this.suspendedSourceIDs.has(tile.source_id)) ? 'poor' : downlink };
+    return { uplink, downlink: !this.isServerOverloaded && this.tiles.some((tile) => this.suspendedSourceIDs.has(tile.source_id)) ? 'poor' : downlink };
   }
 
   /** @param {Transport} transport */
@@ -188,6 +189,7 @@ export class MediaConnection {
       this.#statusTransportID = status.transport_id;
       this.estimateKbps = status.estimate_kbps;
       this.isLayoutRefused = status.layout_refused ?? false;
+      this.isServerOverloaded = status.overloaded ?? false;
       this.suspendedSourceIDs = new Set(status.suspended);
     }
     if (demand && getSourceKind(demand.source_id) === 'camera') this.transport?.setCameraLayerCount(demand.layer_count);

@@ -200,6 +200,11 @@ export class MeetingSession extends EventTarget {
     return this.#media.isLayoutRefused;
   }
 
+  /** Whether tiles are suspended because the servers lack capacity. */
+  get isServerOverloaded() {
+    return this.#media.isServerOverloaded;
+  }
+
   /** The state of the media path in each direction. */
   get quality() {
     return this.#media.getQuality();

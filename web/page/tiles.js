@@ -72,6 +72,7 @@ export class TileList {
     renderAvatar(findElement('.avatar', HTMLElement, element), member);
     setVisible('.placeholder', !track || isSuspended, element);
     setVisible('.suspended', isSuspended, element);
+    setText('.suspended', session.isServerOverloaded ? 'Video paused while the service is busy' : 'Video paused to save bandwidth', element);
     setVisible('.muted', isCamera && !member.microphone, element);
     setVisible('.raised-hand', isCamera && Boolean(member.hand_order), element);
     setVisible('.spotlighted', isCamera && Boolean(member.spotlighted), element);

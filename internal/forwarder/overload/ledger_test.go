@@ -52,6 +52,28 @@ func TestLedgerShedsExcessThenTopLayersAndNeverAReservedBaseLayer(t *testing.T) 
 	require.Zero(t, ledger.demandKbps|ledger.baseKbps|ledger.forwardedKbps)
 }
 
+func TestViewersShareAShortageInTurns(t *testing.T) {
+	const shedCount = 4
+	ledger, viewers, rates := NewLedger(), newTestViewers(RankCount), allocation.NominalRates.CumulativeKbps
+	ledger.SetLimits(NoLimit, int((RankCount-shedCount)*rates[2]+shedCount*rates[1]))
+	allocateViewers(&ledger, viewers)
+	missingLayerCounts := make([]int, RankCount)
+	for range RankCount {
+		ledger.rotateRanks()
+		// A revoked layer is free only at the allocation after its keyframe.
+		for range 3 {
+			allocateViewers(&ledger, viewers)
+		}
+		ledger.endRotation()
+		for index, layer := range allocateViewers(&ledger, viewers) {
+			missingLayerCounts[index] += 2 - int(layer)
+		}
+	}
+	for _, count := range missingLayerCounts {
+		require.InDelta(t, shedCount, count, 1)
+	}
+}
+
 func TestNewViewersGetOnlyTheLayersThatRemain(t *testing.T) {
 	ledger, viewers := NewLedger(), newTestViewers(4)
 	ledger.SetLimits(NoLimit, 3300)

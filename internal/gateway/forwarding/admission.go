@@ -292,6 +292,7 @@ func (c *Coordinator) sendAdmit(t *transport, f *forwarder) {
 		Adopted:             t.request.adopted,
 		IsPreemptible:       t.isPreemptible,
 		HasNoSource:         !t.member.isPublisher(),
+		IsTeacher:           t.member.IsTeacher,
 	}
 	if t.id != 0 && t.member.subscription != nil {
 		admit.Tiles = convertTiles(t.member.subscription)

@@ -41,7 +41,7 @@ func (c *Coordinator) HandleEvent(now time.Duration, incarnation uint64, event *
 		}
 	case *clusterpb.Event_LayoutState:
 		if t := c.findTransport(f, kind.LayoutState.Transport); t != nil {
-			t.isLayoutRefused = kind.LayoutState.IsRefused
+			t.layoutState = kind.LayoutState
 			if t.state == stateActive && !t.isSuperseded() {
 				c.relayViewerStatus(t, cmp.Or(t.viewerStatus, &clusterpb.ViewerStatus{}))
 			}
@@ -92,8 +92,9 @@ func (c *Coordinator) handleViewerStatus(t *transport, status *clusterpb.ViewerS
 func (c *Coordinator) relayViewerStatus(t *transport, status *clusterpb.ViewerStatus) {
 	t.viewerStatus, t.member.adoption.estimateKbps = status, status.EstimateKbps
 	t.member.adoption.roundTripTime = cmp.Or(time.Duration(status.RoundTripMs)*time.Millisecond, t.member.adoption.roundTripTime)
-	relayed := &signaling.ViewerStatus{TransportID: t.id, EstimateKbps: status.EstimateKbps, LayoutRefused: t.isLayoutRefused}
-	for _, sourceID := range status.SuspendedSourceIds {
+	withheldSourceIDs := t.layoutState.GetWithheldSourceIds()
+	relayed := &signaling.ViewerStatus{TransportID: t.id, EstimateKbps: status.EstimateKbps, LayoutRefused: t.layoutState.GetIsRefused(), Overloaded: len(withheldSourceIDs) > 0}
+	for _, sourceID := range slices.Concat(status.SuspendedSourceIds, withheldSourceIDs) {
 		relayed.Suspended = append(relayed.Suspended, signaling.SourceID(sourceID))
 	}
 	c.notifyMember(t.member, &signaling.ServerMessage{ViewerStatus: relayed})

@@ -77,9 +77,9 @@ type transport struct {
 	// replacementCount counts the offers since releaseTime was set, without those that the server could not serve.
 	replacementCount int
 	// The forwarder's last reports are repeated for a client that resumes.
-	viewerStatus    *clusterpb.ViewerStatus
-	layerDemands    []signaling.LayerDemand
-	isLayoutRefused bool
+	viewerStatus *clusterpb.ViewerStatus
+	layerDemands []signaling.LayerDemand
+	layoutState  *clusterpb.LayoutState
 }
 
 func (t *transport) getKey() *clusterpb.TransportKey {

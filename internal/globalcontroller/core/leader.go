@@ -110,6 +110,7 @@ func NewLeader(now time.Duration, cluster *config.Cluster, random *rand.Rand, st
 		cluster: cluster, random: random, epoch: state.LeaderEpoch, rebalancedAt: now,
 		fleet: placement.NewFleet(now, placement.Options{
 			Policy: settings.Policy, FailoverReserve: settings.FailoverReserve, Rebalancing: settings.Rebalancing, Random: random,
+			ToleratedFailureCount: settings.ToleratedForwarderFailures,
 		}),
 		nodes: map[uint64]*node{}, nodesByIdentity: map[nodeIdentity][]*node{}, meetings: map[string]*meeting{}, drains: map[DrainTarget]bool{},
 		suspects: map[*node]bool{}, meetingsByMeetingID: map[string][]*meeting{}, meetingsByCommittedOwner: map[uint64]map[*meeting]bool{},

@@ -62,6 +62,7 @@ faults: [{at_s: 7, type: kill, target: forwarder_with_most_viewers}]
 events: [{at_s: 12, type: enable_cameras, publisher_share: 1, spread_s: 1, duration_s: 7}]`)}, t.TempDir())
 	requireCorrectDelivery(t, result)
 	require.Less(t, result.Metrics["fault_freeze_ms"], 1000.0, "every member has media before the surge")
-	require.Positive(t, result.Metrics["main_freeze_share"], "the surge preempts some members")
+	require.Positive(t, result.Metrics["thumbnail_freeze_share"], "the surge takes some members' thumbnails")
+	require.Zero(t, result.Metrics["main_freeze_share"], "main tiles give way only after all thumbnails")
 	require.Zero(t, result.Metrics["unaffected_base_layer_freeze_count"])
 }
