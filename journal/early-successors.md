@@ -32,7 +32,7 @@ In 30 simulated crashes (`TestCrashedForwarderIsReplacedSoonAfterItsLeaseExpires
 
 ## Real processes
 
-The school hour at scale 4.6, shortened to 36 s, with all arrivals within 25 s and the kill at 30 s. The versions alternated on an idle 32-vCPU AMD EPYC VM, and no run had a safety violation. The second version also has the [control plane's savings](control-plane-cpu.md) and starts newcomers at the base layer.
+The school hour at scale 4.6, shortened to 36 s, with all arrivals within 25 s and the kill at 30 s. The versions alternated on an idle 32-vCPU AMD EPYC VM, and no run had a safety violation. The second version also has the [control plane's savings](control-plane-cpu.md) and the unmerged [start at the base layer](first-frame.md).
 
 | Seed | Version | vCPU-seconds withheld | `adopt`, median | Freeze p50, p99 | First frame p99 | Refused | Control cores |
 |---|---|---|---|---|---|---|---|

@@ -1,0 +1,45 @@
+# What delays the first picture
+
+## Problem
+
+In `school-hour.yaml`, the first picture took 1.25 to 1.5 s at p99, against a bound of 1.5 s and a target of 1 s.
+
+## The slowest joins
+
+Each join of a simulated run (scale 2, seed 381003, shortened to 46 s) was split at the acknowledgement and the end of the DTLS handshake. Real processes at scale 4.8 showed the same three groups above 1 s, and answers that were 55 ms slower at the median and 155 ms at p90.
+
+| Group | First picture | Cause |
+|---|---|---|
+| The 1% of sessions that the scenario makes discard their acknowledgement | 1.0 to 2.1 s | The Go client repeats its join at the first message after 0.5 s |
+| Narrow links of any round trip | 1.0 to 1.5 s | The first keyframe had the layers of the default estimate, 2,500 kbps. It arrived too late or incomplete, and the next one came 500 ms later |
+| Mobile links | 1.0 to 1.5 s | Seven round trips of 70 to 100 ms, one TCP retransmission, and 200 to 300 ms for a keyframe with all layers |
+
+## Options
+
+Simulation with packets, scale 2, with all arrivals within 21 s and no fault. Cells have seeds 1 and 2. "Others" omits the first group, and the sessions that waited for their publisher's own join.
+
+| Option | p50, ms | p99, ms | p99 of the others, ms | Kept |
+|---|---|---|---|---|
+| Before | 488, 492 | 1,201, 1,268 | 1,166, 1,173 | |
+| Request the keyframe with the subscription, two round trips earlier | 474, 476 | 1,190, 1,269 | 1,113, 1,066 | No |
+| Also request the speaker's at the commit | 464, 468 | 1,167, 1,234 | 1,113, 1,093 | No |
+| At most layer 1 until the link is measured | 458, 462 | 1,132, 1,262 | 1,024, 1,068 | No |
+| **Base layers until the link is measured** | 434, 438 | 1,113, 1,198 | 957, 997 | As a patch |
+| That, and the request with the subscription | 419, 426 | 1,111, 1,113 | 965, 1,017 | No |
+| **Base layers, and an urgent first upshift** | 440, 445 | 1,106, 1,210 | 981, 991 | As a patch |
+| That, and probes before the first media | 454, 456 | 1,140, 1,192 | 1,034, 983 | No |
+| That, and DTLS False Start instead of the probes | 435, 429 | 1,102, 1,156 | 963, 990 | No |
+
+The base layer alone changed neither the enhancement ratio nor the rendered rate by more than 0.3%. Its cost is a main tile of 180p for about 0.5 s, which would be 1 to 1.5 s without the urgent upshift.
+
+Screens, and cameras with a slow keyframe in the last 10 s, keep the old start. Their upshift can take seconds, and in one of 80 seeds of `TestNewcomerFitsItsLinkDespiteExpensiveKeyframes` it met a link that had fallen meanwhile. The table predates that exception. [Real processes](early-successors.md#real-processes) had 1.14 to 1.23 s at p99.
+
+In the test case `three-large-meetings`, the smooth share over 16 seeds fell from 0.993 to 0.979. The sessions examined had only the last 0.0 to 0.4 s before the collapse scored for enhancement layers.
+
+I had expected most from the round trips. But in a storm, other newcomers already cause a keyframe every 500 ms, so an earlier request rarely gives an earlier keyframe. False Start (RFC 7918) sends media directly behind the forwarder's Finished and gains 5 to 15 ms. It was never run against a browser; `first-frame-false-start.patch` has it.
+
+## What remains
+
+**The start at the base layer is not merged**; `first-frame-base-layer.patch` has it. With it, the test case `steep-decline-below-base-layers` breaks check 10 on its default seed: 21 downshifts take about 2,020 ms, 20 s into the run. That case fails on 3 of 12 seeds with the patch and on 2 of 12 (4 and 5) without it, so the late downshift needs a fix first.
+
+**The target is missed.** The first group is as large as the tail, so it decides the p99. A faster repetition in the Go client would meet the target, and was not made: TCP loses no acknowledgement, so no browser would gain. For mobile links, the next idea is a join within the WebSocket upgrade, which saves a round trip and two of the segments whose loss costs 300 ms.
