@@ -49,6 +49,9 @@ func (t *transport) observeSenderReport(now time.Duration, packet []byte) {
 	if len(packet) < senderReportBytes || packet[1] != byte(rtcp.TypeSenderReport) {
 		return
 	}
+	if t.media.config.ReportSenderClocks {
+		t.reportSenderClock(now, packet)
+	}
 	if packetCount := binary.BigEndian.Uint32(packet[packetCountOffset:]); signaling.HasLaterAddress(packetCount, t.receiver.reportedPacketCount) {
 		t.receiver.reportedPacketCount = packetCount
 		t.media.scheduleReconnection(now)

@@ -140,6 +140,11 @@ func (c *Client) RequestKeyframe(source signaling.SourceID) {
 	c.host.PostTask(func(now time.Duration) { c.host.engine.RequestKeyframe(now, source) })
 }
 
+// SendHeartbeat sends an empty message if the session is joined. Gateways require it only of the service's recorder.
+func (c *Client) SendHeartbeat() {
+	c.host.PostTask(func(time.Duration) { c.host.engine.media.gateway.sendMessage(&signaling.ClientMessage{}) })
+}
+
 // SetLayerRates is Engine.SetLayerRates.
 func (c *Client) SetLayerRates(kind signaling.SourceKind, cumulativeKbps [signaling.LayerCount]int32) error {
 	return callEngine(c, func(_ time.Duration, e *Engine) error { return e.SetLayerRates(kind, cumulativeKbps) })

@@ -48,6 +48,8 @@ type Config struct {
 	DisableMedia bool
 	// DisableAdoption keeps the SRTP keys on one forwarder. Each failover or move then needs a new handshake.
 	DisableAdoption bool
+	// ReportSenderClocks enables SenderClockEvent.
+	ReportSenderClocks bool
 
 	// MaxPayloadBytes limits a published RTP payload, with its descriptor. Zero selects DefaultMaxPayloadBytes.
 	MaxPayloadBytes int

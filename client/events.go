@@ -19,7 +19,7 @@ var (
 	ErrOutcomeUnknown = errors.New("client: the request may have been applied")
 )
 
-// Event is one of the types in this file whose names end in Event.
+// Event is one of the types whose names end in Event.
 type Event interface{ isEvent() }
 
 // AttemptStartedEvent reports one transmission of a request: a join, resume, offer, change, leave, moderation, chat or vote.

@@ -503,6 +503,7 @@ type LessonPolicy struct {
 	TeacherAbsence     string                 `protobuf:"bytes,7,opt,name=teacher_absence,json=teacherAbsence,proto3" json:"teacher_absence,omitempty"`
 	BannedIds          []string               `protobuf:"bytes,8,rep,name=banned_ids,json=bannedIds,proto3" json:"banned_ids,omitempty"`
 	OpenWithoutTeacher bool                   `protobuf:"varint,9,opt,name=open_without_teacher,json=openWithoutTeacher,proto3" json:"open_without_teacher,omitempty"`
+	Record             string                 `protobuf:"bytes,70,opt,name=record,proto3" json:"record,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -598,6 +599,13 @@ func (x *LessonPolicy) GetOpenWithoutTeacher() bool {
 		return x.OpenWithoutTeacher
 	}
 	return false
+}
+
+func (x *LessonPolicy) GetRecord() string {
+	if x != nil {
+		return x.Record
+	}
+	return ""
 }
 
 // Reserve is the wire form of budget.Reserve, which documents the fields.
@@ -1218,7 +1226,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12\"\n" +
 	"\rstart_unix_ms\x18\x03 \x01(\x03R\vstartUnixMs\x12\x1e\n" +
 	"\vend_unix_ms\x18\x04 \x01(\x03R\tendUnixMs\x129\n" +
-	"\x06policy\x18\x05 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\"\xcc\x02\n" +
+	"\x06policy\x18\x05 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\"\xe4\x02\n" +
 	"\fLessonPolicy\x12\x19\n" +
 	"\bmute_all\x18\x01 \x01(\bR\amuteAll\x12\x16\n" +
 	"\x06locked\x18\x02 \x01(\bR\x06locked\x12\x14\n" +
@@ -1229,7 +1237,8 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\x0fteacher_absence\x18\a \x01(\tR\x0eteacherAbsence\x12\x1d\n" +
 	"\n" +
 	"banned_ids\x18\b \x03(\tR\tbannedIds\x120\n" +
-	"\x14open_without_teacher\x18\t \x01(\bR\x12openWithoutTeacher\"\x95\x01\n" +
+	"\x14open_without_teacher\x18\t \x01(\bR\x12openWithoutTeacher\x12\x16\n" +
+	"\x06record\x18F \x01(\tR\x06record\"\x95\x01\n" +
 	"\aReserve\x12\x1d\n" +
 	"\n" +
 	"base_share\x18\x01 \x01(\x01R\tbaseShare\x12\x1f\n" +

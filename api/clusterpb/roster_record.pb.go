@@ -38,20 +38,23 @@ type RosterHeadRecord struct {
 	LessonId        int64                  `protobuf:"varint,13,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
 	ClosedLessonId  int64                  `protobuf:"varint,14,opt,name=closed_lesson_id,json=closedLessonId,proto3" json:"closed_lesson_id,omitempty"`
 	// The cluster generation that wrote the record. If it is not the current one, chat messages may be missing.
-	Generation        uint64              `protobuf:"varint,18,opt,name=generation,proto3" json:"generation,omitempty"`
-	Stops             *StopVersionsRecord `protobuf:"bytes,19,opt,name=stops,proto3" json:"stops,omitempty"`
-	TeacherAbsent     bool                `protobuf:"varint,30,opt,name=teacher_absent,json=teacherAbsent,proto3" json:"teacher_absent,omitempty"`
-	NeedsTeacher      bool                `protobuf:"varint,36,opt,name=needs_teacher,json=needsTeacher,proto3" json:"needs_teacher,omitempty"`
-	ActionDigests     []byte              `protobuf:"bytes,37,opt,name=action_digests,json=actionDigests,proto3" json:"action_digests,omitempty"`
-	EmptySinceUnixMs  int64               `protobuf:"varint,38,opt,name=empty_since_unix_ms,json=emptySinceUnixMs,proto3" json:"empty_since_unix_ms,omitempty"`
-	UnusedSinceUnixMs int64               `protobuf:"varint,46,opt,name=unused_since_unix_ms,json=unusedSinceUnixMs,proto3" json:"unused_since_unix_ms,omitempty"`
-	Continuation      uint32              `protobuf:"varint,50,opt,name=continuation,proto3" json:"continuation,omitempty"`
-	AdmitAllVersion   uint64              `protobuf:"varint,51,opt,name=admit_all_version,json=admitAllVersion,proto3" json:"admit_all_version,omitempty"`
-	RoomCount         uint32              `protobuf:"varint,60,opt,name=room_count,json=roomCount,proto3" json:"room_count,omitempty"`
-	RoomsSelfSelect   bool                `protobuf:"varint,61,opt,name=rooms_self_select,json=roomsSelfSelect,proto3" json:"rooms_self_select,omitempty"`
-	RoomsEndUnixMs    int64               `protobuf:"varint,62,opt,name=rooms_end_unix_ms,json=roomsEndUnixMs,proto3" json:"rooms_end_unix_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	Generation           uint64              `protobuf:"varint,18,opt,name=generation,proto3" json:"generation,omitempty"`
+	Stops                *StopVersionsRecord `protobuf:"bytes,19,opt,name=stops,proto3" json:"stops,omitempty"`
+	TeacherAbsent        bool                `protobuf:"varint,30,opt,name=teacher_absent,json=teacherAbsent,proto3" json:"teacher_absent,omitempty"`
+	NeedsTeacher         bool                `protobuf:"varint,36,opt,name=needs_teacher,json=needsTeacher,proto3" json:"needs_teacher,omitempty"`
+	ActionDigests        []byte              `protobuf:"bytes,37,opt,name=action_digests,json=actionDigests,proto3" json:"action_digests,omitempty"`
+	EmptySinceUnixMs     int64               `protobuf:"varint,38,opt,name=empty_since_unix_ms,json=emptySinceUnixMs,proto3" json:"empty_since_unix_ms,omitempty"`
+	UnusedSinceUnixMs    int64               `protobuf:"varint,46,opt,name=unused_since_unix_ms,json=unusedSinceUnixMs,proto3" json:"unused_since_unix_ms,omitempty"`
+	Continuation         uint32              `protobuf:"varint,50,opt,name=continuation,proto3" json:"continuation,omitempty"`
+	AdmitAllVersion      uint64              `protobuf:"varint,51,opt,name=admit_all_version,json=admitAllVersion,proto3" json:"admit_all_version,omitempty"`
+	RoomCount            uint32              `protobuf:"varint,60,opt,name=room_count,json=roomCount,proto3" json:"room_count,omitempty"`
+	RoomsSelfSelect      bool                `protobuf:"varint,61,opt,name=rooms_self_select,json=roomsSelfSelect,proto3" json:"rooms_self_select,omitempty"`
+	RoomsEndUnixMs       int64               `protobuf:"varint,62,opt,name=rooms_end_unix_ms,json=roomsEndUnixMs,proto3" json:"rooms_end_unix_ms,omitempty"`
+	RecordingStatus      string              `protobuf:"bytes,70,opt,name=recording_status,json=recordingStatus,proto3" json:"recording_status,omitempty"`
+	RecordingScope       string              `protobuf:"bytes,71,opt,name=recording_scope,json=recordingScope,proto3" json:"recording_scope,omitempty"`
+	RecordingStartUnixMs int64               `protobuf:"varint,72,opt,name=recording_start_unix_ms,json=recordingStartUnixMs,proto3" json:"recording_start_unix_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RosterHeadRecord) Reset() {
@@ -262,6 +265,27 @@ func (x *RosterHeadRecord) GetRoomsSelfSelect() bool {
 func (x *RosterHeadRecord) GetRoomsEndUnixMs() int64 {
 	if x != nil {
 		return x.RoomsEndUnixMs
+	}
+	return 0
+}
+
+func (x *RosterHeadRecord) GetRecordingStatus() string {
+	if x != nil {
+		return x.RecordingStatus
+	}
+	return ""
+}
+
+func (x *RosterHeadRecord) GetRecordingScope() string {
+	if x != nil {
+		return x.RecordingScope
+	}
+	return ""
+}
+
+func (x *RosterHeadRecord) GetRecordingStartUnixMs() int64 {
+	if x != nil {
+		return x.RecordingStartUnixMs
 	}
 	return 0
 }
@@ -1254,7 +1278,7 @@ var File_galemeet_cluster_v1_roster_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
-	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\x81\b\n" +
+	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\x8c\t\n" +
 	"\x10RosterHeadRecord\x12\x1f\n" +
 	"\vindex_limit\x18\x01 \x01(\rR\n" +
 	"indexLimit\x12&\n" +
@@ -1286,7 +1310,10 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
 	"room_count\x18< \x01(\rR\troomCount\x12*\n" +
 	"\x11rooms_self_select\x18= \x01(\bR\x0froomsSelfSelect\x12)\n" +
-	"\x11rooms_end_unix_ms\x18> \x01(\x03R\x0eroomsEndUnixMsJ\x04\b\x0f\x10\x12J\x04\b\x1f\x10 J\x04\b!\x10$J\x04\b'\x10.\"\x92\x01\n" +
+	"\x11rooms_end_unix_ms\x18> \x01(\x03R\x0eroomsEndUnixMs\x12)\n" +
+	"\x10recording_status\x18F \x01(\tR\x0frecordingStatus\x12'\n" +
+	"\x0frecording_scope\x18G \x01(\tR\x0erecordingScope\x125\n" +
+	"\x17recording_start_unix_ms\x18H \x01(\x03R\x14recordingStartUnixMsJ\x04\b\x0f\x10\x12J\x04\b\x1f\x10 J\x04\b!\x10$J\x04\b'\x10.\"\x92\x01\n" +
 	"\x12StopVersionsRecord\x12\x1e\n" +
 	"\n" +
 	"microphone\x18\x01 \x01(\x04R\n" +

@@ -160,6 +160,8 @@ type Joined struct {
 	GatewayURLs []string `json:"gateway_urls,omitempty"`
 	// GatewayZones has the zone of each of GatewayURLs.
 	GatewayZones []string `json:"gateway_zones,omitempty"`
+	// CanRecord says that the cluster has a storage for recordings.
+	CanRecord bool `json:"can_record,omitempty"`
 	// Forwarder is the incarnation that holds the reservation of a member without media.
 	Forwarder uint64 `json:"forwarder,omitempty"`
 }

@@ -22,6 +22,8 @@ type Settings struct {
 	ScreensDisabled bool `json:"screens_disabled,omitempty"`
 	// TeacherAbsence applies when the last teacher leaves the roster. Empty is AbsenceContinue.
 	TeacherAbsence AbsencePolicy `json:"teacher_absence,omitempty"`
+	// Recording is no part of a LessonPolicy, which has Record.
+	Recording Recording `json:"recording,omitzero"`
 }
 
 // LessonPolicy is the state with which a scheduled lesson starts.
@@ -30,6 +32,8 @@ type LessonPolicy struct {
 	BannedIDs []string `json:"banned_ids,omitempty"`
 	// OpenWithoutTeacher lets students and viewers join while no teacher is present.
 	OpenWithoutTeacher bool `json:"open_without_teacher,omitempty"`
+	// Record, unless it is empty, starts a recording with the lesson.
+	Record RecordingScope `json:"record,omitempty"`
 }
 
 // AbsencePolicy says what happens to a meeting that loses its last teacher.
@@ -134,6 +138,7 @@ type Moderate struct {
 	Room            int             `json:"room,omitempty"`
 	DurationSeconds int             `json:"duration_s,omitempty"`
 	Poll            *PollDefinition `json:"poll,omitempty"`
+	Scope           RecordingScope  `json:"scope,omitempty"`
 }
 
 // MaxSpotlightCount is the most members with Member.Spotlighted.

@@ -7,6 +7,8 @@ type Lesson struct {
 	StartUnixMs int64  `json:"start_unix_ms,omitempty"`
 	// EndUnixMs is zero if the schedule has no end.
 	EndUnixMs int64 `json:"end_unix_ms,omitempty"`
+	// Record is LessonPolicy.Record.
+	Record RecordingScope `json:"record,omitempty"`
 }
 
 // Timetable replaces what a client knows of its meeting's scheduled lessons. A client whose token names a lesson gets only Lesson.

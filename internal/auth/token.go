@@ -71,7 +71,7 @@ func (k *Keyring) IssueToken(claims Claims) (string, error) {
 // VerifyToken returns the claims of a meeting token. With ErrExpired it returns the
 // claims as well, because an expired token may still resume a session that it started.
 func (k *Keyring) VerifyToken(token string, now time.Time) (Claims, error) {
-	content, err := k.parsePayload(token, now, meetingAudience)
+	content, err := k.parsePayload(token, now, meetingAudience, recorderAudience)
 	if err != nil {
 		return Claims{}, err
 	}
@@ -92,6 +92,9 @@ func (k *Keyring) VerifyToken(token string, now time.Time) (Claims, error) {
 	}
 	if err := claims.Validate(); err != nil {
 		return Claims{}, err
+	}
+	if content.Audience[0] == recorderAudience {
+		claims.ParticipantID, claims.Role = signaling.RecorderID, signaling.RoleRecorder
 	}
 	if !now.Before(claims.ExpiresAt) {
 		return claims, ErrExpired

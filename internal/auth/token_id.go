@@ -51,7 +51,7 @@ func ParseTokenReference(text string, loadKeyring func() (*Keyring, error)) (Tok
 		return TokenReference{}, fmt.Errorf("cannot verify the token (if it is an exact copy, pass its ID %s): %w", GetTokenID(token), err)
 	}
 	reference := TokenReference{ID: GetTokenID(token), MeetingID: content.MeetingID}
-	if content.MeetingID != "" {
+	if content.Role != "" {
 		reference.ParticipantID = content.Subject
 	}
 	return reference, nil

@@ -27,6 +27,7 @@ type Cluster struct {
 	Gateway   Gateway   `yaml:"gateway,omitempty"`
 	History   History   `yaml:"history,omitempty"`
 	Placement Placement `yaml:"placement,omitempty"`
+	Recording Recording `yaml:"recording,omitempty"`
 
 	// Path is that from which Load read the cluster file.
 	Path string `yaml:"-"`

@@ -103,11 +103,16 @@ func (d *Database) Close() error { return d.pool.Close() }
 
 // ReadUnixMs returns the time on the database's host.
 func (d *Database) ReadUnixMs(ctx context.Context) (int64, error) {
+	return QueryValue[int64](ctx, d, "SELECT "+d.FormatUnixMs())
+}
+
+// FormatUnixMs returns the SQL expression for the result of ReadUnixMs.
+func (d *Database) FormatUnixMs() string {
 	seconds := "extract(epoch FROM now())"
 	if d.isEmbedded {
 		seconds = "unixepoch('subsec')"
 	}
-	return QueryValue[int64](ctx, d, "SELECT CAST("+seconds+" * 1000 AS bigint)")
+	return "CAST(" + seconds + " * 1000 AS bigint)"
 }
 
 // Transaction is a write transaction.

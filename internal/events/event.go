@@ -61,6 +61,7 @@ type Event struct {
 	Action        string           `json:"action,omitempty"`
 	ActorID       string           `json:"actor_id,omitempty"`
 	TokenID       string           `json:"token_id,omitempty"`
+	RecordingID   string           `json:"recording_id,omitempty"`
 	// Poll is a signaling.Poll, and Vote a signaling.Vote.
 	Poll json.RawMessage `json:"poll,omitempty"`
 	Vote json.RawMessage `json:"vote,omitempty"`

@@ -17,6 +17,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/provision"
+	"github.com/galewood-learning/galemeet/internal/recording/dispatch"
 	"github.com/galewood-learning/galemeet/internal/sharding"
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/diskprobe"
@@ -106,10 +107,14 @@ func (r *replica) run(ctx context.Context, address string, options Options) erro
 	if shardNumber != sharding.GlobalGroup {
 		group, start, serve = r.environment.SelectShardGroup(shardNumber), storeManager.StartMember, r.serveShardMember
 	}
-	server := r.environment.Network.NewServer(pki.RoleGlobalController, pki.RoleGateway, pki.RoleForwarder, pki.RoleOperator)
+	server := r.environment.Network.NewServer(pki.RoleGlobalController, pki.RoleGateway, pki.RoleForwarder, pki.RoleRecorder, pki.RoleOperator)
 	clusterpb.RegisterGlobalControllerServer(server, r)
 	clusterpb.RegisterWitnessDirectoryServer(server, witnessDirectory{replica: r})
 	clusterpb.RegisterShardReachabilityServer(server, shardReachability{replica: r})
+	clusterpb.RegisterRecorderPlacementServer(server, dispatch.NewServer(func(ctx context.Context, allowedRoles ...pki.Role) error {
+		_, err := r.getTerm(ctx, allowedRoles...)
+		return err
+	}))
 	disk := &diskMonitor{environment: group, prober: diskprobe.Prober{Directory: options.DataDirectory}}
 	clusterpb.RegisterStoreDiskServer(server, disk)
 	storeManager.Register(server)

@@ -1,6 +1,7 @@
 package lesson
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
@@ -18,6 +19,12 @@ func ValidatePolicy(policy signaling.LessonPolicy) error {
 			return err
 		}
 	}
+	if policy.Recording != (signaling.Recording{}) {
+		return errors.New("policy.recording is set; expected policy.record")
+	}
+	if err := policy.Record.Validate("policy.record"); err != nil {
+		return err
+	}
 	switch policy.TeacherAbsence {
 	case "", signaling.AbsenceContinue, signaling.AbsenceMute, signaling.AbsenceEnd:
 		return nil
@@ -30,7 +37,7 @@ func ConvertPolicy(policy signaling.LessonPolicy) *clusterpb.LessonPolicy {
 	return &clusterpb.LessonPolicy{
 		MuteAll: policy.MuteAll, Locked: policy.Locked, Lobby: policy.Lobby, ChatDisabled: policy.ChatDisabled,
 		CamerasDisabled: policy.CamerasDisabled, ScreensDisabled: policy.ScreensDisabled, TeacherAbsence: string(policy.TeacherAbsence),
-		BannedIds: policy.BannedIDs, OpenWithoutTeacher: policy.OpenWithoutTeacher,
+		BannedIds: policy.BannedIDs, OpenWithoutTeacher: policy.OpenWithoutTeacher, Record: string(policy.Record),
 	}
 }
 
@@ -42,6 +49,6 @@ func RestorePolicy(record *clusterpb.LessonPolicy) signaling.LessonPolicy {
 			CamerasDisabled: record.GetCamerasDisabled(), ScreensDisabled: record.GetScreensDisabled(),
 			TeacherAbsence: signaling.AbsencePolicy(record.GetTeacherAbsence()),
 		},
-		BannedIDs: record.GetBannedIds(), OpenWithoutTeacher: record.GetOpenWithoutTeacher(),
+		BannedIDs: record.GetBannedIds(), OpenWithoutTeacher: record.GetOpenWithoutTeacher(), Record: signaling.RecordingScope(record.GetRecord()),
 	}
 }

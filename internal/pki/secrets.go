@@ -23,6 +23,7 @@ const (
 	RoleZoneController   Role = "zone-controller"
 	RoleGateway          Role = "gateway"
 	RoleForwarder        Role = "forwarder"
+	RoleRecorder         Role = "recorder"
 	RoleOperator         Role = "operator"
 )
 

@@ -15,6 +15,8 @@ func (d *draft) checkJoin(origin Origin, join *Join) *signaling.Error {
 	switch {
 	case !join.ExpiresAt.IsZero() && d.unixMs >= join.ExpiresAt.UnixMilli():
 		return ErrTokenExpired
+	case join.Member.Role == signaling.RoleRecorder:
+		return d.checkRecorderJoin()
 	case participant.hasRenewalOf(origin.SessionID):
 		return ReasonReplaced.ToError()
 	case d.isLessonEnded(participant, join):

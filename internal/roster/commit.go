@@ -145,6 +145,7 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 	if d.head.Continuation != continueClosing {
 		d.applyAbsencePolicy()
 	}
+	d.updateRecording()
 	d.recordEmptiness()
 	pending.commit = Commit{ExpectedVersion: r.version, Events: d.events, MemberCount: d.memberCount}
 	d.addChatWrites(&pending.commit)

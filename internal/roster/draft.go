@@ -86,7 +86,7 @@ func (d *draft) listMembers() []*Participant {
 		}
 	}
 	for _, participant := range d.edited {
-		if participant.IsMember() {
+		if participant.isListed() {
 			members = append(members, participant)
 		}
 	}
@@ -131,6 +131,9 @@ func (d *draft) applyRequest(request *Request) (uint64, *signaling.Error) {
 		return 0, errOlderConnection
 	case request.IsRevoked:
 		d.endSession(d.editRecord(participant.ID), ReasonRemoved)
+		return 0, nil
+	case request.IsExpired:
+		d.endSession(d.editRecord(participant.ID), ReasonExpired)
 		return 0, nil
 	case request.Join != nil || (!request.Leave && request.Change == nil && request.Moderate == nil && request.Chat == nil && request.Vote == nil):
 		return session.JoinVersion, nil
@@ -194,6 +197,10 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 	}
 	if err != nil || join.IsLobbyOnly {
 		return err
+	}
+	if join.Member.Role == signaling.RoleRecorder {
+		d.addRecorder(request)
+		return nil
 	}
 	if d.head.Lesson.ID == 0 {
 		d.startLesson()
@@ -277,8 +284,10 @@ func (d *draft) endSession(participant *Participant, reason EndReason) {
 	if !participant.IsMember() {
 		return
 	}
-	d.logSessionEvent(EventLeft, participant, reason)
-	d.memberCount--
+	if participant.isListed() {
+		d.logSessionEvent(EventLeft, participant, reason)
+		d.memberCount--
+	}
 	if participant.isTeacher() {
 		d.teacherCount--
 		d.hasTeacherLeft = true

@@ -25,8 +25,8 @@ func (r *Roster) GetLesson() Lesson { return r.head.Lesson }
 
 // HasLessonState reports whether a member could tell this roster from that of a new meeting.
 func (r *Roster) HasLessonState() bool {
-	// A lesson with a policy either has its restrictions, or a teacher has lifted them.
-	if r.head.IsEnded || r.head.Lesson.ActionDigests != "" || r.head.Settings != (signaling.Settings{}) || len(r.chat.batches) > 0 ||
+	// A lesson with a policy either has its restrictions, or a teacher has lifted them. A recording keeps no lesson open.
+	if r.head.IsEnded || r.head.Lesson.ActionDigests != "" || r.head.Settings != (signaling.Settings{Recording: r.head.Settings.Recording}) || len(r.chat.batches) > 0 ||
 		len(r.polls.polls) > 0 || r.head.Rooms.Count > 0 {
 		return true
 	}

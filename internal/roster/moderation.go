@@ -58,6 +58,9 @@ var meetingActions = map[signaling.Action]func(*draft, *Request){
 	signaling.ActionDisableLobby:      func(d *draft, _ *Request) { d.head.Settings.Lobby = false },
 	signaling.ActionEnableChat:        func(d *draft, _ *Request) { d.head.Settings.ChatDisabled = false },
 	signaling.ActionDisableChat:       func(d *draft, _ *Request) { d.head.Settings.ChatDisabled = true },
+	signaling.ActionStartRecording:    (*draft).startRecording,
+	signaling.ActionPauseRecording:    (*draft).pauseRecording,
+	signaling.ActionStopRecording:     (*draft).stopRecording,
 	signaling.ActionSetTeacherAbsence: func(d *draft, r *Request) { d.head.Settings.TeacherAbsence = r.Moderate.Policy },
 	signaling.ActionOpenRooms:         (*draft).openRooms,
 	signaling.ActionCloseRooms:        (*draft).closeRooms,
@@ -76,8 +79,10 @@ func ValidateModeration(moderate *signaling.Moderate) error {
 		return fmt.Errorf("action %q requires participant_id", moderate.Action)
 	case !isParticipantAction && moderate.ParticipantID != "":
 		return fmt.Errorf("action %q takes no participant_id", moderate.Action)
+	case moderate.Scope != "" && moderate.Action != signaling.ActionStartRecording:
+		return fmt.Errorf("action %q takes no scope", moderate.Action)
 	}
-	if err := cmp.Or(validateRoomParameters(moderate), validatePollParameters(moderate)); err != nil || moderate.Action != signaling.ActionSetTeacherAbsence {
+	if err := cmp.Or(validateRoomParameters(moderate), validatePollParameters(moderate), moderate.Scope.Validate("scope")); err != nil || moderate.Action != signaling.ActionSetTeacherAbsence {
 		return err
 	}
 	switch moderate.Policy {
@@ -108,7 +113,7 @@ func (d *draft) checkModeration(request *Request) *signaling.Error {
 	if moderate.Action == signaling.ActionOpenPoll {
 		return d.checkOpenPoll()
 	}
-	return d.checkRoomAction(request, target)
+	return cmp.Or(d.checkRoomAction(request, target), d.checkRecordingAction(request))
 }
 
 func (d *draft) checkSpotlight(target *Participant) *signaling.Error {
@@ -130,6 +135,9 @@ func (d *draft) applyModeration(request *Request, actorID string) *signaling.Err
 	event := Event{Kind: EventModerated, UnixMs: d.unixMs, LessonID: d.getLessonID(), ParticipantID: moderate.ParticipantID, Detail: string(moderate.Action), ActorID: actorID}
 	if moderate.Action == signaling.ActionSetTeacherAbsence {
 		event.Detail += ":" + string(moderate.Policy)
+	}
+	if moderate.Scope != "" {
+		event.Detail += ":" + string(moderate.Scope)
 	}
 	d.events = append(d.events, event)
 	if applyAction := participantActions[moderate.Action]; applyAction != nil {

@@ -39,7 +39,7 @@ func DigestPolicy(policy *signaling.LessonPolicy) string {
 func digestAction(moderate signaling.Moderate) string {
 	hash := fnv.New64a()
 	// A hash's Write never fails.
-	_, _ = fmt.Fprint(hash, moderate.Action, "/", moderate.ParticipantID, moderate.Policy)
+	_, _ = fmt.Fprint(hash, moderate.Action, "/", moderate.ParticipantID, moderate.Policy, moderate.Scope)
 	return string(hash.Sum(nil))
 }
 
@@ -86,6 +86,7 @@ func listPolicyActions(policy *signaling.LessonPolicy) []signaling.Moderate {
 	addAction(policy.CamerasDisabled, signaling.Moderate{Action: signaling.ActionDisableCameras})
 	addAction(policy.ScreensDisabled, signaling.Moderate{Action: signaling.ActionDisableScreens})
 	addAction(policy.TeacherAbsence != "", signaling.Moderate{Action: signaling.ActionSetTeacherAbsence, Policy: policy.TeacherAbsence})
+	addAction(policy.Record != "", signaling.Moderate{Action: signaling.ActionStartRecording, Scope: policy.Record})
 	for _, participantID := range policy.BannedIDs {
 		actions = append(actions, signaling.Moderate{Action: signaling.ActionBan, ParticipantID: participantID})
 	}

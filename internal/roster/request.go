@@ -32,6 +32,10 @@ type Request struct {
 	LobbyVersion uint64
 	// IsRevoked ends the session of Origin with ReasonRemoved, and no later one of the participant.
 	IsRevoked bool
+	// IsExpired does the same with ReasonExpired.
+	IsExpired bool
+	// RecordingRefusal, unless it is nil, refuses a signaling.ActionStartRecording that needs a recorder.
+	RecordingRefusal *signaling.Error
 	// OperatorID, if set, names a caller of the HTTP API, who needs no session.
 	OperatorID string
 	// OperatorLessonID, unless it is zero, is the only lesson to which that caller's request applies.

@@ -135,11 +135,11 @@ func (r *Roster) listRecords() iter.Seq[*Participant] {
 	}
 }
 
-// ListMembers iterates over the committed members, by ascending record version.
+// ListMembers iterates over the committed members but the recorder, by ascending record version.
 func (r *Roster) ListMembers() iter.Seq[*Participant] {
 	return func(yield func(*Participant) bool) {
 		for participant := range r.listRecords() {
-			if participant.IsMember() && !yield(participant) {
+			if participant.isListed() && !yield(participant) {
 				return
 			}
 		}
@@ -235,7 +235,7 @@ func (r *Roster) deleteRecord(participantID string) *Participant {
 }
 
 func (r *Roster) countRecord(participant *Participant, increment int) {
-	if participant.IsMember() {
+	if participant.isListed() {
 		r.memberCount += increment
 	}
 	if participant.isTeacher() {

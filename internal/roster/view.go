@@ -35,6 +35,9 @@ func (r *Roster) GetDelta(fromVersion uint64, hasCompactHands bool) *signaling.R
 		if participant.Version <= fromVersion {
 			break
 		}
+		if participant.ID == signaling.RecorderID {
+			continue
+		}
 		if version, isHandOnly := r.handOnlyVersions[participant.ID]; isHandOnly && hasCompactHands && version <= fromVersion {
 			delta.Hands = append(delta.Hands, [2]uint32{participant.Index, participant.HandOrder})
 		} else if participant.IsMember() {

@@ -95,6 +95,13 @@ func rejectEntry(listName string, index, entryCount int, cause error) error {
 	return RejectInput(cause)
 }
 
+func (c *Client) checkRecordPolicy(policy signaling.LessonPolicy) error {
+	if policy.Record != "" && !c.environment.Config.Recording.IsEnabled() {
+		return errors.New("policy.record is set, but the cluster file sets neither recording.directory nor recording.s3")
+	}
+	return nil
+}
+
 // SetSchedules stores schedules, and returns them with their lesson IDs. It ignores the given IDs: each schedule replaces
 // the one of the same meeting and start, and keeps that one's ID. If one is invalid, none is stored.
 func (c *Client) SetSchedules(ctx context.Context, caller *auth.Caller, schedules ...Schedule) ([]Schedule, error) {
@@ -103,7 +110,7 @@ func (c *Client) SetSchedules(ctx context.Context, caller *auth.Caller, schedule
 	}
 	request, changes, indexes := &clusterpb.SetScheduleRequest{}, []Change{}, map[string]int{}
 	for index, schedule := range schedules {
-		err := schedule.validate(true)
+		err := cmp.Or(schedule.validate(true), c.checkRecordPolicy(schedule.Policy))
 		if firstIndex, isRepeated := indexes[schedule.getPageToken()]; isRepeated {
 			err = fmt.Errorf("it repeats the meeting_id and start_time of schedules[%d]", firstIndex)
 		}
@@ -119,7 +126,7 @@ func (c *Client) SetSchedules(ctx context.Context, caller *auth.Caller, schedule
 // UpdateSchedule copies fields, which are JSON paths such as "policy.lobby", from schedule to the stored lesson with
 // its ID, and returns the result. Without an ID, it selects the lesson by its start, or adds schedule if none has that.
 func (c *Client) UpdateSchedule(ctx context.Context, caller *auth.Caller, schedule Schedule, fields []string) (Schedule, error) {
-	if err := schedule.validate(schedule.LessonID == 0 || slices.Contains(fields, "start_time")); err != nil {
+	if err := cmp.Or(schedule.validate(schedule.LessonID == 0 || slices.Contains(fields, "start_time")), c.checkRecordPolicy(schedule.Policy)); err != nil {
 		return Schedule{}, RejectInput(err)
 	}
 	request := &clusterpb.SetScheduleRequest{Schedule: convertSchedule(caller, schedule), UpdateMask: &fieldmaskpb.FieldMask{}}

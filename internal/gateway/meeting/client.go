@@ -156,6 +156,9 @@ func (c *Client) send(message *signaling.ServerMessage) {
 }
 
 func (m *Meeting) handleMessage(client *Client, message *Message) {
+	if client.claims.Role == signaling.RoleRecorder {
+		m.recorder.lastMessageTime = m.now
+	}
 	switch {
 	case !m.limiter.allowMessage(m.services.System.ReadWallClock(), client.origin.ParticipantID, message):
 		m.refuseExcess(client, message)

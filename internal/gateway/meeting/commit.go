@@ -22,7 +22,7 @@ type (
 )
 
 func (m *Meeting) submitRequest(client *Client, message *Message) {
-	err := m.roster.Submit(m.now, &roster.Request{
+	m.submitToRoster(&roster.Request{
 		Origin:       client.origin,
 		ID:           message.RequestID,
 		Leave:        message.Leave != nil,
@@ -31,10 +31,7 @@ func (m *Meeting) submitRequest(client *Client, message *Message) {
 		Vote:         message.Vote,
 		LobbyVersion: cmp.Or(message.LobbyVersion, m.roster.GetVersion()),
 		Tag:          clientRequest{client},
-	})
-	if err != nil {
-		m.sendError(client, message.RequestID, err)
-	}
+	}, func(err *signaling.Error) { m.sendError(client, message.RequestID, err) })
 }
 
 func (m *Meeting) beginCommit() {

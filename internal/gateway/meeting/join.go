@@ -221,6 +221,7 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 			LessonID:      m.roster.GetLesson().ID,
 			Gateway:       client.source.GatewayName,
 			OwnerGateway:  m.services.GatewayName,
+			CanRecord:     m.services.Recorders != nil,
 		},
 	}
 	reply.Joined.GatewayURLs, reply.Joined.GatewayZones = m.services.Cluster.GetGatewayURLs()

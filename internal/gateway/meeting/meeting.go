@@ -72,6 +72,7 @@ type Meeting struct {
 	timetable     timetableState
 	ending        endingState
 	limiter       identityLimiter
+	recorder      recorderState
 	// isEnforcing is what the teachers were last told.
 	isEnforcing bool
 }
@@ -138,6 +139,7 @@ func (m *Meeting) flush() {
 	m.broadcast.flush()
 	m.flushLobby()
 	m.announceEnforcement()
+	m.placeRecorder()
 	m.requestEnd()
 }
 
@@ -166,6 +168,11 @@ func (m *Meeting) restoreState(state roster.State) {
 		members = append(members, describeMember(participant))
 	}
 	m.services.Observer.AddMembers(len(members))
+	if recorder := m.roster.FindRecorder(); recorder != nil {
+		m.sessions.add(&session{key: getSessionKey(recorder), index: recorder.Index, isCommitted: true})
+		members = append(members, describeMember(recorder))
+		m.recorder.lastMessageTime = m.now
+	}
 	m.media = forwarding.New(m.now, m.assignment, members)
 	m.forwarders = &forwarderDriver{executor: m.executor, ctx: m.ctx, services: m.services, media: m.media, listener: m}
 	m.forwarders.updateChannels(m.assignment)
@@ -198,6 +205,7 @@ func (m *Meeting) tick() {
 	m.announceTimetable()
 	m.redirectLobby()
 	m.reviewLobby()
+	m.expireRecorder()
 	m.checkEmptiness()
 }
 

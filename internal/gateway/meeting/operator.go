@@ -90,9 +90,7 @@ func (m *Meeting) RunCall(call *Call) *Reply {
 			LobbyVersion:     m.roster.GetVersion(),
 			Tag:              operatorRequest{call, replies},
 		}
-		if err := m.roster.Submit(m.now, request); err != nil {
-			replies <- &Reply{Error: AddRetryInterval(err)}
-		}
+		m.submitToRoster(request, func(err *signaling.Error) { replies <- &Reply{Error: AddRetryInterval(err)} })
 	})
 	select {
 	case reply := <-replies:

@@ -41,7 +41,7 @@ func (m *Meeting) recordQualityEvent(kind quality.Kind, server string, incarnati
 	}
 	now := m.services.System.ReadWallClock()
 	for _, s := range m.sessions.byIndex {
-		if s.isCommitted && (incarnation == 0 || m.media.DescribeDownlink(s.index).Forwarder == incarnation) {
+		if s.isCommitted && s.key.participantID != signaling.RecorderID && (incarnation == 0 || m.media.DescribeDownlink(s.index).Forwarder == incarnation) {
 			m.services.Quality.RecordEvent(now, m.getQualityKey(s), kind, server)
 		}
 	}

@@ -44,6 +44,8 @@ type Services struct {
 	IsZoneCutOff func() bool
 	// Quality, unless nil, takes the sessions' quality reports and server changes.
 	Quality *quality.Recorder
+	// Recorders is nil in a cluster that does not record.
+	Recorders Recorders
 }
 
 // RosterStore is implemented by rosterstore.Store.

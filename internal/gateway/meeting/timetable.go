@@ -78,7 +78,7 @@ func describeLesson(scheduled *lesson.Lesson) signaling.Lesson {
 	if scheduled == nil {
 		return signaling.Lesson{}
 	}
-	return signaling.Lesson{ID: scheduled.ID, Title: scheduled.Title, StartUnixMs: scheduled.StartUnixMs, EndUnixMs: scheduled.EndUnixMs}
+	return signaling.Lesson{ID: scheduled.ID, Title: scheduled.Title, StartUnixMs: scheduled.StartUnixMs, EndUnixMs: scheduled.EndUnixMs, Record: scheduled.Policy.Record}
 }
 
 func (m *Meeting) buildTimetable() signaling.Timetable {

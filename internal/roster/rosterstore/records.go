@@ -40,6 +40,10 @@ func convertHead(head *roster.Head, generation uint64) *clusterpb.RosterHeadReco
 		RoomCount:         uint32(head.Rooms.Count),
 		RoomsSelfSelect:   head.Rooms.SelfSelect,
 		RoomsEndUnixMs:    head.Rooms.EndUnixMs,
+
+		RecordingStatus:      string(head.Settings.Recording.Status),
+		RecordingScope:       string(head.Settings.Recording.Scope),
+		RecordingStartUnixMs: head.Settings.Recording.StartUnixMs,
 	}
 }
 
@@ -75,6 +79,9 @@ func decodeHead(value []byte, version uint64) (roster.Head, uint64, error) {
 			CamerasDisabled: record.CamerasDisabled,
 			ScreensDisabled: record.ScreensDisabled,
 			TeacherAbsence:  signaling.AbsencePolicy(record.TeacherAbsence),
+			Recording: signaling.Recording{
+				Status: signaling.RecordingStatus(record.RecordingStatus), Scope: signaling.RecordingScope(record.RecordingScope), StartUnixMs: record.RecordingStartUnixMs,
+			},
 		},
 	}, record.Generation, err
 }

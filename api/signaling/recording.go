@@ -1,0 +1,62 @@
+package signaling
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// RoleRecorder belongs to the service's own recorder. No roster, member count or attendance has it.
+	RoleRecorder Role = "recorder"
+	// RecorderID is the participant ID of RoleRecorder. No meeting token or moderation can name it.
+	RecorderID = "_recorder"
+	// RecorderTimeout is the silence after which a gateway replaces a recorder. It exceeds HeartbeatTimeout, so that a recorder can resume.
+	RecorderTimeout = 3 * time.Second
+
+	// CodeRecordingUnavailable refuses ActionStartRecording while no recorder has capacity.
+	CodeRecordingUnavailable ErrorCode = "recording_unavailable"
+)
+
+// Actions on the lesson's recording.
+const (
+	// ActionStartRecording also resumes a paused recording. An empty Moderate.Scope keeps the scope, which is at first ScopeTeachers.
+	ActionStartRecording Action = "start_recording"
+	ActionPauseRecording Action = "pause_recording"
+	ActionStopRecording  Action = "stop_recording"
+)
+
+// RecordingScope says whose microphones, cameras and screens are recorded.
+type RecordingScope string
+
+// The recording scopes.
+const (
+	ScopeTeachers RecordingScope = "teachers"
+	ScopeEveryone RecordingScope = "everyone"
+)
+
+// Validate accepts the empty scope too. fieldName names it in the error.
+func (s RecordingScope) Validate(fieldName string) error {
+	if s != "" && s != ScopeTeachers && s != ScopeEveryone {
+		return fmt.Errorf("%s is %.40q; expected teachers or everyone", fieldName, s)
+	}
+	return nil
+}
+
+// RecordingStatus is the stage of a lesson's recording.
+type RecordingStatus string
+
+// The recording statuses. Only RecordingRunning stores media.
+const (
+	// RecordingWaiting lasts from a start, or from a recorder's failure, until a recorder has joined.
+	RecordingWaiting RecordingStatus = "waiting"
+	RecordingRunning RecordingStatus = "running"
+	RecordingPaused  RecordingStatus = "paused"
+)
+
+// Recording is zero before the start and after the stop.
+type Recording struct {
+	Status RecordingStatus `json:"status"`
+	Scope  RecordingScope  `json:"scope"`
+	// StartUnixMs identifies the recording within its lesson. It is zero while the lesson has no member.
+	StartUnixMs int64 `json:"start_unix_ms,omitempty"`
+}

@@ -1,0 +1,83 @@
+package meeting
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/lesson"
+	"github.com/galewood-learning/galemeet/internal/roster"
+)
+
+// placementInterval is how long a placed recorder may take to join before another is requested.
+const placementInterval = 2 * time.Second
+
+// ErrRecordingNotConfigured refuses every use of recordings in a cluster without their storage.
+var ErrRecordingNotConfigured = &signaling.Error{Code: signaling.CodeInvalidRequest, Message: "the cluster file sets neither recording.directory nor recording.s3"}
+
+// Recorders is the cluster's fleet of recorders. Its methods block.
+type Recorders interface {
+	// CheckCapacity returns the refusal for a new recording, or nil.
+	CheckCapacity(ctx context.Context) *signaling.Error
+	// PlaceRecorder makes a recorder join a lesson, and returns its name, or an empty string after a failure.
+	PlaceRecorder(ctx context.Context, meetingID string, lessonID int64, avoidedName string) string
+}
+
+type recorderState struct {
+	// name is that of the last placed recorder, which may be unable to reach this lesson.
+	name              string
+	nextPlacementTime time.Duration
+	lastMessageTime   time.Duration
+}
+
+// submitToRoster is roster.Submit for a request that may start a recording, which must find capacity first.
+func (m *Meeting) submitToRoster(request *roster.Request, handleError func(*signaling.Error)) {
+	submitWithRefusal := func(refusal *signaling.Error) {
+		request.RecordingRefusal = refusal
+		if err := m.roster.Submit(m.now, request); err != nil {
+			handleError(err)
+		}
+	}
+	switch {
+	case request.Moderate == nil || request.Moderate.Action != signaling.ActionStartRecording:
+		submitWithRefusal(nil)
+	case m.services.Recorders == nil:
+		submitWithRefusal(ErrRecordingNotConfigured)
+	default:
+		m.services.System.StartTask(func() {
+			refusal := m.services.Recorders.CheckCapacity(m.ctx)
+			m.queueTask(func() { submitWithRefusal(refusal) })
+		})
+	}
+}
+
+// placeRecorder requests a recorder while the roster waits for one.
+func (m *Meeting) placeRecorder() {
+	if !m.roster.NeedsRecorder() {
+		m.recorder.nextPlacementTime = 0
+		return
+	}
+	if m.services.Recorders == nil || m.now < m.recorder.nextPlacementTime {
+		return
+	}
+	m.recorder.nextPlacementTime = m.now + placementInterval
+	meetingID, _ := lesson.ParseKey(m.id)
+	lessonID, avoidedName := m.roster.GetLesson().ID, m.recorder.name
+	m.services.System.StartTask(func() {
+		name := m.services.Recorders.PlaceRecorder(m.ctx, meetingID, lessonID, avoidedName)
+		m.queueTask(func() { m.recorder.name = name })
+	})
+}
+
+// expireRecorder ends the session of a silent recorder, long before the member timeout would.
+func (m *Meeting) expireRecorder() {
+	recorder := m.roster.FindRecorder()
+	if recorder == nil {
+		m.recorder.lastMessageTime = m.now
+	} else if m.now-max(m.recorder.lastMessageTime, m.services.Cluster.GetAvailableSince(m.now)) > signaling.RecorderTimeout {
+		origin := roster.Origin{ParticipantID: recorder.ID, SessionID: recorder.Session.ID, ConnectionSequence: math.MaxUint32}
+		// The next tick repeats a failed request.
+		_ = m.roster.Submit(m.now, &roster.Request{Origin: origin, IsExpired: true})
+	}
+}

@@ -1,0 +1,113 @@
+package dispatch
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/node"
+)
+
+const (
+	// callTimeout ends before a client repeats its request.
+	callTimeout = 1500 * time.Millisecond
+	// tokenLifetime covers the difference between two gateways' clocks. A session outlives its token.
+	tokenLifetime = 5 * time.Minute
+	// scopeCacheDuration makes a join storm cost the leader one call per gateway and second.
+	scopeCacheDuration = time.Second
+)
+
+// Client implements meeting.Recorders. It is safe for concurrent use.
+type Client struct {
+	leader         clusterpb.RecorderPlacementClient
+	keyring        *auth.Keyring
+	getGatewayURLs func() []string
+	logger         *slog.Logger
+	failureCount   prometheus.Counter
+
+	mutex             sync.Mutex
+	scopesByMeetingID map[string]signaling.RecordingScope
+	scopeReadTime     time.Time
+}
+
+// NewClient returns the client of a gateway. A recorder tries the result of getGatewayURLs in order.
+func NewClient(environment *node.Environment, keyring *auth.Keyring, getGatewayURLs func() []string) *Client {
+	return &Client{
+		leader: clusterpb.NewRecorderPlacementClient(environment.GlobalLeader), keyring: keyring, getGatewayURLs: getGatewayURLs, logger: environment.Logger,
+		failureCount: promauto.With(environment.Metrics).NewCounter(prometheus.CounterOpts{
+			Name: "galemeet_gateway_recorder_placement_failures_total", Help: "Times that a lesson needed a recorder and got none.",
+		}),
+	}
+}
+
+func (c *Client) listRecorders(ctx context.Context) ([]*clusterpb.RecorderLoad, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	response, err := c.leader.ListRecorders(ctx, &clusterpb.ListRecordersRequest{})
+	return response.GetRecorders(), err
+}
+
+// CheckCapacity implements meeting.Recorders. Without an answer of the leader it refuses nothing, and the recording waits.
+func (c *Client) CheckCapacity(ctx context.Context) *signaling.Error {
+	recorders, err := c.listRecorders(ctx)
+	hasCapacity := err != nil
+	for _, load := range recorders {
+		hasCapacity = hasCapacity || len(load.Jobs) < int(load.Capacity)
+	}
+	if hasCapacity {
+		return nil
+	}
+	c.failureCount.Inc()
+	return &signaling.Error{Code: signaling.CodeRecordingUnavailable, Message: fmt.Sprintf("no recorder has capacity (%d running); try again later", len(recorders))}
+}
+
+// PlaceRecorder implements meeting.Recorders.
+func (c *Client) PlaceRecorder(ctx context.Context, meetingID string, lessonID int64, avoidedName string) string {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var response *clusterpb.PlaceJobResponse
+	token, err := c.keyring.IssueRecorderToken(meetingID, lessonID, time.Now().Add(tokenLifetime))
+	if err == nil {
+		job := &clusterpb.RecordingJob{MeetingId: meetingID, Token: token, GatewayUrls: c.getGatewayURLs()}
+		response, err = c.leader.PlaceJob(ctx, &clusterpb.PlaceJobRequest{Job: job, AvoidedName: avoidedName})
+	}
+	if err != nil {
+		c.failureCount.Inc()
+		c.logger.Debug("cannot place a recorder", "error", err)
+	}
+	return response.GetRecorderName()
+}
+
+// FindRunningScope returns the widest scope with which a lesson of the meeting is being recorded, or the empty one.
+// Without an answer of the leader, the previous one stays in use.
+func (c *Client) FindRunningScope(meetingID string) signaling.RecordingScope {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Since(c.scopeReadTime) >= scopeCacheDuration {
+		if recorders, err := c.listRecorders(context.Background()); err == nil {
+			c.scopesByMeetingID = collectScopes(recorders)
+		}
+		c.scopeReadTime = time.Now()
+	}
+	return c.scopesByMeetingID[meetingID]
+}
+
+func collectScopes(recorders []*clusterpb.RecorderLoad) map[string]signaling.RecordingScope {
+	scopes := map[string]signaling.RecordingScope{}
+	for _, load := range recorders {
+		for _, job := range load.Jobs {
+			if job.Scope != "" && scopes[job.MeetingId] != signaling.ScopeEveryone {
+				scopes[job.MeetingId] = signaling.RecordingScope(job.Scope)
+			}
+		}
+	}
+	return scopes
+}

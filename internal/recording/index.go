@@ -1,0 +1,173 @@
+package recording
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"slices"
+
+	"github.com/galewood-learning/galemeet/internal/recording/storage"
+)
+
+// GapCause says why a recording lacks a part of its lesson.
+type GapCause string
+
+// The causes. Only GapFreeze takes time in the playback.
+const (
+	GapPause GapCause = "pause"
+	// GapRecorder is the failure or replacement of a recorder, or a lost segment.
+	GapRecorder GapCause = "recorder"
+	// GapFreeze is a failure of a forwarder or of the publisher's link.
+	GapFreeze GapCause = "freeze"
+)
+
+// Gap marks a part of the lesson that a recording lacks.
+type Gap struct {
+	Cause  GapCause `json:"cause"`
+	TimeMs int64    `json:"time_ms"`
+	// DurationMs is zero if it is unknown.
+	DurationMs int64 `json:"duration_ms"`
+}
+
+// Index describes a finished recording.
+type Index struct {
+	DurationMs int64 `json:"duration_ms"`
+	// Tracks has TrackFirstAudio and every track that has had a source, by name. It is empty if none has.
+	Tracks []*IndexedTrack `json:"tracks"`
+	Gaps   []Gap           `json:"gaps"`
+}
+
+// IndexedTrack describes the WebM file of one track.
+type IndexedTrack struct {
+	Track
+	// OffsetMs is the recording's time at the start of the file. Browsers disagree about a file that does not start at zero.
+	OffsetMs int64    `json:"offset_ms"`
+	Extents  []Extent `json:"extents,omitempty"`
+
+	needsKeyframe bool
+}
+
+// Extent is a range of a segment that holds consecutive clusters. Their times are those of the recording.
+type Extent struct {
+	SegmentName string    `json:"segment"`
+	Offset      int64     `json:"offset"`
+	Clusters    []Cluster `json:"clusters"`
+}
+
+func countBytes(clusters []Cluster) (byteCount int64) {
+	for _, cluster := range clusters {
+		byteCount += cluster.ByteCount
+	}
+	return byteCount
+}
+
+// ReadIndex returns an index that WriteIndex has stored.
+func ReadIndex(ctx context.Context, objects storage.Storage, recordingID, indexName string) (index *Index, _ error) {
+	content, err := objects.ReadObject(ctx, recordingID, indexName)
+	if err == nil {
+		err = json.Unmarshal(content, &index)
+	}
+	return index, err
+}
+
+// FindTrack returns the track with name, or nil.
+func (x *Index) FindTrack(name TrackName) *IndexedTrack {
+	if index := slices.IndexFunc(x.Tracks, func(track *IndexedTrack) bool { return track.Name == name }); index >= 0 {
+		return x.Tracks[index]
+	}
+	return nil
+}
+
+func (h *SegmentHeader) hasSource() bool {
+	return slices.ContainsFunc(h.Tracks, func(part TrackPart) bool { return len(part.Spans) > 0 })
+}
+
+// buildIndex joins segments, which are in the order of their names. It omits the empty ones at both ends.
+func buildIndex(segments []*SegmentHeader) *Index {
+	index := &Index{Gaps: []Gap{}}
+	firstIndex := slices.IndexFunc(segments, (*SegmentHeader).hasSource)
+	if firstIndex < 0 {
+		return index
+	}
+	isComplete := segments[len(segments)-1].IsFinal
+	for !segments[len(segments)-1].hasSource() {
+		segments = segments[:len(segments)-1]
+	}
+	var previous *SegmentHeader
+	for _, segment := range segments[firstIndex:] {
+		if previous != nil && (previous.Session != segment.Session || previous.EndMs != segment.StartMs) {
+			index.addDiscontinuity(previous, segment)
+		}
+		index.addSegment(segment)
+		previous = segment
+	}
+	if !isComplete {
+		index.Gaps = append(index.Gaps, Gap{Cause: GapRecorder, TimeMs: index.DurationMs})
+	}
+	index.Tracks = slices.DeleteFunc(index.Tracks, func(track *IndexedTrack) bool {
+		return len(track.Extents) == 0 || len(track.Spans) == 0 && track.Name != TrackFirstAudio
+	})
+	slices.SortFunc(index.Tracks, func(a, b *IndexedTrack) int { return cmp.Compare(a.Name, b.Name) })
+	return index
+}
+
+func (x *Index) addDiscontinuity(previous, next *SegmentHeader) {
+	gap := Gap{GapRecorder, x.DurationMs, max(next.SessionStartUnixMs+next.StartMs-previous.SessionStartUnixMs-previous.EndMs, 0)}
+	if previous.IsFinal {
+		gap.Cause = GapPause
+	}
+	x.Gaps = append(x.Gaps, gap)
+	for _, track := range x.Tracks {
+		track.needsKeyframe = true
+	}
+}
+
+func (x *Index) addSegment(segment *SegmentHeader) {
+	shiftMs, offset := x.DurationMs-segment.StartMs, int64(0)
+	for _, part := range segment.Tracks {
+		track := x.FindTrack(part.Name)
+		if track == nil {
+			track = &IndexedTrack{Track: Track{Name: part.Name}, needsKeyframe: true}
+			x.Tracks = append(x.Tracks, track)
+		}
+		track.addPart(&part, Extent{SegmentName: segment.GetName(), Offset: offset}, shiftMs)
+		offset += countBytes(part.Clusters)
+	}
+	for _, freeze := range segment.Freezes {
+		x.addFreeze(max(freeze.StartMs+shiftMs, 0), freeze.EndMs+shiftMs)
+	}
+	x.DurationMs = segment.EndMs + shiftMs
+}
+
+// addFreeze merges the freezes that one failure has caused in several tracks.
+func (x *Index) addFreeze(startMs, endMs int64) {
+	if lastIndex := len(x.Gaps) - 1; lastIndex >= 0 {
+		if last := x.Gaps[lastIndex]; last.Cause == GapFreeze && startMs <= last.TimeMs+last.DurationMs {
+			startMs, endMs, x.Gaps = min(startMs, last.TimeMs), max(endMs, last.TimeMs+last.DurationMs), x.Gaps[:lastIndex]
+		}
+	}
+	x.Gaps = append(x.Gaps, Gap{GapFreeze, startMs, endMs - startMs})
+}
+
+func (t *IndexedTrack) addPart(part *TrackPart, extent Extent, shiftMs int64) {
+	t.IncludeSize(part.Width, part.Height)
+	for _, span := range part.Spans {
+		if lastIndex := len(t.Spans) - 1; lastIndex >= 0 && t.Spans[lastIndex].EndMs >= span.StartMs+shiftMs {
+			t.Spans[lastIndex].EndMs = span.EndMs + shiftMs
+		} else {
+			t.Spans = append(t.Spans, Span{span.StartMs + shiftMs, span.EndMs + shiftMs})
+		}
+	}
+	for _, cluster := range part.Clusters {
+		if t.needsKeyframe = t.needsKeyframe && !cluster.IsKeyframe; t.needsKeyframe {
+			extent.Offset += cluster.ByteCount
+		} else {
+			cluster.TimeMs += shiftMs
+			extent.Clusters = append(extent.Clusters, cluster)
+		}
+	}
+	if len(extent.Clusters) > 0 {
+		t.Extents = append(t.Extents, extent)
+		t.OffsetMs = t.Extents[0].Clusters[0].TimeMs
+	}
+}

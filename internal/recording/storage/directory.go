@@ -1,0 +1,95 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+)
+
+const temporaryPrefix = "."
+
+// Directory is a Storage with one subdirectory per recording.
+type Directory string
+
+// CreateObject implements Storage.
+func (d Directory) CreateObject(_ context.Context, recordingID, name string, content []byte) error {
+	directory := filepath.Join(string(d), recordingID)
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(directory, temporaryPrefix)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	// Unlike a rename, a link never replaces a file.
+	if err := os.Link(file.Name(), filepath.Join(directory, name)); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncDirectory(directory)
+}
+
+func syncDirectory(path string) error {
+	if runtime.GOOS == "windows" {
+		return nil
+	}
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// ReadObject implements Storage.
+func (d Directory) ReadObject(_ context.Context, recordingID, name string) ([]byte, error) {
+	return os.ReadFile(filepath.Join(string(d), recordingID, name))
+}
+
+// ReadRange implements Storage.
+func (d Directory) ReadRange(_ context.Context, recordingID, name string, offset, byteCount int64) ([]byte, error) {
+	file, err := os.Open(filepath.Join(string(d), recordingID, name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content := make([]byte, byteCount)
+	_, err = file.ReadAt(content, offset)
+	return content, err
+}
+
+// ListObjects implements Storage.
+func (d Directory) ListObjects(_ context.Context, recordingID string) (objects []Object, _ error) {
+	entries, err := os.ReadDir(filepath.Join(string(d), recordingID))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), temporaryPrefix) {
+			continue
+		}
+		info, err := entry.Info()
+		if err != nil {
+			return nil, err
+		}
+		objects = append(objects, Object{entry.Name(), info.Size()})
+	}
+	return objects, nil
+}
+
+// DeleteObjects implements Storage.
+func (d Directory) DeleteObjects(_ context.Context, recordingID string) error {
+	return os.RemoveAll(filepath.Join(string(d), recordingID))
+}
+
+// DeleteObject deletes one object.
+func (d Directory) DeleteObject(recordingID, name string) error {
+	return os.Remove(filepath.Join(string(d), recordingID, name))
+}

@@ -1,0 +1,86 @@
+package recording
+
+import (
+	"context"
+	"io"
+	"slices"
+
+	"github.com/galewood-learning/galemeet/internal/recording/storage"
+	"github.com/galewood-learning/galemeet/internal/recording/webm"
+)
+
+// Media gives access to the tracks of a finished recording.
+type Media struct {
+	*Index
+	RecordingID string
+	Objects     storage.Storage
+}
+
+// trackReader presents a WebM header and the extents of a track as one file. It holds one extent in memory.
+type trackReader struct {
+	ctx    context.Context
+	media  *Media
+	track  *IndexedTrack
+	header []byte
+	// extentOffsets has the offset in the file of each extent.
+	extentOffsets []int64
+	loaded        []byte
+	loadedIndex   int
+}
+
+// OpenTrack returns the WebM file of one of m.Tracks. It is not safe for concurrent use.
+func (m *Media) OpenTrack(ctx context.Context, track *IndexedTrack) (io.ReadSeeker, error) {
+	reader := &trackReader{ctx: ctx, media: m, track: track, loadedIndex: -1}
+	header, byteCount := webm.Header{Width: track.Width, Height: track.Height, DurationMs: m.DurationMs - track.OffsetMs}, int64(0)
+	for _, extent := range track.Extents {
+		reader.extentOffsets = append(reader.extentOffsets, byteCount)
+		for _, cluster := range extent.Clusters {
+			if cluster.IsKeyframe {
+				header.Cues = append(header.Cues, webm.Cue{TimeMs: cluster.TimeMs - track.OffsetMs, Offset: byteCount})
+			}
+			byteCount += cluster.ByteCount
+		}
+	}
+	var err error
+	reader.header, err = header.Encode()
+	for index := range reader.extentOffsets {
+		reader.extentOffsets[index] += int64(len(reader.header))
+	}
+	return io.NewSectionReader(reader, 0, int64(len(reader.header))+byteCount), err
+}
+
+// ReadAt relies on io.SectionReader to stay within the file.
+func (r *trackReader) ReadAt(buffer []byte, offset int64) (byteCount int, _ error) {
+	if offset < int64(len(r.header)) {
+		byteCount = copy(buffer, r.header[offset:])
+	}
+	for byteCount < len(buffer) {
+		position := offset + int64(byteCount)
+		nextIndex, _ := slices.BinarySearch(r.extentOffsets, position+1)
+		if err := r.loadExtent(nextIndex - 1); err != nil {
+			return byteCount, err
+		}
+		byteCount += copy(buffer[byteCount:], r.loaded[position-r.extentOffsets[nextIndex-1]:])
+	}
+	return byteCount, nil
+}
+
+func (r *trackReader) loadExtent(index int) error {
+	if index == r.loadedIndex {
+		return nil
+	}
+	extent := &r.track.Extents[index]
+	content, err := r.media.Objects.ReadRange(r.ctx, r.media.RecordingID, extent.SegmentName, extent.Offset, countBytes(extent.Clusters))
+	if err != nil {
+		return err
+	}
+	remainder := content
+	for _, cluster := range extent.Clusters {
+		if err := webm.SetClusterTime(remainder, cluster.TimeMs-r.track.OffsetMs); err != nil {
+			return err
+		}
+		remainder = remainder[cluster.ByteCount:]
+	}
+	r.loaded, r.loadedIndex = content, index
+	return nil
+}

@@ -1,0 +1,83 @@
+package recording
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/galewood-learning/galemeet/internal/recording/storage"
+)
+
+const maxConcurrentReadCount = 16
+
+// StoredIndex is the result of WriteIndex.
+type StoredIndex struct {
+	*Index
+	// Name is empty if the recording has no media.
+	Name string
+	// ByteCount is the size of all segments.
+	ByteCount int64
+}
+
+// WriteIndex stores an index of the segments that a recording has now. A call after further uploads stores another.
+func WriteIndex(ctx context.Context, objects storage.Storage, recordingID string) (stored StoredIndex, _ error) {
+	listed, err := objects.ListObjects(ctx, recordingID)
+	if err != nil {
+		return stored, err
+	}
+	headersByName, err := readSummaries(ctx, objects, recordingID, listed)
+	if err != nil {
+		return stored, err
+	}
+	segments := slices.DeleteFunc(listed, func(object storage.Object) bool { return !strings.HasSuffix(object.Name, SegmentSuffix) })
+	headers := make([]*SegmentHeader, len(segments))
+	reads, readContext := errgroup.WithContext(ctx)
+	reads.SetLimit(maxConcurrentReadCount)
+	for index, segment := range segments {
+		stored.ByteCount += segment.ByteCount
+		if headers[index] = headersByName[segment.Name]; headers[index] == nil {
+			reads.Go(func() (err error) {
+				if headers[index], err = readSegmentHeader(readContext, objects, recordingID, segment); errors.Is(err, errCorruptSegment) {
+					return nil // It becomes a gap.
+				}
+				return err
+			})
+		}
+	}
+	if err := reads.Wait(); err != nil {
+		return stored, err
+	}
+	stored.Index = buildIndex(slices.DeleteFunc(headers, func(header *SegmentHeader) bool { return header == nil }))
+	content, err := json.Marshal(stored.Index)
+	if err != nil || len(stored.Tracks) == 0 {
+		return stored, err
+	}
+	stored.Name = fmt.Sprintf("%.8x.index", sha256.Sum256(content))
+	return stored, objects.CreateObject(ctx, recordingID, stored.Name, content)
+}
+
+func readSummaries(ctx context.Context, objects storage.Storage, recordingID string, listed []storage.Object) (map[string]*SegmentHeader, error) {
+	headersByName := map[string]*SegmentHeader{}
+	for _, object := range listed {
+		if !strings.HasSuffix(object.Name, summarySuffix) {
+			continue
+		}
+		content, err := objects.ReadObject(ctx, recordingID, object.Name)
+		if err != nil {
+			return nil, err
+		}
+		// The summary of a crashed recorder may be truncated.
+		decoder := json.NewDecoder(bytes.NewReader(content))
+		for header := new(SegmentHeader); decoder.Decode(header) == nil; header = new(SegmentHeader) {
+			headersByName[header.GetName()] = header
+		}
+	}
+	return headersByName, nil
+}
