@@ -131,11 +131,13 @@ paths:
                   enum: [admit, mute, allow_to_speak, reset_permission, stop_audio, stop_video, lower_hand, spotlight, unspotlight, move_to_room, remove, ban, unban,
                          admit_all, stop_all_audio, mute_all, unmute_all, lock, unlock, enable_lobby, disable_lobby, enable_chat,
                          disable_chat, enable_cameras, disable_cameras, enable_screens, disable_screens, set_teacher_absence,
+                         start_recording, pause_recording, stop_recording,
                          open_rooms, close_rooms, set_room_timer, open_poll, close_poll, end]
                 participant_id:
                   $ref: "#/components/schemas/ID"
                   description: Required for the actions from admit to unban, and refused for the others.
                 policy: {enum: [continue, mute, end], description: Required for set_teacher_absence.}
+                scope: {$ref: "#/components/schemas/RecordingScope", description: "For start_recording, which also resumes. The default is the previous scope, or teachers."}
                 room: {$ref: "#/components/schemas/Room", description: For move_to_room.}
                 duration_s: {type: integer, minimum: 0, maximum: 14400, description: "For open_rooms and set_room_timer. The rooms close after this time, or with 0 never."}
                 rooms:
@@ -236,6 +238,84 @@ paths:
           content:
             text/csv:
               schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/recordings:
+    parameters:
+      - {$ref: "#/components/parameters/AttendanceMeetingPrefix"}
+      - {$ref: "#/components/parameters/AttendanceMeetingID"}
+      - {$ref: "#/components/parameters/LessonID"}
+      - {$ref: "#/components/parameters/AttendanceParticipantID"}
+      - {$ref: "#/components/parameters/AttendanceFrom"}
+      - {$ref: "#/components/parameters/AttendanceTo"}
+      - {$ref: "#/components/parameters/AttendanceTimeZone"}
+      - {$ref: "#/components/parameters/Limit"}
+      - {$ref: "#/components/parameters/PageToken"}
+    get:
+      operationId: listRecordings
+      tags: [meetings]
+      summary: List recordings. participant_id selects those with that participant's voice, camera or screen.
+      responses:
+        "200":
+          description: The recordings by meeting and start.
+          content:
+            application/json:
+              schema: {type: object, properties: {recordings: {type: array, items: {$ref: "#/components/schemas/Recording"}}, next_page_token: {$ref: "#/components/schemas/NextPageToken"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/recordings/{recording_id}:
+    parameters: [{$ref: "#/components/parameters/RecordingID"}]
+    get:
+      operationId: getRecording
+      tags: [meetings]
+      summary: Describe a recording.
+      responses:
+        "200":
+          description: The recording.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Recording"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: updateRecording
+      tags: [meetings]
+      summary: Publish or unpublish a recording, or merge up to 16 KiB of metadata. An empty value deletes its key.
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {published: {type: boolean}, metadata: {type: object, additionalProperties: {type: string}}}}
+      responses:
+        "200":
+          description: The changed recording.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Recording"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteRecording
+      tags: [meetings]
+      summary: Delete a recording permanently. A running or paused one is refused.
+      responses:
+        "200":
+          description: No link plays it any more.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/recordings/{recording_id}/links:
+    parameters: [{$ref: "#/components/parameters/RecordingID"}]
+    post:
+      operationId: shareRecording
+      tags: [meetings]
+      summary: Issue a link with which anybody can play the recording.
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {lifetime_s: {type: integer, minimum: 1, maximum: 31622400, default: 604800}}}
+      responses:
+        "200":
+          description: The link.
+          content:
+            application/json:
+              schema: {type: object, properties: {link: {type: string, format: uri}, token_id: {type: string}, expires_at: {type: string, format: date-time}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/attendance:
     parameters:
@@ -657,6 +737,7 @@ components:
     apiToken: {type: http, scheme: bearer, bearerFormat: JWT, description: From galemeet token --api CALLER_ID --scope SCOPES.}
   parameters:
     MeetingID: {name: meeting_id, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
+    RecordingID: {name: recording_id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{24}$"}}
     LessonID: {name: lesson_id, in: query, schema: {$ref: "#/components/schemas/LessonID"}, description: Select one lesson.}
     RunningLessonID: {name: lesson_id, in: query, schema: {$ref: "#/components/schemas/LessonID"}, description: "The default is the lesson that a newcomer would join if it has members, else the one with the most members."}
     AttendanceMeetingPrefix: {name: meeting_prefix, in: query, schema: {$ref: "#/components/schemas/ID"}, description: It matches like the prefix of a token.}
@@ -726,6 +807,24 @@ components:
         cameras_disabled: {type: boolean}
         screens_disabled: {type: boolean}
         teacher_absence: {enum: [continue, mute, end]}
+        recording:
+          type: object
+          readOnly: true
+          properties: {status: {enum: [waiting, running, paused]}, scope: {$ref: "#/components/schemas/RecordingScope"}, start_unix_ms: {type: integer}}
+    RecordingScope: {enum: [teachers, everyone]}
+    Recording:
+      type: object
+      properties:
+        id: {type: string}
+        meeting_id: {$ref: "#/components/schemas/ID"}
+        lesson_id: {$ref: "#/components/schemas/LessonID"}
+        start_time: {type: string, format: date-time}
+        state: {enum: [recording, pending, ready, failed], description: "pending covers a pause, the wait for a recorder and the last uploads. A failed recording has no media."}
+        duration_ms: {type: integer}
+        size_bytes: {type: integer}
+        gap_count: {type: integer, description: The gaps that failures have caused.}
+        published: {type: boolean, description: Links play only a published recording.}
+        metadata: {type: object, additionalProperties: {type: string}}
     Schedule:
       type: object
       additionalProperties: false
@@ -743,6 +842,7 @@ components:
           $ref: "#/components/schemas/Settings"
           properties:
             banned_ids: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/ID"}}
+            record: {$ref: "#/components/schemas/RecordingScope"}
             open_without_teacher: {type: boolean, description: Let students and viewers join while no teacher is present.}
     Room: {type: integer, minimum: 0, maximum: 100, description: "A breakout room's number, or 0 for the main room."}
     PollDefinition:
@@ -904,7 +1004,8 @@ components:
             required: [id, kind, time]
             properties:
               id: {type: string, description: "Equal in every delivery of the event, also after a restore."}
-              kind: {enum: [joined, left, moderated, changed, poll, voted], description: Only audit logs have changed. An anonymous vote has no event.}
+              recording_id: {type: string}
+              kind: {enum: [joined, left, moderated, changed, poll, voted, recording_ready, recording_failed], description: Only audit logs have changed. An anonymous vote has no event.}
               poll: {$ref: "#/components/schemas/Poll", description: "At its opening, and with the counts at its close."}
               vote: {type: object, properties: {poll_id: {type: integer}, option: {type: integer}}}
               time: {type: string, format: date-time}

@@ -174,6 +174,9 @@ func (c *Client) GetRoster() signaling.RosterSnapshot {
 	})
 }
 
+// GetJoined returns the gateway's acknowledgement of the join.
+func (c *Client) GetJoined() signaling.Joined { return c.host.acknowledgement }
+
 // GetSpeaker returns the dominant speaker and the one before it.
 func (c *Client) GetSpeaker() signaling.Speaker {
 	return callEngine(c, func(_ time.Duration, e *Engine) signaling.Speaker { return e.GetSpeaker() })

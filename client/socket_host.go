@@ -42,6 +42,8 @@ type socketHost struct {
 	backupID   ConnectionID
 	waiters    map[uint64]chan<- error
 	assemblers map[signaling.SourceID]*PictureAssembler
+	// acknowledgement is that of the join, and stays the same after a resume.
+	acknowledgement signaling.Joined
 }
 
 func newSocketHost(httpClient *http.Client) *socketHost {
@@ -137,6 +139,7 @@ func (h *socketHost) ObserveEvent(_ time.Duration, event Event) {
 	switch event := event.(type) {
 	case JoinedEvent:
 		if !event.Resumed {
+			h.acknowledgement = *event.Joined
 			close(h.joined)
 		}
 	case AttemptEndedEvent:

@@ -19,7 +19,7 @@ import (
 	"time"
 )
 
-//go:embed *.html *.css *.svg service_worker.js client dashboard page
+//go:embed *.html *.css *.svg service_worker.js client dashboard page player
 var files embed.FS
 
 // contentSecurityPolicy allows only the embedded scripts. Clients may connect to any gateway, probe it, send it a beacon and download from it.
@@ -33,6 +33,7 @@ const assetPrefix = "assets/"
 const (
 	tokenFragment = "#token="
 	dashboardPath = "/dashboard.html"
+	playbackPath  = "/playback.html"
 	// joinPageName takes the token from a form, because a browser's history database keeps every link that was opened.
 	joinPageName     = "join"
 	maxJoinFormBytes = 16 << 10
@@ -59,7 +60,7 @@ func NewHandler() http.Handler {
 	assets, version := loadAssets()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// Some mail programs encode a link's "#" as "%23".
-		if page, token, isEncoded := strings.Cut(request.URL.Path, tokenFragment); isEncoded && (page == "/" || page == dashboardPath) {
+		if page, token, isEncoded := strings.Cut(request.URL.Path, tokenFragment); isEncoded && (page == "/" || page == dashboardPath || page == playbackPath) {
 			writer.Header().Set("Cache-Control", "no-store")
 			http.Redirect(writer, request, page+tokenFragment+url.PathEscape(token), http.StatusSeeOther)
 			return
@@ -144,4 +145,9 @@ func GetMeetingLink(gatewayURL, token string) string { return gatewayURL + "/" +
 // GetDashboardLink returns the operator's dashboard, signed in with a token for the HTTP API.
 func GetDashboardLink(gatewayURL, apiToken string) string {
 	return gatewayURL + dashboardPath + tokenFragment + apiToken
+}
+
+// GetPlaybackLink returns the page that plays the recording of playbackToken.
+func GetPlaybackLink(gatewayURL, playbackToken string) string {
+	return gatewayURL + playbackPath + tokenFragment + playbackToken
 }

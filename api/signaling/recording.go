@@ -60,3 +60,13 @@ type Recording struct {
 	// StartUnixMs identifies the recording within its lesson. It is zero while the lesson has no member.
 	StartUnixMs int64 `json:"start_unix_ms,omitempty"`
 }
+
+// TokenCheck is the answer to POST /check-token.
+type TokenCheck struct {
+	// Error is the refusal that a join with the token would get.
+	Error *Error `json:"error,omitempty"`
+	// CanRecord is Joined.CanRecord.
+	CanRecord bool `json:"can_record,omitempty"`
+	// Record is the scope of the meeting's running recording, or else LessonPolicy.Record.
+	Record RecordingScope `json:"record,omitempty"`
+}

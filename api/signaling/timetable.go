@@ -7,7 +7,7 @@ type Lesson struct {
 	StartUnixMs int64  `json:"start_unix_ms,omitempty"`
 	// EndUnixMs is zero if the schedule has no end.
 	EndUnixMs int64 `json:"end_unix_ms,omitempty"`
-	// Record is LessonPolicy.Record.
+	// Record is the scope with which the client's own lesson is or will be recorded.
 	Record RecordingScope `json:"record,omitempty"`
 }
 

@@ -33,6 +33,7 @@ func init() { registerCommand(newDevCommand) }
 type devOptions struct {
 	directory      string
 	forwarderCount int
+	recorderCount  int
 	nodeLease      time.Duration
 	runDemo        bool
 	printJSON      bool
@@ -69,6 +70,7 @@ func newDevCommand() *cobra.Command {
 	flags.BoolVar(&options.runDemo, "demo", false, "add synthetic classes, and test patterns in the printed meeting")
 	flags.StringVar(&options.directory, "directory", "", "new directory for the cluster's files and logs (default: temporary)")
 	flags.IntVar(&options.forwarderCount, "forwarders", 2, "number of forwarders")
+	flags.IntVar(&options.recorderCount, "recorders", 1, "number of recorders; 0 turns recording off")
 	flags.DurationVar(&options.nodeLease, "node-lease", config.NewCluster().Lease.NodeDuration, "node lease; raise it if the machine stalls for longer")
 	flags.BoolVar(&options.printJSON, "json", false, "print the links and processes as JSON")
 	return command
@@ -88,7 +90,7 @@ func runDev(ctx context.Context, output io.Writer, options devOptions) (err erro
 	defer cancel()
 	cluster, err := localcluster.Start(startContext, localcluster.Options{
 		Directory: options.directory,
-		Zones:     []localcluster.Zone{{Name: "local", ForwarderCount: options.forwarderCount, GatewayCount: 2}},
+		Zones:     []localcluster.Zone{{Name: "local", ForwarderCount: options.forwarderCount, GatewayCount: 2, RecorderCount: options.recorderCount}},
 		Configure: func(cluster *config.Cluster) {
 			cluster.Lease.NodeDuration = options.nodeLease
 			cluster.Lease.ZoneDuration = max(cluster.Lease.ZoneDuration, 2*options.nodeLease)

@@ -17,11 +17,7 @@ func newHistoryCommand() *cobra.Command {
 	flags := addAdminFlags(command)
 	command.AddCommand(
 		newRetentionCommand(flags),
-		completeCountCommand(flags, &cobra.Command{
-			Use: "erase PARTICIPANT", Short: "Delete a participant's sessions and webhook events, and anonymize the audit records", Args: cobra.ExactArgs(1),
-		}, "erased_record_count", "Erased %d records\n", func(ctx context.Context, client *admin.Client, arguments []string) (int64, error) {
-			return client.EraseParticipant(ctx, operatorCaller, arguments[0])
-		}),
+		newEraseCommand(flags),
 		completeCountCommand(flags, &cobra.Command{
 			Use: "import FILE", Short: "Copy an embedded database into the empty one that the cluster file selects", Args: cobra.ExactArgs(1),
 		}, "imported_record_count", "Imported %d records\n", func(ctx context.Context, client *admin.Client, arguments []string) (int64, error) {

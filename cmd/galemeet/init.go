@@ -32,6 +32,7 @@ func newInitCommand() *cobra.Command {
 				}
 			}
 			cluster.Directory = arguments[0]
+			cluster.EnableLocalRecording()
 			configPath, secretsDirectory := filepath.Join(cluster.Directory, config.FileName), cluster.ResolvePath(cluster.SecretsDirectory)
 			if _, err := os.Stat(configPath); err == nil {
 				return fmt.Errorf("%s exists; init never overwrites a cluster", configPath)
@@ -49,7 +50,8 @@ func newInitCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Wrote %s and %s.\nReplace public.crt and public.key there with a certificate that browsers trust.\n"+
-				"On several hosts, set history.database_url_file to a file with a PostgreSQL URL.\n"+
+				"On several hosts, set history.database_url_file to a file with a PostgreSQL URL, and replace recording.directory with recording.s3.\n"+
+				"Run a galemeet recorder, or remove the key recording.\n"+
 				"Then start the global controllers, and run galemeet bootstrap once.\n",
 				configPath, secretsDirectory)
 			return nil

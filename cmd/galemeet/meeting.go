@@ -51,9 +51,9 @@ func newMeetingCommand() *cobra.Command {
 				})
 			}, writeAuditLog),
 		addLessonFlag(completeAdminCommand(flags, &cobra.Command{
-			Use:     "moderate MEETING ACTION [PARTICIPANT | POLICY]",
+			Use:     "moderate MEETING ACTION [PARTICIPANT | POLICY | SCOPE]",
 			Short:   "Apply a teacher's action, such as mute_all, remove, lock or end",
-			Example: "  galemeet meeting moderate math-7b ban s2041\n  galemeet meeting moderate math-7b set_teacher_absence mute",
+			Example: "  galemeet meeting moderate math-7b ban s2041\n  galemeet meeting moderate math-7b set_teacher_absence mute\n  galemeet meeting moderate math-7b start_recording",
 			Args:    cobra.RangeArgs(2, 3),
 		}, func(ctx context.Context, client *admin.Client, arguments []string) (*signaling.Acknowledgement, error) {
 			return moderateMeeting(ctx, client, lessonID, arguments)
@@ -70,6 +70,8 @@ func moderateMeeting(ctx context.Context, client *admin.Client, lessonID int64, 
 	moderate := &signaling.Moderate{Action: signaling.Action(arguments[1])}
 	if parameter := strings.Join(arguments[2:], ""); moderate.Action == signaling.ActionSetTeacherAbsence {
 		moderate.Policy = signaling.AbsencePolicy(parameter)
+	} else if moderate.Action == signaling.ActionStartRecording {
+		moderate.Scope = signaling.RecordingScope(parameter)
 	} else {
 		moderate.ParticipantID = parameter
 	}
@@ -109,6 +111,7 @@ func formatSettings(settings signaling.Settings, otherFlags ...namedFlag) string
 		{"mute_all", settings.MuteAll}, {"locked", settings.Locked}, {"lobby", settings.Lobby},
 		{"chat_disabled", settings.ChatDisabled}, {"cameras_disabled", settings.CamerasDisabled},
 		{"screens_disabled", settings.ScreensDisabled}, {"teacher_absence=" + string(settings.TeacherAbsence), settings.TeacherAbsence != ""},
+		{"recording=" + string(settings.Recording.Status), settings.Recording.Status != ""},
 	}
 	return listSetFlags(append(flags, otherFlags...)...)
 }

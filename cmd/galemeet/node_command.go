@@ -77,7 +77,7 @@ func runNode(ctx context.Context, options nodeFlags, run runFunc) (err error) {
 		return err
 	}
 	// A global controller checks it too, so that an upgrade stops before the store is migrated.
-	if identity.Role == pki.RoleGateway || identity.Role == pki.RoleGlobalController {
+	if identity.Role == pki.RoleGateway || identity.Role == pki.RoleRecorder || identity.Role == pki.RoleGlobalController {
 		if err := database.CheckHosts(cluster); err != nil {
 			return err
 		}
@@ -116,6 +116,9 @@ func runNode(ctx context.Context, options nodeFlags, run runFunc) (err error) {
 func completeIdentity(identity node.Identity, cluster *config.Cluster) (node.Identity, error) {
 	var address string
 	switch identity.Role {
+	case pki.RoleRecorder:
+		// No node connects to a recorder, and it serves all zones.
+		return identity, nil
 	case pki.RoleGlobalController:
 		if controller, _ := cluster.FindStoreMember(identity.Name); controller != nil {
 			identity.Zone, address = controller.Zone, controller.Address

@@ -233,3 +233,17 @@ groups:
         annotations:
           summary: The certificate of a {{ $labels.role }} expires within 30 days. Other nodes then refuse its connections.
           action: Run galemeet rotate certificates, and copy the files to the nodes.
+
+      - alert: GalemeetRecorderMissing
+        expr: sum(increase(galemeet_gateway_recorder_placement_failures_total[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A lesson needed a recorder and got none.
+          action: Start or add recorders, or free their disks.
+
+      - alert: GalemeetRecordingBacklog
+        expr: min_over_time(galemeet_recorder_backlog_bytes[5m]) > 100e6
+        labels: {severity: warning}
+        annotations:
+          summary: Recordings accumulate on the disk of {{ $labels.instance }}.
+          action: Repair the storage of recordings. The recorder's log has the error.

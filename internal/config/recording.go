@@ -15,6 +15,9 @@ const (
 	minRecordingRetention = 24 * time.Hour
 )
 
+// ErrRecordingDisabled refuses every use of recordings in a cluster without their storage.
+var ErrRecordingDisabled = errors.New("the cluster file sets neither recording.directory nor recording.s3")
+
 // Recording selects the storage of recordings. Without one, the cluster does not record.
 type Recording struct {
 	// Directory must be shared by all gateways and recorders.

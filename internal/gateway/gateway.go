@@ -30,6 +30,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/panics"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/providerexchange"
+	"github.com/galewood-learning/galemeet/internal/recording/playback"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
 	"github.com/galewood-learning/galemeet/internal/store"
@@ -134,6 +135,11 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	defer stopRecorder()
 	g.admin = admin.NewClient(environment, storeClient)
 	defer g.admin.Close()
+	stopFinisher, err := g.enableRecording()
+	if err != nil {
+		return err
+	}
+	defer stopFinisher()
 	return g.serve(ctx, clientListener, controlListener)
 }
 
@@ -246,6 +252,7 @@ func (g *gateway) newHandler(providers *providerexchange.Monitor) http.Handler {
 		mux.Handle("OPTIONS "+path, downloads)
 	}
 	mux.HandleFunc("POST /check-token", g.router.checkToken)
+	mux.Handle(playback.Pattern, playback.NewHandler(g.admin, g.router.keyring, g.revocations.CheckMeetingToken, g.environment.Logger))
 	mux.Handle("/", web.NewHandler())
 	return mux
 }

@@ -38,6 +38,9 @@ var (
 
 // router connects a client to its meeting, here or at another gateway.
 type router struct {
+	// recordingNotices is nil in a cluster that does not record.
+	recordingNotices *recordingNotices
+
 	gatewayName string
 	keyring     *auth.Keyring
 	cluster     leaseHolder

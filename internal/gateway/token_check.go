@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -35,16 +36,20 @@ func (r *router) verifyToken(token string) (auth.Claims, *signaling.Error) {
 }
 
 // checkToken tells the meeting page, before it starts the camera, whether a join would refuse
-// the token in the request's body. It calls no other node.
+// the token in the request's body, and whether the lesson is recorded.
 func (r *router) checkToken(writer http.ResponseWriter, request *http.Request) {
 	token, err := io.ReadAll(io.LimitReader(request.Body, maxTokenCheckBytes))
 	if err != nil {
 		http.Error(writer, "cannot read the request body", http.StatusBadRequest)
 		return
 	}
-	_, refusal := r.verifyToken(string(token))
+	claims, refusal := r.verifyToken(string(token))
+	result := signaling.TokenCheck{Error: refusal}
+	if result.CanRecord = refusal == nil && r.recordingNotices != nil; result.CanRecord {
+		result.Record = r.recordingNotices.findScope(&claims)
+	}
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Cache-Control", "no-store")
 	// A failed write means that the client has gone.
-	_, _ = writer.Write(meeting.Encode(&signaling.ServerMessage{Error: refusal}))
+	_ = json.NewEncoder(writer).Encode(result)
 }

@@ -33,6 +33,8 @@ type Zone struct {
 	// DeferredForwarderCount of the forwarders do not run until Process.Start is called.
 	DeferredForwarderCount int
 	GatewayCount           int
+	// RecorderCount, unless it is zero, also makes the cluster record to a directory.
+	RecorderCount int
 }
 
 // Options describes a local cluster.

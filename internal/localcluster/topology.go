@@ -24,7 +24,7 @@ func (c *Cluster) planTopology() error {
 	zones, shardCount := c.options.Zones, c.options.ShardCount+c.options.DeferredShardCount
 	var homeZoneIndexes []int
 	for index, zone := range zones {
-		if zone.ForwarderCount+zone.GatewayCount+config.ZoneControllerCount+globalControllerCount*(1+shardCount) > maxZoneProcessCount {
+		if zone.ForwarderCount+zone.GatewayCount+zone.RecorderCount+config.ZoneControllerCount+globalControllerCount*(1+shardCount) > maxZoneProcessCount {
 			return fmt.Errorf("zone %s has more than %d processes", zone.Name, maxZoneProcessCount)
 		}
 		if !zone.Overflow && !zone.Spare {
@@ -48,6 +48,7 @@ func (c *Cluster) planTopology() error {
 		planner.addZoneControllers(zoneIndex)
 		planner.addGateways(zoneIndex)
 		planner.addForwarders(zoneIndex)
+		planner.addRecorders(zoneIndex)
 		planner.addSpareControllers(zoneIndex)
 	}
 	// An unpinned forwarder would start one event loop per core of the machine.
@@ -201,5 +202,14 @@ func (p *topologyPlanner) addForwarders(zoneIndex int) {
 			process.CPUs = p.options.GetForwarderCPUs(p.forwarderCount)
 		}
 		p.forwarderCount++
+	}
+}
+
+func (p *topologyPlanner) addRecorders(zoneIndex int) {
+	zone := p.options.Zones[zoneIndex]
+	for index := range zone.RecorderCount {
+		process := p.addProcess(pki.RoleRecorder, fmt.Sprintf("%s-recorder-%d", zone.Name, index+1), zoneIndex)
+		process.arguments = append(process.arguments, "--data-directory", filepath.Join(p.options.Directory, "spools", process.Name))
+		p.Config.EnableLocalRecording()
 	}
 }

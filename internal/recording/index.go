@@ -41,8 +41,10 @@ type Index struct {
 type IndexedTrack struct {
 	Track
 	// OffsetMs is the recording's time at the start of the file. Browsers disagree about a file that does not start at zero.
-	OffsetMs int64    `json:"offset_ms"`
-	Extents  []Extent `json:"extents,omitempty"`
+	OffsetMs int64 `json:"offset_ms"`
+	// DurationMs is that of the file. A video file ends with its last picture.
+	DurationMs int64    `json:"duration_ms"`
+	Extents    []Extent `json:"extents,omitempty"`
 
 	needsKeyframe bool
 }
@@ -131,6 +133,9 @@ func (x *Index) addSegment(segment *SegmentHeader) {
 			x.Tracks = append(x.Tracks, track)
 		}
 		track.addPart(&part, Extent{SegmentName: segment.GetName(), Offset: offset}, shiftMs)
+		if part.Name.IsAudio() {
+			track.DurationMs = segment.EndMs + shiftMs
+		}
 		offset += countBytes(part.Clusters)
 	}
 	for _, freeze := range segment.Freezes {
@@ -169,5 +174,6 @@ func (t *IndexedTrack) addPart(part *TrackPart, extent Extent, shiftMs int64) {
 	if len(extent.Clusters) > 0 {
 		t.Extents = append(t.Extents, extent)
 		t.OffsetMs = t.Extents[0].Clusters[0].TimeMs
+		t.DurationMs = part.LastFrameMs + shiftMs + 1 - t.OffsetMs
 	}
 }

@@ -91,7 +91,8 @@ type SegmentHeader struct {
 type TrackPart struct {
 	Track
 	// Clusters are stored in this order, after those of the previous part.
-	Clusters []Cluster `json:"clusters,omitempty"`
+	Clusters    []Cluster `json:"clusters,omitempty"`
+	LastFrameMs int64     `json:"last_frame_ms"`
 	// Frames is the input of EncodeSegment.
 	Frames []webm.Frame `json:"-"`
 }
@@ -162,7 +163,7 @@ func (p *TrackPart) writeClusters(output *bytes.Buffer) error {
 			return err
 		}
 		p.Clusters = append(p.Clusters, Cluster{frames[0].TimeMs, int64(output.Len() - offset), frames[0].IsKeyframe})
-		frames = frames[frameCount:]
+		p.LastFrameMs, frames = frames[frameCount-1].TimeMs, frames[frameCount:]
 	}
 	return nil
 }

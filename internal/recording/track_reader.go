@@ -31,7 +31,7 @@ type trackReader struct {
 // OpenTrack returns the WebM file of one of m.Tracks. It is not safe for concurrent use.
 func (m *Media) OpenTrack(ctx context.Context, track *IndexedTrack) (io.ReadSeeker, error) {
 	reader := &trackReader{ctx: ctx, media: m, track: track, loadedIndex: -1}
-	header, byteCount := webm.Header{Width: track.Width, Height: track.Height, DurationMs: m.DurationMs - track.OffsetMs}, int64(0)
+	header, byteCount := webm.Header{Width: track.Width, Height: track.Height, DurationMs: track.DurationMs}, int64(0)
 	for _, extent := range track.Extents {
 		reader.extentOffsets = append(reader.extentOffsets, byteCount)
 		for _, cluster := range extent.Clusters {

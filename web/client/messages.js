@@ -25,8 +25,10 @@
  * @property {boolean} [cameras_disabled]
  * @property {boolean} [screens_disabled]
  * @property {string} [teacher_absence]
+ * @property {{status: 'waiting' | 'running' | 'paused', scope: RecordingScope}} [recording]
  */
 
+/** @typedef {'teachers' | 'everyone'} RecordingScope */
 /** @typedef {{id: string, name?: string}} LobbyParticipant */
 /** @typedef {{count: number, participants?: LobbyParticipant[], version?: number}} Lobby */
 /** @typedef {{id: string, participant_id: string, name?: string, text: string, unix_ms: number, to?: string, to_name?: string, all_rooms?: boolean, room?: number}} ChatMessage */
@@ -36,9 +38,9 @@
 /** @typedef {{question: string, options: string[], anonymous?: boolean}} PollDefinition */
 /** @typedef {{participant_id: string, name?: string, option: number}} NamedVote */
 /** @typedef {PollDefinition & {id: number, closed?: boolean, voted?: boolean, vote_count?: number, counts?: number[], votes?: NamedVote[]}} Poll */
-/** @typedef {{policy?: string, lobbyVersion?: number, rooms?: RoomPlan, room?: number, durationSeconds?: number, poll?: PollDefinition}} ActionParameters */
+/** @typedef {{policy?: string, scope?: RecordingScope, lobbyVersion?: number, rooms?: RoomPlan, room?: number, durationSeconds?: number, poll?: PollDefinition}} ActionParameters */
 /** @typedef {{version?: number}} ChatPosition */
-/** @typedef {{id: number, title?: string, start_unix_ms?: number, end_unix_ms?: number}} Lesson */
+/** @typedef {{id: number, title?: string, start_unix_ms?: number, end_unix_ms?: number, record?: RecordingScope}} Lesson */
 /** @typedef {{lesson?: Lesson, previous?: Lesson, next?: Lesson, next_is_open?: boolean}} Timetable */
 
 /** @typedef {{version: number, members: Member[] | null, settings?: Settings, rooms?: Rooms}} RosterSnapshot */
@@ -60,7 +62,7 @@
  * @property {Assignment} [assignment]
  * @property {RosterSnapshot} [roster]
  * @property {RosterDelta} [delta]
- * @property {{participant_id: string, member_index: number, lesson_id: number, roster_version: number} & GatewayList} [joined]
+ * @property {{participant_id: string, member_index: number, lesson_id: number, roster_version: number, can_record?: boolean} & GatewayList} [joined]
  * @property {{roster_version: number}} [acknowledgement]
  * @property {Answer} [answer]
  * @property {{transport_id: number, planned?: boolean}} [rehome]

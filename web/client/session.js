@@ -75,6 +75,8 @@ export class MeetingSession extends EventTarget {
   bans = [];
   /** @type {Timetable} The scheduled lesson and its neighbors. */
   timetable = {};
+  /** The cluster has a storage for recordings. */
+  canRecord = false;
   /** @type {Poll | undefined} The lesson's latest poll. */
   poll;
   /** True from the call of leave() on. */
@@ -498,6 +500,7 @@ export class MeetingSession extends EventTarget {
     if (message.joined) {
       this.#participantID = message.joined.participant_id;
       this.#lessonID = message.joined.lesson_id;
+      this.canRecord = message.joined.can_record ?? false;
       this.#joinOffer = undefined;
       // The tiles may have changed since the join was sent.
       this.#media.sendSubscription();

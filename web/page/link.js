@@ -1,7 +1,10 @@
+/** @import { ErrorBody, RecordingScope } from '../client/messages.js' */
+
 import { SignalingError } from '../client/galemeet.js';
 import { describeError } from './errors.js';
 
 /** @typedef {{sub: string, meeting: string, role: string, name?: string, nbf?: number}} TokenClaims */
+/** @typedef {{error?: ErrorBody, can_record?: boolean, record?: RecordingScope}} TokenCheck */
 
 /** A slower check is given up, because the join verifies the token too. */
 const CHECK_TIMEOUT_MS = 3000;
@@ -22,13 +25,20 @@ export function decodeClaims(token) {
 
 /**
  * @param {string} token
- * @param {TokenClaims} claims
- * @returns {Promise<{text: string, isFinal: boolean} | null>} Null unless the gateway refuses the token.
+ * @returns {Promise<TokenCheck>} Empty after a failure.
  */
-export async function findLinkProblem(token, claims) {
-  const refusal = await fetch('/check-token', { method: 'POST', body: token, signal: AbortSignal.timeout(CHECK_TIMEOUT_MS) })
-    .then((response) => (response.ok ? response.json() : null))
-    .then((body) => body?.error, () => null);
+export function checkToken(token) {
+  return fetch('/check-token', { method: 'POST', body: token, signal: AbortSignal.timeout(CHECK_TIMEOUT_MS) })
+    .then((response) => (response.ok ? response.json() : {}))
+    .catch(() => ({}));
+}
+
+/**
+ * @param {TokenCheck} check
+ * @param {TokenClaims} claims
+ * @returns {{text: string, isFinal: boolean} | null} Null unless the gateway refuses the token.
+ */
+export function findLinkProblem({ error: refusal }, claims) {
   if (!refusal) return null;
   if (refusal.code !== 'token_not_yet_valid') return { text: describeError(new SignalingError(refusal)), isFinal: true };
   const startText = new Date(Number(claims.nbf) * 1000).toLocaleString([], { dateStyle: 'full', timeStyle: Number(claims.nbf) % 60 === 0 ? 'short' : 'medium' });

@@ -17,13 +17,14 @@ import { findElement, handleClick, setText, setVisible } from './dom.js';
 import { Downloads } from './downloads.js';
 import { describeEnd } from './errors.js';
 import { getSlotOptions } from './layout.js';
-import { decodeClaims, findLinkProblem } from './link.js';
+import { checkToken, decodeClaims, findLinkProblem } from './link.js';
 import { TeacherControls } from './moderation.js';
 import { indexNames } from './names.js';
 import { Panels } from './panels.js';
 import { PeoplePanel } from './people.js';
 import { startPlayback } from './playback.js';
 import { publishDevices } from './publishing.js';
+import { RecordingView, startRecordingNotice } from './recording.js';
 import { saveState, takeState } from './reload.js';
 import { Sound } from './sound.js';
 import { SpeakingRequest } from './speaking_request.js';
@@ -95,6 +96,7 @@ async function runMeeting(token, devices, picker, saved, { meeting: meetingID, r
     new PeoplePanel(session, stage, teacherControls),
     chatPanel,
     teacherControls,
+    new RecordingView(session, teacherControls),
     new Activities(session, panels, teacherControls, actions, meetingID),
     new Downloads(session, token, meetingID),
   ];
@@ -149,7 +151,8 @@ async function runPage() {
   const actions = new ActionTracker(owner);
   suspendPage = () => saved;
   // A running session outlives its token.
-  const problem = saved?.meeting ? null : await findLinkProblem(token, claims);
+  const tokenCheck = saved?.meeting ? {} : await checkToken(token);
+  const problem = findLinkProblem(tokenCheck, claims);
   if (problem) return showEnd(problem.text, problem.isFinal ? '' : 'Try again');
   // A browser refuses it in a private window, or without a trusted certificate.
   navigator.serviceWorker?.register('/service_worker.js').catch(() => {});
@@ -164,7 +167,9 @@ async function runPage() {
   if (!saved?.meeting) {
     suspendPage = () => ({ ...saved, devices: devices.getPreferences() });
     showScreen('device-check');
+    const stopRecordingNotice = startRecordingNotice(token, tokenCheck);
     await runDeviceCheck(devices, picker, canPublish);
+    stopRecordingNotice();
   }
   await runMeeting(token, devices, picker, saved, claims, actions);
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/recording/storage"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -49,7 +50,8 @@ type Client struct {
 	outbox      *events.Outbox
 	importSlot  *importSlot
 	// openDatabase is called on demand, because most commands run without the database's URL.
-	openDatabase func() (*database.Database, error)
+	openDatabase         func() (*database.Database, error)
+	openRecordingStorage func() (storage.Storage, error)
 }
 
 // NewClient returns a client that reaches the store through storeClient.
@@ -57,8 +59,9 @@ func NewClient(environment *node.Environment, storeClient *store.Client) *Client
 	return &Client{
 		environment: environment, leader: clusterpb.NewGlobalControllerClient(environment.GlobalLeader),
 		store: storeClient, outbox: events.NewOutbox(storeClient),
-		openDatabase: sync.OnceValues(func() (*database.Database, error) { return database.Open(environment.Config) }),
-		importSlot:   newImportSlot(),
+		openDatabase:         sync.OnceValues(func() (*database.Database, error) { return database.Open(environment.Config) }),
+		openRecordingStorage: sync.OnceValues(func() (storage.Storage, error) { return storage.Open(environment.Config) }),
+		importSlot:           newImportSlot(),
 	}
 }
 

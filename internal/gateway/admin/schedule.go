@@ -16,6 +16,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/lesson"
 )
 
@@ -97,7 +98,7 @@ func rejectEntry(listName string, index, entryCount int, cause error) error {
 
 func (c *Client) checkRecordPolicy(policy signaling.LessonPolicy) error {
 	if policy.Record != "" && !c.environment.Config.Recording.IsEnabled() {
-		return errors.New("policy.record is set, but the cluster file sets neither recording.directory nor recording.s3")
+		return fmt.Errorf("policy.record is set, but %w", config.ErrRecordingDisabled)
 	}
 	return nil
 }

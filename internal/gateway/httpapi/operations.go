@@ -37,6 +37,12 @@ func (h *handler) listOperations() map[string]operation {
 		"GET /v1/attendance.csv":     {meetings, h.exportSearchedAttendance},
 		"GET /v1/attendance/lessons": {meetings, h.listAttendedLessons},
 
+		"GET /v1/recordings":                       {meetings, h.listRecordings},
+		"GET /v1/recordings/{recording_id}":        {meetings, h.bindRecording(describeRecording)},
+		"PATCH /v1/recordings/{recording_id}":      {meetings, h.bindRecording(h.updateRecording)},
+		"DELETE /v1/recordings/{recording_id}":     {meetings, h.bindRecording(h.deleteRecording)},
+		"POST /v1/recordings/{recording_id}/links": {meetings, h.bindRecording(h.shareRecording)},
+
 		"GET /v1/schedules":                 {meetings, h.listSchedules},
 		"POST /v1/schedules":                {meetings, h.setSchedules},
 		"PUT /v1/schedules/{meeting_id}":    {meetings, h.setSchedule},

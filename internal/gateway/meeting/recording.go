@@ -1,11 +1,13 @@
 package meeting
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
@@ -13,8 +15,7 @@ import (
 // placementInterval is how long a placed recorder may take to join before another is requested.
 const placementInterval = 2 * time.Second
 
-// ErrRecordingNotConfigured refuses every use of recordings in a cluster without their storage.
-var ErrRecordingNotConfigured = &signaling.Error{Code: signaling.CodeInvalidRequest, Message: "the cluster file sets neither recording.directory nor recording.s3"}
+var errRecordingDisabled = &signaling.Error{Code: signaling.CodeInvalidRequest, Message: config.ErrRecordingDisabled.Error()}
 
 // Recorders is the cluster's fleet of recorders. Its methods block.
 type Recorders interface {
@@ -43,13 +44,24 @@ func (m *Meeting) submitToRoster(request *roster.Request, handleError func(*sign
 	case request.Moderate == nil || request.Moderate.Action != signaling.ActionStartRecording:
 		submitWithRefusal(nil)
 	case m.services.Recorders == nil:
-		submitWithRefusal(ErrRecordingNotConfigured)
+		submitWithRefusal(errRecordingDisabled)
 	default:
 		m.services.System.StartTask(func() {
 			refusal := m.services.Recorders.CheckCapacity(m.ctx)
 			m.queueTask(func() { submitWithRefusal(refusal) })
 		})
 	}
+}
+
+// getAnnouncedScope returns signaling.Lesson.Record, which also reaches the lobby.
+func (m *Meeting) getAnnouncedScope() signaling.RecordingScope {
+	if m.services.Recorders == nil {
+		return ""
+	}
+	if own := lesson.Find(m.lessons.Load().all, m.getScheduledID()); own != nil && m.roster.GetLesson().ID == 0 {
+		return cmp.Or(own.Policy.Record, m.roster.GetSettings().Recording.Scope)
+	}
+	return m.roster.GetSettings().Recording.Scope
 }
 
 // placeRecorder requests a recorder while the roster waits for one.
@@ -75,7 +87,7 @@ func (m *Meeting) expireRecorder() {
 	recorder := m.roster.FindRecorder()
 	if recorder == nil {
 		m.recorder.lastMessageTime = m.now
-	} else if m.now-max(m.recorder.lastMessageTime, m.services.Cluster.GetAvailableSince(m.now)) > signaling.RecorderTimeout {
+	} else if m.now-max(m.recorder.lastMessageTime, m.services.Cluster.GetAvailableSince(m.now, m.id)) > signaling.RecorderTimeout {
 		origin := roster.Origin{ParticipantID: recorder.ID, SessionID: recorder.Session.ID, ConnectionSequence: math.MaxUint32}
 		// The next tick repeats a failed request.
 		_ = m.roster.Submit(m.now, &roster.Request{Origin: origin, IsExpired: true})

@@ -78,7 +78,7 @@ func describeLesson(scheduled *lesson.Lesson) signaling.Lesson {
 	if scheduled == nil {
 		return signaling.Lesson{}
 	}
-	return signaling.Lesson{ID: scheduled.ID, Title: scheduled.Title, StartUnixMs: scheduled.StartUnixMs, EndUnixMs: scheduled.EndUnixMs, Record: scheduled.Policy.Record}
+	return signaling.Lesson{ID: scheduled.ID, Title: scheduled.Title, StartUnixMs: scheduled.StartUnixMs, EndUnixMs: scheduled.EndUnixMs}
 }
 
 func (m *Meeting) buildTimetable() signaling.Timetable {
@@ -97,6 +97,7 @@ func (m *Meeting) buildTimetable() signaling.Timetable {
 	if open := m.findOpenLesson(); open != nil && open.StartUnixMs > timetable.Lesson.StartUnixMs {
 		timetable.Next, timetable.NextIsOpen = describeLesson(open), true
 	}
+	timetable.Lesson.Record = m.getAnnouncedScope()
 	return timetable
 }
 

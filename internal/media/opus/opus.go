@@ -1,11 +1,16 @@
 // Package opus joins and splits the frames of Opus packets (RFC 6716, section 3) without decoding them.
 package opus
 
-import "iter"
+import (
+	"iter"
+	"strings"
+)
 
 const (
 	// FrameTicks is the length of a frame of 20 ms in RTP timestamp units.
 	FrameTicks = 960
+	// FrameMs is the same length in milliseconds.
+	FrameMs = 20
 	// SpeechTOC is the first byte of a packet with one fullband mono frame of 20 ms.
 	SpeechTOC = 15 << 3
 
@@ -16,6 +21,7 @@ const (
 	frameCountMask   = 0x3f
 	// maxJoinedFrameBytes is the longest frame whose length takes one byte: 100 kbps.
 	maxJoinedFrameBytes = 251
+	maxPacketMs         = 120
 )
 
 // CanJoin reports whether both packets hold one frame of 20 ms, in the same mode.
@@ -24,15 +30,7 @@ func CanJoin(first, next []byte) bool {
 	if !isShortFrame(first) || !isShortFrame(next) || first[0] != next[0] || first[0]&codeMask != 0 {
 		return false
 	}
-	const firstHybridConfiguration, firstCELTConfiguration = 12, 16
-	switch configuration := first[0] >> 3; {
-	case configuration < firstHybridConfiguration:
-		return configuration%4 == 1
-	case configuration < firstCELTConfiguration:
-		return configuration%2 == 1
-	default:
-		return configuration%4 == 3
-	}
+	return getFrameDurationUs(first[0]) == 1000*FrameMs
 }
 
 // AppendJoined appends one packet with the frames of up to six packets that CanJoin accepts.
@@ -74,4 +72,43 @@ func IterateFrames(packet []byte) iter.Seq[[]byte] {
 		}
 		yield(frames)
 	}
+}
+
+// MakeSingleFramePacket returns the packet for one result of IterateFrames, whose own packet starts with tocByte.
+func MakeSingleFramePacket(tocByte byte, frame []byte) []byte {
+	return append([]byte{tocByte &^ codeMask}, frame...)
+}
+
+// GetDurationMs returns the duration of a packet. It returns zero if that is invalid or no whole number of milliseconds.
+func GetDurationMs(packet []byte) int64 {
+	if len(packet) == 0 {
+		return 0
+	}
+	frameCount := [...]int64{1, 2, 2, 0}[packet[0]&codeMask]
+	if frameCount == 0 && len(packet) > 1 {
+		frameCount = int64(packet[1] & frameCountMask)
+	}
+	if durationUs := frameCount * getFrameDurationUs(packet[0]); durationUs%1000 == 0 && durationUs <= 1000*maxPacketMs {
+		return durationUs / 1000
+	}
+	return 0
+}
+
+func getFrameDurationUs(tocByte byte) int64 {
+	const firstHybridConfiguration, firstCELTConfiguration = 12, 16
+	switch configuration := tocByte >> 3; {
+	case configuration < firstHybridConfiguration:
+		return max(20_000*int64(configuration%4), 10_000)
+	case configuration < firstCELTConfiguration:
+		return 10_000 << (configuration % 2)
+	default:
+		return 2_500 << (configuration % 4)
+	}
+}
+
+// MakeSilence returns the longest packet of silent frames of FrameMs that lasts at most maxDurationMs, which is at least FrameMs.
+func MakeSilence(maxDurationMs int64) []byte {
+	const fullbandCELTTOC, silentFrame = 31 << 3, "\xff\xfe"
+	frameCount := min(maxDurationMs, maxPacketMs) / FrameMs
+	return append([]byte{fullbandCELTTOC | codeFrameList, byte(frameCount)}, strings.Repeat(silentFrame, int(frameCount))...)
 }

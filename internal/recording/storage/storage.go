@@ -25,8 +25,11 @@ type Storage interface {
 	DeleteObjects(ctx context.Context, recordingID string) error
 }
 
-// Open returns the storage of a cluster that records, without connecting to it.
+// Open returns the storage of cluster, without connecting to it.
 func Open(cluster *config.Cluster) (Storage, error) {
+	if !cluster.Recording.IsEnabled() {
+		return nil, config.ErrRecordingDisabled
+	}
 	if cluster.Recording.Directory != "" {
 		return Directory(cluster.ResolvePath(cluster.Recording.Directory)), nil
 	}

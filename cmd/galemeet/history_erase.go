@@ -1,0 +1,50 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/gateway/admin"
+)
+
+type erasureResult struct {
+	RecordCount           int64               `json:"erased_record_count"`
+	DeletedRecordingCount int                 `json:"deleted_recording_count"`
+	KeptRecordings        []eventdb.Recording `json:"kept_recordings"`
+}
+
+func newEraseCommand(flags *adminFlags) *cobra.Command {
+	command := &cobra.Command{Use: "erase PARTICIPANT", Short: "Delete a participant's sessions and webhook events, and anonymize the audit records", Args: cobra.ExactArgs(1)}
+	command.Long = command.Short + ".\nNobody can be cut out of a recording. Those with the participant's voice, camera or screen are listed and kept, unless --delete-recordings is given."
+	deletesRecordings := command.Flags().Bool("delete-recordings", false, "also delete each whole recording that has the participant's voice, camera or screen")
+	return completeAdminCommand(flags, command, func(ctx context.Context, client *admin.Client, arguments []string) (result erasureResult, err error) {
+		// This also refuses an empty ID, which would select all recordings.
+		if result.RecordCount, err = client.EraseParticipant(ctx, operatorCaller, arguments[0]); err != nil {
+			return result, err
+		}
+		result.KeptRecordings, err = collectSelection(ctx, admin.AttendanceQuery{ParticipantID: arguments[0]}, client.ListRecordings)
+		for ; err == nil && *deletesRecordings && len(result.KeptRecordings) > 0; result.KeptRecordings = result.KeptRecordings[1:] {
+			err = client.DeleteRecording(ctx, operatorCaller, &result.KeptRecordings[0])
+			result.DeletedRecordingCount++
+		}
+		return result, err
+	}, writeErasureResult)
+}
+
+func writeErasureResult(output io.Writer, result erasureResult) (err error) {
+	fmt.Fprintf(output, "Erased %d records\n", result.RecordCount)
+	switch {
+	case len(result.KeptRecordings) > 0:
+		fmt.Fprintln(output, "These recordings have the participant's voice, camera or screen, and were kept. Repeat with --delete-recordings to delete them:")
+		return writeRecordings(output, result.KeptRecordings)
+	case result.DeletedRecordingCount > 0:
+		_, err = fmt.Fprintf(output, "Deleted %d recordings\n", result.DeletedRecordingCount)
+	default:
+		_, err = fmt.Fprintln(output, "No recording has the participant's voice, camera or screen")
+	}
+	return err
+}

@@ -1,0 +1,157 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/recording"
+	"github.com/galewood-learning/galemeet/web"
+)
+
+const (
+	// DefaultPlaybackLifetime lets an absent student watch within the week.
+	DefaultPlaybackLifetime = 7 * 24 * time.Hour
+	// MaxPlaybackLifetime covers a school year.
+	MaxPlaybackLifetime = 366 * 24 * time.Hour
+	maxMetadataBytes    = 16 << 10
+)
+
+// ErrNoSuchRecording also stands for a deleted recording.
+var ErrNoSuchRecording = &signaling.Error{Code: CodeNotFound, Message: "no recording has this ID; it may have been deleted"}
+
+// ListRecordings returns recordings by meeting ID and start. filter.ParticipantID selects those with that participant's media.
+func (c *Client) ListRecordings(ctx context.Context, filter eventdb.Filter, request PageRequest) (page Page[eventdb.Recording], err error) {
+	err = c.callDatabase(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
+		page, err = readHistoryPage(request, func(after *eventdb.RecordingPosition, limit int) ([]eventdb.Recording, error) {
+			return tables.ListRecordings(ctx, filter, after, limit)
+		}, func(row *eventdb.Recording) (eventdb.Recording, eventdb.RecordingPosition) {
+			return *row, row.GetPosition()
+		})
+		return err
+	})
+	return page, err
+}
+
+// GetRecording returns the argument for the other calls on a recording. They leave the authorization of its MeetingID to the caller.
+func (c *Client) GetRecording(ctx context.Context, recordingID string) (found *eventdb.Recording, err error) {
+	if err := recording.ValidateID(recordingID); err != nil {
+		return nil, RejectInput(err)
+	}
+	err = c.callDatabase(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
+		if found, err = tables.FindRecording(ctx, recordingID); found == nil && err == nil {
+			return ErrNoSuchRecording
+		}
+		return err
+	})
+	return found, err
+}
+
+// RecordingUpdate changes the fields that are set.
+type RecordingUpdate struct {
+	IsPublished *bool `json:"published"`
+	// Metadata is merged with the stored entries. An empty value deletes its key.
+	Metadata map[string]string `json:"metadata"`
+}
+
+func (u RecordingUpdate) applyTo(target *eventdb.Recording) error {
+	if u.IsPublished != nil {
+		target.IsPublished = *u.IsPublished
+	}
+	maps.Copy(target.Metadata, u.Metadata)
+	maps.DeleteFunc(target.Metadata, func(_, value string) bool { return value == "" })
+	byteCount := 0
+	for key, value := range target.Metadata {
+		byteCount += len(key) + len(value)
+	}
+	if byteCount > maxMetadataBytes {
+		return RejectInput(fmt.Errorf("metadata would have %d bytes; the limit is %d", byteCount, maxMetadataBytes))
+	}
+	return nil
+}
+
+func describeRecordingChange(action string, target *eventdb.Recording) Change {
+	return Change{MeetingID: target.MeetingID, Action: action + ":" + target.ID}
+}
+
+// UpdateRecording returns target after update.
+func (c *Client) UpdateRecording(ctx context.Context, caller *auth.Caller, target *eventdb.Recording, update RecordingUpdate) (updated *eventdb.Recording, err error) {
+	err = c.applyAudited(ctx, caller, func() error {
+		return c.callDatabase(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
+			if updated, err = tables.UpdateRecording(ctx, target.ID, update.applyTo); updated == nil && err == nil {
+				return ErrNoSuchRecording
+			}
+			return err
+		})
+	}, describeRecordingChange("update_recording", target))
+	return updated, err
+}
+
+// DeleteRecording ends all playback at once. A gateway then deletes the objects. It refuses a recording that has not been stopped.
+func (c *Client) DeleteRecording(ctx context.Context, caller *auth.Caller, target *eventdb.Recording) error {
+	if target.State == eventdb.RecordingCapturing || target.State == eventdb.RecordingPending {
+		if isOpen, err := c.IsRecordingOpen(ctx, target.MeetingID, target.LessonID, target.StartTime.UnixMilli()); err != nil {
+			return err
+		} else if isOpen {
+			return RejectInput(fmt.Errorf("recording %s is running or paused; apply stop_recording to its meeting first", target.ID))
+		}
+	}
+	return c.applyAudited(ctx, caller, func() error {
+		return c.callDatabase(ctx, func(ctx context.Context, tables *eventdb.Tables) error { return tables.DeleteRecording(ctx, target.ID) })
+	}, describeRecordingChange("delete_recording", target))
+}
+
+// IsRecordingOpen reports whether a lesson's roster still has the recording with startUnixMs.
+func (c *Client) IsRecordingOpen(ctx context.Context, meetingID string, lessonID, startUnixMs int64) (bool, error) {
+	description, err := c.DescribeMeeting(ctx, string(signaling.RoleRecorder), meetingID, lessonID)
+	if hasErrorCode(err, CodeNotFound) {
+		return false, nil
+	}
+	return err == nil && description.Roster.Settings.Recording.StartUnixMs == startUnixMs, err
+}
+
+// PlaybackLink lets anybody who has it play one recording.
+type PlaybackLink struct {
+	Link      string    `json:"link"`
+	TokenID   string    `json:"token_id"`
+	ExpiresAt time.Time `json:"expires_at"`
+}
+
+// IssuePlaybackLink returns a link at the gateway with gatewayURL. It plays while target is ready and published.
+func IssuePlaybackLink(keyring *auth.Keyring, gatewayURL string, target *eventdb.Recording, lifetime time.Duration) (PlaybackLink, error) {
+	if lifetime < time.Second || lifetime > MaxPlaybackLifetime {
+		return PlaybackLink{}, RejectInput(fmt.Errorf("the lifetime is %.0f s; expected 1 to %.0f", lifetime.Seconds(), MaxPlaybackLifetime.Seconds()))
+	}
+	expiresAt := time.Now().Add(lifetime).UTC().Truncate(time.Second)
+	token, err := keyring.IssuePlaybackToken(target.ID, target.MeetingID, expiresAt)
+	return PlaybackLink{web.GetPlaybackLink(gatewayURL, token), auth.GetTokenID(token), expiresAt}, err
+}
+
+// ShareRecording is IssuePlaybackLink with an audit record.
+func (c *Client) ShareRecording(ctx context.Context, caller *auth.Caller, keyring *auth.Keyring, gatewayURL string, target *eventdb.Recording, lifetime time.Duration) (PlaybackLink, error) {
+	link, err := IssuePlaybackLink(keyring, gatewayURL, target, lifetime)
+	if err != nil {
+		return link, err
+	}
+	return link, c.RecordChanges(ctx, caller, describeRecordingChange("share_recording", target))
+}
+
+// OpenRecording returns the tracks of a recording that is ready.
+func (c *Client) OpenRecording(ctx context.Context, target *eventdb.Recording) (*recording.Media, error) {
+	if target.IndexName == "" {
+		return nil, &signaling.Error{Code: CodeNotFound, Message: fmt.Sprintf("the recording's state is %s; expected ready", target.State)}
+	}
+	objects, err := c.openRecordingStorage()
+	media := &recording.Media{RecordingID: target.ID, Objects: objects}
+	if err == nil {
+		media.Index, err = recording.ReadIndex(ctx, objects, target.ID, target.IndexName)
+	}
+	if err != nil {
+		return nil, &signaling.Error{Code: signaling.CodeUnavailable, Message: err.Error()}
+	}
+	return media, nil
+}

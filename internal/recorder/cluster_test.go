@@ -1,0 +1,214 @@
+package recorder
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/client"
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/localcluster"
+	"github.com/galewood-learning/galemeet/internal/localcluster/clustertest"
+	"github.com/galewood-learning/galemeet/internal/pki"
+)
+
+var (
+	recordingCount    = flag.Int("recordings.count", RecordingsPerCore, "simultaneous recordings of BenchmarkRecordings")
+	recordingDuration = flag.Duration("recordings.duration", 2*time.Minute, "measured time of BenchmarkRecordings")
+	recorderCPU       = flag.Int("recordings.cpu", 0, "the one CPU of the recorder in BenchmarkRecordings")
+)
+
+type testCluster struct {
+	*localcluster.Cluster
+	t        testing.TB
+	keyring  *auth.Keyring
+	pictures [][][]byte
+}
+
+func startTestCluster(t testing.TB, forwarderCount, capacity int) *testCluster {
+	cluster := clustertest.Start(t, localcluster.Options{
+		Zones: []localcluster.Zone{{Name: "north", ForwarderCount: forwarderCount, GatewayCount: 1, RecorderCount: 1}}, PlainHTTP: true,
+		Configure: func(c *config.Cluster) {
+			c.Lease.NodeDuration, c.Lease.ZoneDuration = 2*time.Second, max(c.Lease.ZoneDuration, 4*time.Second)
+		},
+		ExtraArguments: func(process *localcluster.Process) []string {
+			return map[pki.Role][]string{pki.RoleRecorder: {"--capacity", fmt.Sprint(capacity)}}[process.Role]
+		},
+	})
+	keyring, err := auth.LoadClusterKeyring(cluster.SecretsDirectory)
+	require.NoError(t, err)
+	return &testCluster{cluster, t, keyring, loadTestPattern(t)}
+}
+
+func (c *testCluster) waitUntil(description string, isReached func() bool) {
+	for deadline := time.Now().Add(2 * time.Minute); !isReached(); time.Sleep(100 * time.Millisecond) {
+		require.True(c.t, time.Now().Before(deadline), "timeout while waiting until %s", description)
+	}
+}
+
+// sendRequest uses an API token that is restricted to meetingIDPrefix.
+func (c *testCluster) sendRequest(meetingIDPrefix, method, path, body string) string {
+	token, err := c.keyring.IssueAPIToken(auth.Caller{ID: "portal", Scopes: []auth.Scope{auth.ScopeMeetings}, MeetingIDPrefix: meetingIDPrefix}, time.Now().Add(time.Hour))
+	require.NoError(c.t, err)
+	request, err := http.NewRequestWithContext(c.t.Context(), method, c.GetGatewayURLs("")[0]+path, strings.NewReader(body))
+	require.NoError(c.t, err)
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	require.NoError(c.t, err)
+	return string(content)
+}
+
+// waitForResponse repeats a request until its response contains expectedText.
+func (c *testCluster) waitForResponse(method, path, body, expectedText string) (response string) {
+	c.waitUntil(fmt.Sprintf("%s %s returns %q", method, path, expectedText), func() bool {
+		response = c.sendRequest("north", method, path, body)
+		return strings.Contains(response, expectedText)
+	})
+	return response
+}
+
+func (c *testCluster) applyAction(meetingID string, action signaling.Action, expectedText string) {
+	c.waitForResponse("POST", "/v1/meetings/"+meetingID+"/moderation", fmt.Sprintf(`{"action":%q}`, action), expectedText)
+}
+
+func (c *testCluster) waitForRecordings(count int, state eventdb.RecordingState) []eventdb.Recording {
+	var page struct{ Recordings []eventdb.Recording }
+	c.waitUntil(fmt.Sprintf("%d recordings are %s", count, state), func() bool {
+		require.NoError(c.t, json.Unmarshal([]byte(c.sendRequest("north", "GET", "/v1/recordings?participant_id=teacher", "")), &page))
+		return len(page.Recordings) == count && !slices.ContainsFunc(page.Recordings, func(r eventdb.Recording) bool { return r.State != state })
+	})
+	return page.Recordings
+}
+
+// startTeacher publishes 30 pictures and 50 audio frames per second until the test ends.
+func (c *testCluster) startTeacher(meetingID string) {
+	token, err := c.keyring.IssueToken(auth.Claims{ParticipantID: "teacher", MeetingID: meetingID, Role: signaling.RoleTeacher, ExpiresAt: time.Now().Add(time.Hour)})
+	require.NoError(c.t, err)
+	sources := signaling.MemberState{Microphone: true, Camera: true}
+	teacher, err := client.Join(c.t.Context(), client.Config{GatewayURLs: c.GetGatewayURLs(""), Token: token, Senders: sources, State: sources}, nil)
+	require.NoError(c.t, err)
+	var publishers sync.WaitGroup
+	c.t.Cleanup(teacher.Close)
+	c.t.Cleanup(publishers.Wait)
+	startTime, pictureIndex, layerCount := time.Now(), 0, 0
+	publishPeriodically := func(interval time.Duration, publishFrame func(frameNumber uint32)) {
+		publishers.Go(func() {
+			for ticks := time.Tick(interval); c.t.Context().Err() == nil; {
+				publishFrame(uint32((<-ticks).Sub(startTime).Round(interval) / interval))
+			}
+		})
+	}
+	audio := append(slices.Clone(speechPacket), make([]byte, 77)...)
+	publishPeriodically(20*time.Millisecond, func(frameNumber uint32) {
+		_ = teacher.PublishAudio(client.AudioFrame{Data: audio, Timestamp: 960 * frameNumber, Level: 20})
+	})
+	publishPeriodically(time.Second/30, func(frameNumber uint32) {
+		if target := teacher.GetEncoderTarget(signaling.SourceCamera); target.KeyframeRequired || target.KeyframeRequested || target.LayerCount != layerCount {
+			pictureIndex, layerCount = 0, target.LayerCount
+		}
+		picture := makePicture(c.pictures, signaling.SourceCamera, pictureIndex, max(layerCount, 1), 3000*frameNumber).Picture
+		picture.Width, picture.Height, pictureIndex = 1280, 720, pictureIndex+1
+		_ = teacher.PublishPicture(signaling.SourceCamera, &picture)
+	})
+}
+
+func TestAPIControlsSharesAndDeletesRecording(t *testing.T) {
+	c := startTestCluster(t, 1, 1)
+	c.startTeacher("north.math")
+	c.startTeacher("north.art")
+	c.applyAction("north.math", signaling.ActionStartRecording, "roster_version")
+	path := "/v1/recordings/" + c.waitForRecordings(1, eventdb.RecordingCapturing)[0].ID
+	c.applyAction("north.art", signaling.ActionStartRecording, "no recorder has capacity")
+	c.applyAction("north.art", signaling.ActionStopRecording, "roster_version")
+	c.applyAction("north.math", signaling.ActionPauseRecording, "roster_version")
+	c.waitForResponse("GET", path, "", `"state":"pending"`)
+	c.waitForResponse("DELETE", path, "", "stop_recording")
+	var shared struct {
+		Link    string
+		TokenID string `json:"token_id"`
+	}
+	require.NoError(t, json.Unmarshal([]byte(c.waitForResponse("POST", path+"/links", "", "#token=")), &shared))
+	manifestPath := "/playback/" + strings.Split(shared.Link, "#token=")[1] + "/manifest.json"
+	c.waitForResponse("GET", manifestPath, "", "not ready yet")
+	c.applyAction("north.math", signaling.ActionStopRecording, "roster_version")
+	c.waitForResponse("GET", manifestPath, "", `"audio-1"`)
+
+	require.Contains(t, c.sendRequest("south", "DELETE", path, ""), "not_found")
+	c.waitForResponse("POST", path+"/links", `{"lifetime_s":0}`, "invalid_request")
+	expiredToken, err := c.keyring.IssuePlaybackToken(strings.TrimPrefix(path, "/v1/recordings/"), "north.math", time.Now().Add(-time.Minute))
+	require.NoError(t, err)
+	c.waitForResponse("GET", "/playback/"+expiredToken+"/audio-1.webm", "", "has expired")
+	c.waitForResponse("PATCH", path, `{"published":false}`, `"published":false`)
+	c.waitForResponse("GET", manifestPath, "", "not available")
+	c.waitForResponse("PATCH", path, `{"published":true,"metadata":{"title":"Fractions"}}`, "Fractions")
+	c.waitForResponse("GET", manifestPath, "", "Fractions")
+	c.waitForResponse("PUT", "/v1/meetings/north.math/revocations/"+shared.TokenID, "", shared.TokenID)
+	c.waitForResponse("GET", manifestPath, "", "no longer valid")
+	c.waitForResponse("DELETE", path, "", "not_found")
+
+	schedule := fmt.Sprintf(`{"start_time":%q,"declared_size":2,"zone":"north","policy":{"record":"teachers"}}`, time.Now().Format(time.RFC3339))
+	c.waitForResponse("PUT", "/v1/schedules/north.music", schedule, "lesson_id")
+	token, err := c.keyring.IssueToken(auth.Claims{ParticipantID: "student", MeetingID: "north.music", Role: signaling.RoleStudent, ExpiresAt: time.Now().Add(time.Hour)})
+	require.NoError(t, err)
+	c.waitForResponse("POST", "/check-token", token, `"record":"teachers"`)
+}
+
+// BenchmarkRecordings records lessons with one camera of 1.2 Mbit/s and one microphone each, on a recorder with one CPU.
+func BenchmarkRecordings(b *testing.B) {
+	c := startTestCluster(b, 4, *recordingCount)
+	for _, frames := range c.pictures {
+		for layer, frameBytes := range []int{625, 1458, 2917} {
+			frames[layer] = append(frames[layer], make([]byte, max(frameBytes-len(frames[layer]), 0))...)
+		}
+	}
+	process := c.SelectRole(pki.RoleRecorder)[0]
+	process.Kill()
+	process.CPUs = []int{*recorderCPU}
+	require.NoError(b, process.Start())
+	require.NoError(b, process.WaitUntilReady(b.Context()))
+	for index := range *recordingCount {
+		c.startTeacher(fmt.Sprint("north.", index))
+		c.applyAction(fmt.Sprint("north.", index), signaling.ActionStartRecording, "roster_version")
+	}
+	c.waitForRecordings(*recordingCount, eventdb.RecordingCapturing)
+	readUsage := func() procfs.ProcStat {
+		entry, err := procfs.NewProc(process.GetPID())
+		require.NoError(b, err)
+		usage, err := entry.Stat()
+		require.NoError(b, err)
+		return usage
+	}
+	initialUsage := readUsage()
+	for quarter := 1; quarter <= 4; quarter++ {
+		time.Sleep(*recordingDuration / 4)
+		b.ReportMetric(float64(readUsage().ResidentMemory())/1e6, fmt.Sprintf("MB-quarter-%d", quarter))
+	}
+	b.ReportMetric((readUsage().CPUTime()-initialUsage.CPUTime())/recordingDuration.Seconds(), "cores")
+	for index := range *recordingCount {
+		c.applyAction(fmt.Sprint("north.", index), signaling.ActionStopRecording, "roster_version")
+	}
+	stopTime := time.Now()
+	var total eventdb.Recording
+	for _, finished := range c.waitForRecordings(*recordingCount, eventdb.RecordingReady) {
+		total.ByteCount, total.DurationMs, total.GapCount = total.ByteCount+finished.ByteCount, total.DurationMs+finished.DurationMs, total.GapCount+finished.GapCount
+	}
+	b.ReportMetric(time.Since(stopTime).Seconds(), "s-until-ready")
+	b.ReportMetric(float64(8*total.ByteCount/total.DurationMs), "kbps")
+	b.ReportMetric(float64(total.GapCount), "gaps")
+}

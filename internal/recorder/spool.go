@@ -1,0 +1,133 @@
+package recorder
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/recording/storage"
+)
+
+const (
+	// leaseDuration is how long a recording waits for a crashed recorder before it is finished without it.
+	leaseDuration   = 6 * time.Second
+	renewalInterval = 2 * time.Second
+	// uploadSuffix ends the name of each upload's directory. The spool ignores all other files.
+	uploadSuffix = ".upload"
+	// probeBytes is the free space below which a recorder whose disk has failed takes no recording.
+	probeBytes = 16 << 20
+)
+
+// spool keeps objects on the recorder's disk until the storage has them and the database knows of them.
+type spool struct {
+	directory   storage.Directory
+	destination storage.Storage
+	tables      *eventdb.Tables
+	logger      *slog.Logger
+	processID   string
+
+	uploaders    sync.WaitGroup
+	uploadCount  atomic.Int64
+	backlogBytes prometheus.Gauge
+	warnings     rate.Sometimes
+	// hasWriteFailed is set until the disk has taken a probe.
+	hasWriteFailed atomic.Bool
+}
+
+func newSpool(directory string, destination storage.Storage, tables *eventdb.Tables, logger *slog.Logger) *spool {
+	return &spool{
+		directory: storage.Directory(directory), destination: destination, tables: tables, logger: logger, processID: rand.Text(), warnings: rate.Sometimes{Interval: 10 * time.Second},
+		backlogBytes: prometheus.NewGauge(prometheus.GaugeOpts{Name: "galemeet_recorder_backlog_bytes", Help: "Size of the segments that only this recorder's disk has."}),
+	}
+}
+
+// resumeUploads continues the uploads of an earlier process.
+func (s *spool) resumeUploads(ctx context.Context) error {
+	entries, err := os.ReadDir(string(s.directory))
+	if errors.Is(err, fs.ErrNotExist) {
+		return os.MkdirAll(string(s.directory), 0o700)
+	}
+	for _, entry := range entries {
+		if err == nil && strings.HasSuffix(entry.Name(), uploadSuffix) {
+			err = s.resumeUpload(ctx, entry.Name())
+		}
+	}
+	return err
+}
+
+func (s *spool) resumeUpload(ctx context.Context, directoryName string) error {
+	objects, err := s.directory.ListObjects(ctx, directoryName)
+	if err != nil {
+		return err
+	}
+	var descriptionName string
+	for _, object := range objects {
+		if strings.HasSuffix(object.Name, descriptionSuffix) {
+			descriptionName = object.Name
+		} else if isSegment(object) {
+			s.backlogBytes.Add(float64(object.ByteCount))
+		}
+	}
+	if descriptionName == "" {
+		// The description is durable before the first segment is written.
+		return s.directory.DeleteObjects(ctx, directoryName)
+	}
+	var description eventdb.Upload
+	content, err := s.directory.ReadObject(ctx, directoryName, descriptionName)
+	if err = errors.Join(err, json.Unmarshal(content, &description)); err != nil {
+		return fmt.Errorf("read %s: %w", filepath.Join(string(s.directory), directoryName, descriptionName), err)
+	}
+	s.startUpload(ctx, description).endCapture()
+	return nil
+}
+
+// startUpload returns an upload that runs until it is complete or ctx ends.
+func (s *spool) startUpload(ctx context.Context, description eventdb.Upload) *upload {
+	u := &upload{spool: s, directoryName: fmt.Sprintf("%s-%x%s", description.RecordingID, description.Session, uploadSuffix), changes: make(chan struct{}, 1)}
+	u.description.Store(&description)
+	s.uploadCount.Add(1)
+	s.uploaders.Go(func() {
+		defer s.uploadCount.Add(-1)
+		u.runUntilComplete(ctx)
+	})
+	return u
+}
+
+// runMaintenance renews the leases of all uploads, and probes a failed disk, until ctx ends.
+func (s *spool) runMaintenance(ctx context.Context) {
+	for clock.Sleep(ctx, renewalInterval) {
+		if s.uploadCount.Load() > 0 {
+			renewalContext, cancel := context.WithTimeout(ctx, databaseTimeout)
+			s.logFailure(s.tables.RenewUploads(renewalContext, s.processID, leaseDuration))
+			cancel()
+		}
+		if s.hasWriteFailed.Load() {
+			const directoryName = "probe" + uploadSuffix
+			err := s.directory.CreateObject(ctx, directoryName, "probe", make([]byte, probeBytes))
+			s.hasWriteFailed.Store(errors.Join(err, s.directory.DeleteObjects(ctx, directoryName)) != nil)
+		}
+	}
+}
+
+func (s *spool) logFailure(err error) {
+	if err != nil {
+		s.warnings.Do(func() {
+			s.logger.Warn("the storage or the history database has failed; segments stay on this disk", "error", err)
+		})
+	}
+}

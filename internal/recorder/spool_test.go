@@ -1,0 +1,83 @@
+package recorder
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/database/databasetest"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/recording/finisher"
+	"github.com/galewood-learning/galemeet/internal/recording/storage"
+)
+
+func TestRecordingSurvivesStorageOutageAndRestartUntilItsRetentionEnds(t *testing.T) {
+	databasetest.RunWithEachEngine(t, func(t *testing.T, cluster *config.Cluster) {
+		ctx, tables, spoolDirectory := t.Context(), eventdb.New(databasetest.Open(t, cluster)), t.TempDir()
+		objects := storage.Directory(filepath.Join(t.TempDir(), "storage"))
+		require.NoError(t, os.WriteFile(string(objects), nil, 0o600), "a file at its path makes the storage fail")
+		firstContext, stopFirst := context.WithCancel(ctx)
+		first := newSpool(spoolDirectory, objects, tables, slog.New(slog.DiscardHandler))
+		output := first.startUpload(firstContext, eventdb.Upload{RecordingID: "id", MeetingID: "north.math", LessonID: 1 << 40, StartUnixMs: 1 << 40, Session: 1 << 40})
+		c := startCapture(signaling.ScopeTeachers, 1<<40, signaling.Member{Role: signaling.RoleTeacher})
+		c.addAudio(time.Second, makeAudio(0))
+		c.addAudio(4*time.Second, makeAudio(3*audioClockRate))
+		require.NoError(t, output.addSegment(ctx, capturedSegment{c.takeDueSegment(4 * time.Second), nil}))
+		require.NoError(t, output.addSegment(ctx, capturedSegment{c.takeLastSegment(5*time.Second, true), c.participantIDs}))
+		stopFirst()
+		first.uploaders.Wait()
+
+		second := newSpool(spoolDirectory, objects, tables, slog.New(slog.DiscardHandler))
+		require.NoError(t, second.resumeUploads(ctx))
+		require.NoError(t, os.Remove(string(objects)))
+		require.Eventually(t, func() bool { return second.uploadCount.Load() == 0 }, time.Minute, 10*time.Millisecond)
+		clusterTime := time.Now()
+		work := &finisher.Finisher{
+			Tables: tables, Objects: objects, Retention: time.Hour,
+			IsRecordingOpen: func(context.Context, string, int64, int64) (bool, error) { return false, nil },
+			ReadClusterTime: func(context.Context) (time.Time, error) { return clusterTime, nil },
+			ConfirmTime:     func(context.Context, time.Time) (time.Time, error) { return clusterTime, nil },
+		}
+		finishRecording := func() {
+			require.EventuallyWithT(t, func(t *assert.CollectT) {
+				dueCount, err := work.FinishDueRecordings(ctx)
+				require.NoError(t, err)
+				require.Equal(t, 1, dueCount)
+			}, time.Minute, 50*time.Millisecond)
+		}
+		listRecordings := func(filter eventdb.Filter) []eventdb.Recording {
+			recordings, err := tables.ListRecordings(ctx, filter, &eventdb.RecordingPosition{}, 10)
+			require.NoError(t, err)
+			return recordings
+		}
+		finishRecording()
+		require.NoError(t, work.DeleteExpiredRecordings(ctx))
+		updated, err := tables.UpdateRecording(ctx, "id", func(r *eventdb.Recording) error {
+			r.IsPublished, r.Metadata["title"] = false, "Fractions"
+			return nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, []any{eventdb.RecordingReady, int64(5020), 0}, []any{updated.State, updated.DurationMs, updated.GapCount})
+		require.Equal(t, []eventdb.Recording{*updated}, listRecordings(eventdb.Filter{ParticipantID: "member", MeetingIDPrefix: "north"}))
+		require.Empty(t, listRecordings(eventdb.Filter{ParticipantID: "other"}))
+		require.Empty(t, listRecordings(eventdb.Filter{MeetingIDPrefix: "nor"}))
+		backlog, err := tables.ListBacklog(ctx, 0, 10)
+		require.NoError(t, err)
+		require.Len(t, backlog, 1)
+		require.Contains(t, backlog[0].JSON, `"kind":"recording_ready"`)
+
+		clusterTime = clusterTime.Add(2 * time.Hour)
+		require.NoError(t, work.DeleteExpiredRecordings(ctx))
+		require.Empty(t, listRecordings(eventdb.Filter{}))
+		finishRecording()
+		require.NoDirExists(t, filepath.Join(string(objects), "id"))
+	})
+}

@@ -1,0 +1,163 @@
+package recorder
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/recording"
+	"github.com/galewood-learning/galemeet/internal/recording/storage"
+)
+
+const (
+	// descriptionSuffix ends the name of a file with an eventdb.Upload. The last one by name is current.
+	descriptionSuffix = ".description"
+	// databaseTimeout is short, because the segments of an upload wait for each call.
+	databaseTimeout = 2 * time.Second
+	storageTimeout  = 30 * time.Second
+	retryInterval   = time.Second
+	// finalLeaseDuration makes the last lease end after every lease that a concurrent finisher has seen.
+	finalLeaseDuration = time.Second
+)
+
+// upload moves the objects of one session from the spool to the storage, in order.
+type upload struct {
+	*spool
+	directoryName string
+	description   atomic.Pointer[eventdb.Upload]
+	isCaptureOver atomic.Bool
+	// changes wakes runUntilComplete.
+	changes chan struct{}
+
+	// hasStoredDescription belongs to addSegment, and the other fields to runUntilComplete.
+	hasStoredDescription  bool
+	registeredDescription *eventdb.Upload
+	registeredLease       eventdb.UploadLease
+}
+
+func isSegment(object storage.Object) bool {
+	return strings.HasSuffix(object.Name, recording.SegmentSuffix)
+}
+
+// addSegment returns once the segment is durable on the recorder's disk.
+func (u *upload) addSegment(ctx context.Context, segment capturedSegment) error {
+	content, encodedHeader, err := recording.EncodeSegment(segment.header)
+	if err == nil {
+		err = u.storeDescription(ctx, segment.participantIDs)
+	}
+	if err == nil {
+		err = u.directory.CreateObject(ctx, u.directoryName, segment.header.GetName(), content)
+	}
+	if err != nil {
+		u.hasWriteFailed.Store(true)
+		return err
+	}
+	u.backlogBytes.Add(float64(len(content)))
+	u.signalChange()
+	summaryPath := filepath.Join(string(u.directory), u.directoryName, recording.GetSummaryName(segment.header.Session))
+	summary, err := os.OpenFile(summaryPath, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = summary.Write(encodedHeader)
+	return errors.Join(err, summary.Close())
+}
+
+func (u *upload) storeDescription(ctx context.Context, participantIDs []string) error {
+	description := *u.description.Load()
+	if u.hasStoredDescription && len(participantIDs) == len(description.ParticipantIDs) {
+		return nil
+	}
+	description.ParticipantIDs = participantIDs
+	content, _ := json.Marshal(description) // It has only strings and integers.
+	if err := u.directory.CreateObject(ctx, u.directoryName, fmt.Sprintf("%06d%s", len(participantIDs), descriptionSuffix), content); err != nil {
+		return err
+	}
+	u.hasStoredDescription = true
+	u.description.Store(&description)
+	return nil
+}
+
+// endCapture follows the last call of addSegment.
+func (u *upload) endCapture() {
+	u.isCaptureOver.Store(true)
+	u.signalChange()
+}
+
+func (u *upload) signalChange() {
+	select {
+	case u.changes <- struct{}{}:
+	default:
+	}
+}
+
+func (u *upload) runUntilComplete(ctx context.Context) {
+	for ctx.Err() == nil {
+		isCapturing := !u.isCaptureOver.Load()
+		// An outage of the database must not keep segments from the storage.
+		err := errors.Join(u.registerLease(ctx, eventdb.UploadLease{ProcessID: u.processID, Duration: leaseDuration, IsCapturing: isCapturing}), u.moveObjects(ctx, isCapturing))
+		if err == nil && !isCapturing {
+			if err = u.registerLease(ctx, eventdb.UploadLease{Duration: finalLeaseDuration}); err == nil {
+				u.logFailure(u.directory.DeleteObjects(ctx, u.directoryName))
+				return
+			}
+		}
+		if err != nil {
+			u.logFailure(err)
+			clock.Sleep(ctx, retryInterval)
+			continue
+		}
+		select {
+		case <-u.changes:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (u *upload) registerLease(ctx context.Context, lease eventdb.UploadLease) error {
+	description := u.description.Load()
+	if description == u.registeredDescription && lease == u.registeredLease {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, databaseTimeout)
+	defer cancel()
+	if err := u.tables.RegisterUpload(ctx, description, lease); err != nil {
+		return err
+	}
+	u.registeredDescription, u.registeredLease = description, lease
+	return nil
+}
+
+func (u *upload) moveObjects(ctx context.Context, isCapturing bool) error {
+	objects, err := u.directory.ListObjects(ctx, u.directoryName)
+	for _, object := range objects {
+		if err == nil && (isSegment(object) || !isCapturing && object.Name == recording.GetSummaryName(u.description.Load().Session)) {
+			err = u.moveObject(ctx, object)
+		}
+	}
+	return err
+}
+
+func (u *upload) moveObject(ctx context.Context, object storage.Object) error {
+	ctx, cancel := context.WithTimeout(ctx, storageTimeout)
+	defer cancel()
+	content, err := u.directory.ReadObject(ctx, u.directoryName, object.Name)
+	if err == nil {
+		err = u.destination.CreateObject(ctx, u.description.Load().RecordingID, object.Name, content)
+	}
+	if err == nil {
+		err = u.directory.DeleteObject(u.directoryName, object.Name)
+	}
+	if err == nil && isSegment(object) {
+		u.backlogBytes.Sub(float64(object.ByteCount))
+	}
+	return err
+}

@@ -1,0 +1,148 @@
+// Package playback serves a recording's manifest and tracks to the playback page.
+package playback
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/gateway/admin"
+	"github.com/galewood-learning/galemeet/internal/recording"
+)
+
+const (
+	// Pattern has the token in the path, because a media element sets no header. A file is manifestName or TRACK.webm.
+	Pattern      = "GET /playback/{token}/{file}"
+	manifestName = "manifest.json"
+	// maxRequestCount bounds the memory of a gateway's playbacks. Each request holds an index and one segment.
+	maxRequestCount = 1024
+	// stallTimeout frees the request of a player whose buffer is full. The player continues with another.
+	stallTimeout = 30 * time.Second
+)
+
+// Handler is safe for concurrent use.
+type Handler struct {
+	client          *admin.Client
+	keyring         *auth.Keyring
+	checkRevocation func(*auth.Claims) *signaling.Error
+	logger          *slog.Logger
+	requestSlots    *semaphore.Weighted
+}
+
+// NewHandler returns the handler for Pattern. checkRevocation is admin.Revocations.CheckMeetingToken.
+func NewHandler(client *admin.Client, keyring *auth.Keyring, checkRevocation func(*auth.Claims) *signaling.Error, logger *slog.Logger) *Handler {
+	return &Handler{client, keyring, checkRevocation, logger, semaphore.NewWeighted(maxRequestCount)}
+}
+
+// Manifest is what the playback page needs besides the tracks.
+type Manifest struct {
+	// Title is the metadata entry "title", or else the meeting ID.
+	Title     string    `json:"title"`
+	StartTime time.Time `json:"start_time"`
+	*recording.Index
+}
+
+// refusal is shown on the page, so its message names no server.
+type refusal struct {
+	statusCode int
+	message    string
+}
+
+func (r *refusal) Error() string { return r.message }
+
+var (
+	errInvalidLink = &refusal{http.StatusForbidden, "This link is incomplete or no longer valid. Ask your teacher for a new one."}
+	errExpiredLink = &refusal{http.StatusForbidden, "This link has expired. Ask your teacher for a new one."}
+	errNotFound    = &refusal{http.StatusNotFound, "This recording is not available."}
+	errNotReady    = &refusal{http.StatusConflict, "This recording is not ready yet. Try again a minute after the lesson has ended."}
+	errUnavailable = &refusal{http.StatusServiceUnavailable, "The recording cannot be loaded now. Try again in a minute."}
+)
+
+func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("Cache-Control", "private, no-cache")
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	err := h.serveFile(writer, request)
+	if err == nil || request.Context().Err() != nil {
+		return
+	}
+	answer := errUnavailable
+	if !errors.As(err, &answer) {
+		h.logger.Warn("cannot serve a recording", "error", err)
+	}
+	http.Error(writer, answer.message, answer.statusCode)
+}
+
+func (h *Handler) findRecording(request *http.Request) (*eventdb.Recording, error) {
+	recordingID, claims, err := h.keyring.VerifyPlaybackToken(request.PathValue("token"), time.Now())
+	if errors.Is(err, auth.ErrExpired) {
+		return nil, errExpiredLink
+	} else if err != nil {
+		return nil, errInvalidLink
+	}
+	if revocation := h.checkRevocation(claims); revocation != nil && revocation.Code == signaling.CodeUnavailable {
+		return nil, errUnavailable
+	} else if revocation != nil {
+		return nil, errInvalidLink
+	}
+	found, err := h.client.GetRecording(request.Context(), recordingID)
+	switch {
+	case errors.Is(err, admin.ErrNoSuchRecording), err == nil && (!found.IsPublished || found.State == eventdb.RecordingFailed):
+		return nil, errNotFound
+	case err == nil && found.IndexName == "":
+		return nil, errNotReady
+	}
+	return found, err
+}
+
+func (h *Handler) serveFile(writer http.ResponseWriter, request *http.Request) error {
+	if !h.requestSlots.TryAcquire(1) {
+		return errUnavailable
+	}
+	defer h.requestSlots.Release(1)
+	found, err := h.findRecording(request)
+	if err != nil {
+		return err
+	}
+	media, err := h.client.OpenRecording(request.Context(), found)
+	if err != nil {
+		return err
+	}
+	if request.PathValue("file") == manifestName {
+		for _, track := range media.Tracks {
+			track.Extents = nil
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		return json.NewEncoder(writer).Encode(Manifest{cmp.Or(found.Metadata["title"], found.MeetingID), found.StartTime, media.Index})
+	}
+	track := media.FindTrack(recording.TrackName(strings.TrimSuffix(request.PathValue("file"), ".webm")))
+	if track == nil {
+		return errNotFound
+	}
+	content, err := media.OpenTrack(request.Context(), track)
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Content-Type", "video/webm")
+	writer.Header().Set("ETag", strconv.Quote(found.IndexName))
+	http.ServeContent(stallLimitedWriter{writer}, request, "", time.Time{}, content)
+	return nil
+}
+
+// stallLimitedWriter replaces the server's timeout for a whole response with stallTimeout for each write.
+type stallLimitedWriter struct{ http.ResponseWriter }
+
+func (w stallLimitedWriter) Write(content []byte) (int, error) {
+	// After an error, the connection has ended or has no timeout.
+	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(stallTimeout))
+	return w.ResponseWriter.Write(content)
+}

@@ -1,0 +1,25 @@
+# The stored form of recordings
+
+## Layered VP9
+
+A recorder receives each picture of `L3T1` as three frames. Firefox and FFmpeg's own decoder played such a file at 180p.
+
+| Option | Result |
+|---|---|
+| Concatenate the frames | libvpx is right. FFmpeg decodes only the first frame, without an error |
+| Add a superframe index | FFmpeg returns every layer as a picture: 610 frames for 238 pictures |
+| Record only `_KEY` streams | Not tried. Their keyframes still have three shown layers, and the recorder does not choose the mode |
+| Transcode when finishing | Not tried. It cannot finish 200 lessons per core within a minute |
+| Add the index, and clear `show_frame` below the top layer | Chosen. FFmpeg 5.1 returns 180 of 180 pictures at 720p, with the MD5 that libvpx computes from the sent frames |
+
+Clearing the bit is not enough: a hidden inter frame has the further field `intra_only`. The header grows by one bit and must be padded again, so it is parsed to its end. The length of `tile_info` depends on the frame's width, and that on the reference buffers, so the parser has state. A hidden keyframe also gets the top layer's size as its render size. A picture with one frame, as in simulcast or between the keyframes of `_KEY`, is stored unchanged.
+
+## Finishing
+
+Remuxing 200 lessons of 45 minutes would read and write 83 GB at one bell. Media Source Extensions would need a buffer manager in the page. Instead, an index lists byte ranges of the segments, and a gateway serves each track as one file with cues, patching 8 bytes per cluster. Finishing is one listing, one read per session and one write.
+
+Opus cannot be mixed without decoding, so there are three audio tracks, filled with silence. Segments do not start at keyframes: one every 3 s would cost every viewer of the lesson.
+
+## Consent and fencing
+
+A recorder that obeys a roster flag would keep storing while its WebSocket is down. So a pause ends its session, and the forwarder stops sending. The same mechanism replaces a crashed recorder. The roster admits one recorder, and its join's version names its segments, so the leader's placement needs no stored state and no lease.

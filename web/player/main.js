@@ -1,0 +1,79 @@
+// The playback page.
+
+/** @import { Track } from './player.js' */
+
+import { takeToken } from '../page/credential.js';
+import { findElement, setText, setVisible } from '../page/dom.js';
+import { Player } from './player.js';
+
+/** @typedef {{cause: keyof typeof GAP_TEXTS, time_ms: number, duration_ms: number}} Gap */
+/** @typedef {{title: string, start_time: string, duration_ms: number, tracks: Track[], gaps: Gap[]}} Manifest */
+
+const GAP_TEXTS = { pause: 'The recording was paused', recorder: 'A part was not recorded', freeze: 'The connection was interrupted' };
+const GAP_NOTICE_DURATION_MS = 3000;
+const LOAD_FAILURE_TEXT = 'The recording could not be loaded. Check your connection, and reload this page.';
+
+/** @param {number} durationMs */
+function formatDuration(durationMs) {
+  return new Date(durationMs).toISOString().slice(11, 19).replace(/^00:0?|^0/, '');
+}
+
+/** @param {Gap} gap */
+function describeGap({ cause, duration_ms: durationMs }) {
+  return GAP_TEXTS[cause] + (durationMs > 0 ? ` (${Math.ceil(durationMs / 1000)} s)` : '');
+}
+
+/**
+ * @param {Gap[]} gaps
+ * @param {HTMLAudioElement} clock
+ */
+function renderGaps(gaps, clock) {
+  setVisible('#gaps', gaps.length > 0);
+  setText('#gaps summary', `Pauses and missing parts: ${gaps.length}`);
+  for (const gap of gaps) {
+    const button = Object.assign(document.createElement('button'), { textContent: `${formatDuration(gap.time_ms)} ${describeGap(gap)}` });
+    button.addEventListener('click', () => (clock.currentTime = gap.time_ms / 1000));
+    findElement('#gaps ul', HTMLElement).appendChild(document.createElement('li')).append(button);
+  }
+}
+
+/**
+ * @param {Manifest} manifest
+ * @param {string} baseURL
+ */
+function startPlayer({ title, start_time: startTime, tracks, gaps }, baseURL) {
+  document.title = `${title} · galemeet`;
+  setText('#title', title);
+  setText('#start-time', new Date(startTime).toLocaleString([], { dateStyle: 'full', timeStyle: 'short' }));
+  const clock = findElement('#clock', HTMLAudioElement);
+  const stage = findElement('#stage', HTMLElement);
+  const container = findElement('#player', HTMLElement);
+  const speedSelect = findElement('#speed', HTMLSelectElement);
+  const player = new Player(clock, stage, tracks, ({ name }) => `${baseURL}${name}.webm`);
+  player.addEventListener('change', () => {
+    player.speed = Number(speedSelect.value);
+    const timeMs = Math.round(1000 * clock.currentTime);
+    const gap = gaps.findLast(({ time_ms: gapTimeMs }) => gapTimeMs <= timeMs && timeMs < gapTimeMs + GAP_NOTICE_DURATION_MS);
+    setText('#state', player.isBuffering ? 'Loading…' : gap ? describeGap(gap) : '');
+  });
+  stage.addEventListener('click', () => (clock.paused ? clock.play().catch(() => {}) : clock.pause()));
+  container.addEventListener('error', () => setText('#problem', LOAD_FAILURE_TEXT), { capture: true });
+  setVisible('#full-screen', document.fullscreenEnabled);
+  findElement('#full-screen', HTMLElement).addEventListener('click', () => (document.fullscreenElement ? document.exitFullscreen() : container.requestFullscreen()));
+  renderGaps(gaps, clock);
+  container.hidden = false;
+}
+
+/** @returns {Promise<string>} The reason why nothing can be played, or an empty string. */
+async function loadRecording() {
+  const token = takeToken();
+  if (!token) return 'Open the complete link to the recording that your school gave you.';
+  if (!document.createElement('video').canPlayType('video/webm; codecs="vp9,opus"')) return 'This browser cannot play recordings. Use a current Chrome, Edge or Firefox.';
+  const baseURL = `/playback/${token}/`;
+  const response = await fetch(`${baseURL}manifest.json`).catch(() => null);
+  if (!response?.ok) return response?.headers.get('Content-Type')?.startsWith('text/plain') ? response.text() : LOAD_FAILURE_TEXT;
+  startPlayer(await response.json(), baseURL);
+  return '';
+}
+
+setText('#problem', await loadRecording());

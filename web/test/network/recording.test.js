@@ -1,0 +1,128 @@
+import assert from 'node:assert/strict';
+import { execFileSync } from 'node:child_process';
+import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { dirname, join } from 'node:path';
+import { test } from 'node:test';
+import { checkAccessibility } from '../support/axe.js';
+import { getForwarderCandidate, joinMeeting, launchChromium, launchFirefox, openPage, pressButton, waitForText, waitUntil } from '../support/browser.js';
+import { startCluster } from '../support/cluster.js';
+import { waitForOtherForwarder } from '../support/rehoming.js';
+import { createHomeNetwork } from '../support/site.js';
+
+const FRAME_RATE = 10;
+
+// Returns the headers of the stored segments, in order. A header is followed by its length in 4 bytes.
+function listSegments(cluster) {
+  const directory = join(dirname(cluster.config), 'recordings');
+  const names = existsSync(directory) ? readdirSync(directory, { recursive: true }) : [];
+  return names.filter((name) => name.endsWith('.segment')).sort().map((name) => {
+    const content = readFileSync(join(directory, name));
+    return JSON.parse(content.subarray(-4 - content.readUInt32BE(content.length - 4), -4));
+  });
+}
+
+async function waitForSegments(cluster, count) {
+  const initialCount = listSegments(cluster).length;
+  const isComplete = ({ tracks }) => tracks.some(({ name }) => name === 'screen') && tracks.some(({ name, height }) => name === 'camera-1' && height === 720);
+  await waitUntil(`${count} further segments have the screen and the camera at 720p`, () => listSegments(cluster).slice(initialCount).filter(isComplete).length >= count);
+}
+
+async function findActiveRecorder(cluster) {
+  for (const node of cluster.processes.filter(({ role }) => role === 'recorder')) {
+    if ((await (await fetch(`http://${node.address}:9900/metrics`)).text()).includes('\ngalemeet_recorder_recordings 1')) return node;
+  }
+  return null;
+}
+
+function probeFile(path, entries) {
+  return JSON.parse(execFileSync('ffprobe', ['-v', 'error', '-show_entries', entries, '-of', 'json', path], { maxBuffer: 1 << 28 }));
+}
+
+// Runs in the playback page.
+function readPlayback(trackName) {
+  const video = document.querySelector(`[data-track="${trackName}"]`);
+  const frameCount = video.getVideoPlaybackQuality().totalVideoFrames;
+  return { height: video.videoHeight, frameCount, time: video.currentTime, clockTime: document.querySelector('#clock').currentTime, isPlaying: !video.paused && !video.seeking };
+}
+
+test('a lesson is recorded across failures, and plays in Chromium and Firefox', async (context) => {
+  await createHomeNetwork(context);
+  const cluster = await startCluster(context, ['--recorders', '2']);
+  const chromium = await launchChromium(context, [], FRAME_RATE);
+  const outputDirectory = mkdtempSync(join(tmpdir(), 'galemeet-recording-'));
+  context.after(() => rmSync(outputDirectory, { recursive: true }));
+
+  const teacher = await joinMeeting(chromium, cluster.createLink({ id: 'teacher', role: 'teacher' }));
+  await pressButton(teacher, '#screen');
+  await pressButton(teacher, '#people');
+  await teacher.$eval('#teacher-controls', (details) => (details.open = true));
+  await pressButton(teacher, '#start-recording');
+  await pressButton(teacher, 'dialog button[value="teachers"]');
+  await waitForText(teacher, '#recording', 'Recording only the teachers');
+  const student = await openPage(chromium, cluster.createLink({ id: 'student', role: 'viewer' }));
+  await waitForText(student, '#recording-notice', 'This lesson is recorded');
+  await student.close();
+  await waitForSegments(cluster, 2);
+  process.kill((await waitUntil('a recorder is active', () => findActiveRecorder(cluster))).pid, 'SIGKILL');
+  await waitForSegments(cluster, 2);
+  const { address } = await getForwarderCandidate(teacher);
+  cluster.killForwarder(address);
+  await waitForOtherForwarder(teacher, address);
+  await waitForSegments(cluster, 3);
+  cluster.runCommand('meeting', 'moderate', 'biology', 'end');
+  const endTimeMs = Date.now();
+  await teacher.close();
+  const { id } = await waitUntil('the recording is ready', () => JSON.parse(cluster.runCommand('recording', 'list', '--json')).find(({ state }) => state === 'ready'));
+  const link = cluster.runCommand('recording', 'share', id, '--link', cluster.gateway_urls[0]);
+  const baseURL = link.replace('playback.html#token=', 'playback/');
+  const manifest = await (await fetch(`${baseURL}/manifest.json`)).json();
+  context.diagnostic(`ready after ${Date.now() - endTimeMs} ms, with the gaps ${JSON.stringify(manifest.gaps)}`);
+  assert.deepEqual(new Set(manifest.gaps.map(({ cause }) => cause)), new Set(['recorder', 'freeze']));
+  assert.deepEqual(manifest.tracks.map(({ name }) => name), ['audio-1', 'camera-1', 'screen']);
+  assert.doesNotMatch(cluster.runCommand('meeting', 'attendance', 'biology'), /recorder/);
+
+  const framesByTrack = {};
+  for (const { name } of manifest.tracks) {
+    const path = join(outputDirectory, `${name}.webm`);
+    writeFileSync(path, Buffer.from(await (await fetch(`${baseURL}/${name}.webm`)).arrayBuffer()));
+    framesByTrack[name] = probeFile(path, 'frame=height,pts_time,nb_samples').frames;
+    assert.equal(framesByTrack[name].length, probeFile(path, 'packet=pts').packets.length, `each block of ${name} is one frame`);
+  }
+  assert.equal(framesByTrack['audio-1'].reduce((sum, frame) => sum + frame.nb_samples, 0), 48 * manifest.duration_ms, 'the audio has no hole and no overlap');
+  const [, camera, screen] = manifest.tracks;
+  const fullSizeTime = camera.offset_ms / 1000 + Number(framesByTrack['camera-1'].find(({ height }) => height === 720).pts_time);
+
+  for (const [browserName, browser] of [['Chromium', chromium], ['Firefox', await launchFirefox(context)]]) {
+    await context.test(`${browserName} seeks, plays in sync at full size, and reaches the end at double speed`, async () => {
+      const page = await openPage(browser, link);
+      await page.waitForFunction(() => document.querySelector('#clock').duration > 0, { polling: 100 });
+      if (browser === chromium) await checkAccessibility(page);
+      await page.click('#stage');
+      for (const track of [camera, screen]) {
+        await waitUntil(`${track.name} plays at full size within 100 ms of the audio`, async () => {
+          await page.$eval('#clock', (clock, time) => {
+            if (!clock.ended && clock.currentTime >= time) return;
+            clock.currentTime = time + 0.01;
+            clock.play();
+          }, fullSizeTime);
+          const { height, frameCount, time, clockTime, isPlaying } = await page.evaluate(readPlayback, track.name);
+          const hasFullSize = track === camera ? height === 720 : framesByTrack.screen.some((frame) => frame.height === height);
+          return isPlaying && hasFullSize && frameCount > 0 && clockTime > fullSizeTime + 1 && Math.abs(time + track.offset_ms / 1000 - clockTime) < 0.1;
+        });
+      }
+      await page.select('#speed', '2');
+      await page.$eval('#clock', (clock) => {
+        clock.currentTime = clock.duration - 6;
+        clock.play();
+      });
+      await page.waitForFunction(() => document.querySelector('#clock').playbackRate === 2, { polling: 100 });
+      await page.waitForFunction(() => document.querySelector('#clock').ended, { polling: 100 });
+      assert.equal(await page.$eval('#problem', (problem) => problem.textContent), '');
+      await page.close();
+    });
+  }
+
+  cluster.runCommand('recording', 'delete', id);
+  await waitForText(await openPage(chromium, link), '#problem', 'not available');
+});
