@@ -140,9 +140,11 @@ func (c *Client) RequestKeyframe(source signaling.SourceID) {
 	c.host.PostTask(func(now time.Duration) { c.host.engine.RequestKeyframe(now, source) })
 }
 
-// SendHeartbeat sends an empty message if the session is joined. Gateways require it only of the service's recorder.
+// SendHeartbeat sends a heartbeat if the session is joined. Gateways require it only of the service's recorder.
 func (c *Client) SendHeartbeat() {
-	c.host.PostTask(func(time.Duration) { c.host.engine.media.gateway.sendMessage(&signaling.ClientMessage{}) })
+	c.host.PostTask(func(time.Duration) {
+		c.host.engine.media.gateway.sendMessage(&signaling.ClientMessage{Heartbeat: &signaling.Empty{}})
+	})
 }
 
 // SetLayerRates is Engine.SetLayerRates.

@@ -51,6 +51,8 @@ type ClientMessage struct {
 	ReportSilence *TransportReference `json:"report_silence,omitempty"`
 	// Quality describes the recent media, for the history.
 	Quality *QualityReport `json:"quality,omitempty"`
+	// Heartbeat only shows the owner gateway that the client runs. See RecorderTimeout.
+	Heartbeat *Empty `json:"heartbeat,omitempty"`
 
 	// LobbyVersion accompanies ActionAdmitAll. It is the last Lobby.Version before the first attempt, or zero.
 	LobbyVersion uint64 `json:"lobby_version,omitempty"`

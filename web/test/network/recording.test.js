@@ -70,6 +70,7 @@ test('a lesson is recorded across failures, and plays in Chromium and Firefox', 
   cluster.killForwarder(address);
   await waitForOtherForwarder(teacher, address);
   await waitForSegments(cluster, 3);
+  await waitUntil('a recorder has kept its session for three segments', () => listSegments(cluster).some((segment) => segment.start_ms >= 6000));
   cluster.runCommand('meeting', 'moderate', 'biology', 'end');
   const endTimeMs = Date.now();
   await teacher.close();
@@ -93,7 +94,9 @@ test('a lesson is recorded across failures, and plays in Chromium and Firefox', 
   const [, camera, screen] = manifest.tracks;
   const fullSizeTime = camera.offset_ms / 1000 + Number(framesByTrack['camera-1'].find(({ height }) => height === 720).pts_time);
 
-  for (const [browserName, browser] of [['Chromium', chromium], ['Firefox', await launchFirefox(context)]]) {
+  // Without an output device, Firefox fails every element that has only audio.
+  const firefox = await launchFirefox(context, [], { 'media.cubeb.force_mock_context': true });
+  for (const [browserName, browser] of [['Chromium', chromium], ['Firefox', firefox]]) {
     await context.test(`${browserName} seeks, plays in sync at full size, and reaches the end at double speed`, async () => {
       const page = await openPage(browser, link);
       await page.waitForFunction(() => document.querySelector('#clock').duration > 0, { polling: 100 });
@@ -118,7 +121,7 @@ test('a lesson is recorded across failures, and plays in Chromium and Firefox', 
       });
       await page.waitForFunction(() => document.querySelector('#clock').playbackRate === 2, { polling: 100 });
       await page.waitForFunction(() => document.querySelector('#clock').ended, { polling: 100 });
-      assert.equal(await page.$eval('#problem', (problem) => problem.textContent), '');
+      assert.deepEqual(await page.$$eval('audio, video', (elements) => elements.flatMap(({ error }) => error?.message ?? [])), []);
       await page.close();
     });
   }

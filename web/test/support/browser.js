@@ -51,7 +51,7 @@ async function forwardDebuggingPort(context, [program, ...programArguments]) {
   return port;
 }
 
-export async function launchFirefox(context, commandPrefix = []) {
+export async function launchFirefox(context, commandPrefix = [], extraPreferences = {}) {
   const firefoxPath = findExecutable('FIREFOX', ['firefox-esr', 'firefox']);
   const [executablePath, ...args] = [...commandPrefix, firefoxPath, '--headless'];
   return launchBrowser(context, {
@@ -66,6 +66,7 @@ export async function launchFirefox(context, commandPrefix = []) {
       'media.peerconnection.ice.obfuscate_host_addresses': false,
       'media.autoplay.default': 0,
       'media.gmp-manager.updateEnabled': false,
+      ...extraPreferences,
     },
   });
 }
