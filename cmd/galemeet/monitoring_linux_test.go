@@ -36,6 +36,7 @@ const (
 
 func TestMonitorRealCluster(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{
+		Zones:          []localcluster.Zone{{Name: "north", ForwarderCount: 2, GatewayCount: 2, RecorderCount: 1}},
 		Configure:      func(c *config.Cluster) { c.Lease.NodeDuration = 1500 * time.Millisecond },
 		ExtraArguments: func(*localcluster.Process) []string { return []string{"--log-level", "debug"} },
 	})

@@ -17,7 +17,7 @@ func TestScopesPermitOnlyTheirOperations(t *testing.T) {
 	for pattern, selected := range new(handler).listOperations() {
 		method, path, _ := strings.Cut(pattern, " ")
 		isRead := method == http.MethodGet
-		isMeetingOperation := strings.HasPrefix(path, "/v1/attendance") || strings.HasPrefix(path, "/v1/meetings") || strings.HasPrefix(path, "/v1/schedules") || path == "/v1/tokens"
+		isMeetingOperation := strings.HasPrefix(path, "/v1/attendance") || strings.HasPrefix(path, "/v1/meetings") || strings.HasPrefix(path, "/v1/schedules") || strings.HasPrefix(path, "/v1/recordings") || path == "/v1/tokens"
 		hasMeetingID := strings.Contains(path, "{meeting_id}")
 		for _, testCase := range []struct {
 			caller      auth.Caller
