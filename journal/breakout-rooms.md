@@ -22,6 +22,17 @@ Teachers could form groups only with a second link per student. Nobody may see o
 
 ## Figures
 
+Real processes with media on an idle 32-core AMD EPYC VM, at 8c10a363. All runs are valid and pass, with no violation. Times count from the host's request.
+
+| Scenario, seed | Sessions | Audio, p99 and worst | First picture, p99 | Acknowledgement, p99 | Smooth |
+|---|---|---|---|---|---|
+| `breakout-rooms.yaml`, 7101 | 11,974 | 199, 269 ms | 611 ms | 83 ms | All |
+| 7102 | 11,900 | 187, 241 ms | 568 ms | 70 ms | All but 1 |
+| 7103 | 12,117 | 186, 267 ms | 593 ms | 68 ms | All |
+| `breakout-faults.yaml`, 7101 | 273 | 182, 194 ms | 705 ms | 4,825 ms | 63% |
+
+The last run's longest main freeze was 2.9 s. Its history was not examined. The score follows the schedule, so a close that the partition delays counts as a freeze.
+
 Single runs on four cores of a busy AMD EPYC VM.
 
 | Run | Result |
