@@ -87,3 +87,20 @@ func TestChatPrecedesMovesOfItsCommit(t *testing.T) {
 	require.True(t, w.FindParticipant("b").CanRead(batches[0], &batches[0].Messages[0]))
 	require.False(t, w.FindParticipant("viewer").CanRead(batches[0], &batches[0].Messages[0]))
 }
+
+func TestRecorderGetsNeitherRoomsNorPrivateMessages(t *testing.T) {
+	w := startClass(t)
+	w.moderate(signaling.ActionStartRecording, "")
+	w.addMembers(signaling.RoleRecorder, signaling.RecorderID)
+	w.requireCode("", w.makeOpening(signaling.RoomPlan{Count: 1, Random: true, SelfSelect: true}))
+	w.requireCode(signaling.CodeForbidden, w.makeRoomChange(signaling.RecorderID, 1))
+	w.requireCode(signaling.CodeForbidden, w.makeRequest("teacher", roster.Request{Chat: &signaling.Chat{Text: "refused", To: signaling.RecorderID}}))
+	w.requireCode("", w.makeRequest("teacher", roster.Request{Chat: &signaling.Chat{Text: "private", To: "viewer"}}))
+	w.requireCode("", w.makeRequest("a", roster.Request{Chat: &signaling.Chat{Text: "group"}}))
+	require.Zero(t, w.FindRecorder().Room)
+	batches, _ := w.ListChat(0)
+	require.Len(t, batches, 2)
+	for _, batch := range batches {
+		require.False(t, w.FindRecorder().CanRead(batch, &batch.Messages[0]))
+	}
+}
