@@ -16,6 +16,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -57,7 +58,7 @@ type asset struct {
 // A page refers to its files by URLs with the build's version, which browsers cache without
 // revalidation, so that a returning participant fetches only the page.
 func NewHandler() http.Handler {
-	assets, version := loadAssets()
+	assets, version := getAssets()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// Some mail programs encode a link's "#" as "%23".
 		if page, token, isEncoded := strings.Cut(request.URL.Path, tokenFragment); isEncoded && (page == "/" || page == dashboardPath || page == playbackPath) {
@@ -75,11 +76,12 @@ func NewHandler() http.Handler {
 		} else if name == "" {
 			name = "index.html"
 		}
-		found := assets[name]
 		if name == joinPageName && request.Method == http.MethodPost {
 			request.Body = http.MaxBytesReader(writer, request.Body, maxJoinFormBytes)
-			found, cacheControl = insertToken(assets["index.html"], request.PostFormValue("token")), "no-store"
+			WriteMeetingPage(writer, request.PostFormValue("token"))
+			return
 		}
+		found := assets[name]
 		if found == nil {
 			http.NotFound(writer, request)
 			return
@@ -91,11 +93,7 @@ func NewHandler() http.Handler {
 			// ServeContent omits the length of encoded content, and corrects it for a range.
 			header.Set("Content-Length", strconv.Itoa(len(body)))
 		}
-		header.Set("Content-Type", found.contentType)
-		header.Set("Content-Security-Policy", contentSecurityPolicy)
-		header.Set("X-Content-Type-Options", "nosniff")
-		header.Set("Referrer-Policy", "no-referrer")
-		header.Set("Cache-Control", cacheControl)
+		setContentHeaders(header, found.contentType, cacheControl)
 		header.Set("Vary", "Accept-Encoding")
 		header.Set("ETag", strconv.Quote(entityTag))
 		// The files are public, and a module import from another origin needs CORS.
@@ -106,11 +104,35 @@ func NewHandler() http.Handler {
 	})
 }
 
-// insertToken returns an uncompressed copy of page that joins with token.
-func insertToken(page *asset, token string) *asset {
-	content := bytes.Replace(page.content, []byte(tokenElement), []byte(tokenElement+html.EscapeString(token)), 1)
-	return &asset{contentType: page.contentType, content: content}
+func setContentHeaders(header http.Header, contentType, cacheControl string) {
+	header.Set("Content-Type", contentType)
+	header.Set("Content-Security-Policy", contentSecurityPolicy)
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Referrer-Policy", "no-referrer")
+	header.Set("Cache-Control", cacheControl)
 }
+
+// WriteMeetingPage responds, at any path, with the page that joins with token.
+func WriteMeetingPage(writer http.ResponseWriter, token string) {
+	head, tail := splitMeetingPage()
+	element := []byte(tokenElement + html.EscapeString(token))
+	setContentHeaders(writer.Header(), mime.TypeByExtension(".html"), "no-store")
+	writer.Header().Set("Content-Length", strconv.Itoa(len(head)+len(element)+len(tail)))
+	for _, part := range [][]byte{head, element, tail} {
+		// A failure means that the client has gone.
+		_, _ = writer.Write(part)
+	}
+}
+
+var getAssets = sync.OnceValues(loadAssets)
+
+// splitMeetingPage returns the page before and after tokenElement, with absolute paths to its files.
+var splitMeetingPage = sync.OnceValues(func() (head, tail []byte) {
+	assets, _ := getAssets()
+	page := bytes.ReplaceAll(assets["index.html"].content, []byte(`="`+assetPrefix), []byte(`="/`+assetPrefix))
+	head, tail, _ = bytes.Cut(page, []byte(tokenElement))
+	return head, tail
+})
 
 // loadAssets returns the embedded files by path, and a hash of all of them.
 func loadAssets() (assets map[string]*asset, version string) {

@@ -1219,7 +1219,9 @@ type Schedule struct {
 	// Zero if the lesson has no scheduled end.
 	EndUnixMs int64 `protobuf:"varint,11,opt,name=end_unix_ms,json=endUnixMs,proto3" json:"end_unix_ms,omitempty"`
 	// The leader sets it.
-	State         ScheduleState `protobuf:"varint,12,opt,name=state,proto3,enum=galemeet.cluster.v1.ScheduleState" json:"state,omitempty"`
+	State ScheduleState `protobuf:"varint,12,opt,name=state,proto3,enum=galemeet.cluster.v1.ScheduleState" json:"state,omitempty"`
+	// Set if a learning platform has created the lesson.
+	OnDemand      *OnDemandLesson `protobuf:"bytes,13,opt,name=on_demand,json=onDemand,proto3" json:"on_demand,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1324,8 +1326,70 @@ func (x *Schedule) GetState() ScheduleState {
 	return ScheduleState_SCHEDULE_STATE_UNSPECIFIED
 }
 
+func (x *Schedule) GetOnDemand() *OnDemandLesson {
+	if x != nil {
+		return x.OnDemand
+	}
+	return nil
+}
+
+// OnDemandLesson has the passwords by which a BigBlueButton client selects a role. Only a signed request can use them.
+type OnDemandLesson struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	StudentPassword string                 `protobuf:"bytes,1,opt,name=student_password,json=studentPassword,proto3" json:"student_password,omitempty"`
+	TeacherPassword string                 `protobuf:"bytes,2,opt,name=teacher_password,json=teacherPassword,proto3" json:"teacher_password,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *OnDemandLesson) Reset() {
+	*x = OnDemandLesson{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OnDemandLesson) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OnDemandLesson) ProtoMessage() {}
+
+func (x *OnDemandLesson) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OnDemandLesson.ProtoReflect.Descriptor instead.
+func (*OnDemandLesson) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *OnDemandLesson) GetStudentPassword() string {
+	if x != nil {
+		return x.StudentPassword
+	}
+	return ""
+}
+
+func (x *OnDemandLesson) GetTeacherPassword() string {
+	if x != nil {
+		return x.TeacherPassword
+	}
+	return ""
+}
+
 type SetScheduleRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// Return the meeting's active on-demand lesson unchanged. Without one, schedule replaces the inactive ones.
+	EnsureOnDemand bool `protobuf:"varint,6,opt,name=ensure_on_demand,json=ensureOnDemand,proto3" json:"ensure_on_demand,omitempty"`
 	// Its lesson ID, or if that is zero its start, selects the stored schedule. An unknown start adds one.
 	Schedule *Schedule `protobuf:"bytes,1,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	// Remove the selected schedule. If the start is zero too, remove every one of the meeting.
@@ -1342,7 +1406,7 @@ type SetScheduleRequest struct {
 
 func (x *SetScheduleRequest) Reset() {
 	*x = SetScheduleRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[20]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1418,7 @@ func (x *SetScheduleRequest) String() string {
 func (*SetScheduleRequest) ProtoMessage() {}
 
 func (x *SetScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[20]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1431,14 @@ func (x *SetScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetScheduleRequest.ProtoReflect.Descriptor instead.
 func (*SetScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{20}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SetScheduleRequest) GetEnsureOnDemand() bool {
+	if x != nil {
+		return x.EnsureOnDemand
+	}
+	return false
 }
 
 func (x *SetScheduleRequest) GetSchedule() *Schedule {
@@ -1415,7 +1486,7 @@ type SetScheduleResponse struct {
 
 func (x *SetScheduleResponse) Reset() {
 	*x = SetScheduleResponse{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[21]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1498,7 @@ func (x *SetScheduleResponse) String() string {
 func (*SetScheduleResponse) ProtoMessage() {}
 
 func (x *SetScheduleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[21]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1511,7 @@ func (x *SetScheduleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetScheduleResponse.ProtoReflect.Descriptor instead.
 func (*SetScheduleResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{21}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetScheduleResponse) GetSchedules() []*Schedule {
@@ -1451,16 +1522,18 @@ func (x *SetScheduleResponse) GetSchedules() []*Schedule {
 }
 
 type GetScheduleRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MeetingId     string                 `protobuf:"bytes,1,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
-	LessonId      int64                  `protobuf:"varint,2,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	MeetingId string                 `protobuf:"bytes,1,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
+	LessonId  int64                  `protobuf:"varint,2,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
+	// Select the meeting's active on-demand lesson instead of lesson_id.
+	OnDemand      bool `protobuf:"varint,3,opt,name=on_demand,json=onDemand,proto3" json:"on_demand,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetScheduleRequest) Reset() {
 	*x = GetScheduleRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[22]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1545,7 @@ func (x *GetScheduleRequest) String() string {
 func (*GetScheduleRequest) ProtoMessage() {}
 
 func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[22]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1558,7 @@ func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleRequest.ProtoReflect.Descriptor instead.
 func (*GetScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{22}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetScheduleRequest) GetMeetingId() string {
@@ -1500,6 +1573,13 @@ func (x *GetScheduleRequest) GetLessonId() int64 {
 		return x.LessonId
 	}
 	return 0
+}
+
+func (x *GetScheduleRequest) GetOnDemand() bool {
+	if x != nil {
+		return x.OnDemand
+	}
+	return false
 }
 
 type ListSchedulesRequest struct {
@@ -1520,7 +1600,7 @@ type ListSchedulesRequest struct {
 
 func (x *ListSchedulesRequest) Reset() {
 	*x = ListSchedulesRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[23]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1612,7 @@ func (x *ListSchedulesRequest) String() string {
 func (*ListSchedulesRequest) ProtoMessage() {}
 
 func (x *ListSchedulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[23]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1625,7 @@ func (x *ListSchedulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesRequest.ProtoReflect.Descriptor instead.
 func (*ListSchedulesRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{23}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListSchedulesRequest) GetMeetingIdPrefix() string {
@@ -1599,7 +1679,7 @@ type ListSchedulesResponse struct {
 
 func (x *ListSchedulesResponse) Reset() {
 	*x = ListSchedulesResponse{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[24]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1691,7 @@ func (x *ListSchedulesResponse) String() string {
 func (*ListSchedulesResponse) ProtoMessage() {}
 
 func (x *ListSchedulesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[24]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1704,7 @@ func (x *ListSchedulesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesResponse.ProtoReflect.Descriptor instead.
 func (*ListSchedulesResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{24}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListSchedulesResponse) GetSchedules() []*Schedule {
@@ -1646,7 +1726,7 @@ type ListMeetingsRequest struct {
 
 func (x *ListMeetingsRequest) Reset() {
 	*x = ListMeetingsRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[25]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1738,7 @@ func (x *ListMeetingsRequest) String() string {
 func (*ListMeetingsRequest) ProtoMessage() {}
 
 func (x *ListMeetingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[25]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1751,7 @@ func (x *ListMeetingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMeetingsRequest.ProtoReflect.Descriptor instead.
 func (*ListMeetingsRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{25}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListMeetingsRequest) GetMeetingIdPrefix() string {
@@ -1704,7 +1784,7 @@ type ListMeetingsResponse struct {
 
 func (x *ListMeetingsResponse) Reset() {
 	*x = ListMeetingsResponse{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[26]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1796,7 @@ func (x *ListMeetingsResponse) String() string {
 func (*ListMeetingsResponse) ProtoMessage() {}
 
 func (x *ListMeetingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[26]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1809,7 @@ func (x *ListMeetingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMeetingsResponse.ProtoReflect.Descriptor instead.
 func (*ListMeetingsResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{26}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListMeetingsResponse) GetMeetings() []*MeetingStatus {
@@ -1749,7 +1829,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[27]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1841,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[27]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1854,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{27}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetStatusRequest) GetIncludeMeetings() bool {
@@ -1808,7 +1888,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[28]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1900,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[28]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1913,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{28}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClusterStatus) GetLeader() string {
@@ -1927,7 +2007,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2019,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2032,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{29}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShardStatus) GetNumber() uint32 {
@@ -2005,7 +2085,7 @@ type ClusterEvent struct {
 
 func (x *ClusterEvent) Reset() {
 	*x = ClusterEvent{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2097,7 @@ func (x *ClusterEvent) String() string {
 func (*ClusterEvent) ProtoMessage() {}
 
 func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2110,7 @@ func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterEvent.ProtoReflect.Descriptor instead.
 func (*ClusterEvent) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{30}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ClusterEvent) GetSequenceNumber() uint32 {
@@ -2108,7 +2188,7 @@ type ZoneStatus struct {
 
 func (x *ZoneStatus) Reset() {
 	*x = ZoneStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2200,7 @@ func (x *ZoneStatus) String() string {
 func (*ZoneStatus) ProtoMessage() {}
 
 func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2213,7 @@ func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneStatus.ProtoReflect.Descriptor instead.
 func (*ZoneStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{31}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ZoneStatus) GetName() string {
@@ -2210,7 +2290,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[32]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2302,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[32]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2315,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{32}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2327,7 +2407,7 @@ type MeetingStatus struct {
 
 func (x *MeetingStatus) Reset() {
 	*x = MeetingStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[33]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2419,7 @@ func (x *MeetingStatus) String() string {
 func (*MeetingStatus) ProtoMessage() {}
 
 func (x *MeetingStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[33]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2432,7 @@ func (x *MeetingStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeetingStatus.ProtoReflect.Descriptor instead.
 func (*MeetingStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{33}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *MeetingStatus) GetAssignment() *Assignment {
@@ -2388,7 +2468,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[34]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2480,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[34]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2493,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{34}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *NodeRecord) GetNode() *Node {
@@ -2441,7 +2521,7 @@ type OverflowRecord struct {
 
 func (x *OverflowRecord) Reset() {
 	*x = OverflowRecord{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[35]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2533,7 @@ func (x *OverflowRecord) String() string {
 func (*OverflowRecord) ProtoMessage() {}
 
 func (x *OverflowRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[35]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2546,7 @@ func (x *OverflowRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverflowRecord.ProtoReflect.Descriptor instead.
 func (*OverflowRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{35}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *OverflowRecord) GetState() string {
@@ -2563,7 +2643,7 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2 .galemeet.cluster.v1.DrainTargetR\x06target\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x128\n" +
 	"\x06ticket\x18\x03 \x01(\v2 .galemeet.cluster.v1.WriteTicketR\x06ticket\"\x12\n" +
-	"\x10SetDrainResponse\"\x8c\x03\n" +
+	"\x10SetDrainResponse\"\xce\x03\n" +
 	"\bSchedule\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\"\n" +
@@ -2577,8 +2657,13 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x05title\x18\n" +
 	" \x01(\tR\x05title\x12\x1e\n" +
 	"\vend_unix_ms\x18\v \x01(\x03R\tendUnixMs\x128\n" +
-	"\x05state\x18\f \x01(\x0e2\".galemeet.cluster.v1.ScheduleStateR\x05stateJ\x04\b\x06\x10\aJ\x04\b\b\x10\t\"\x9b\x02\n" +
-	"\x12SetScheduleRequest\x129\n" +
+	"\x05state\x18\f \x01(\x0e2\".galemeet.cluster.v1.ScheduleStateR\x05state\x12@\n" +
+	"\ton_demand\x18\r \x01(\v2#.galemeet.cluster.v1.OnDemandLessonR\bonDemandJ\x04\b\x06\x10\aJ\x04\b\b\x10\t\"f\n" +
+	"\x0eOnDemandLesson\x12)\n" +
+	"\x10student_password\x18\x01 \x01(\tR\x0fstudentPassword\x12)\n" +
+	"\x10teacher_password\x18\x02 \x01(\tR\x0fteacherPassword\"\xc5\x02\n" +
+	"\x12SetScheduleRequest\x12(\n" +
+	"\x10ensure_on_demand\x18\x06 \x01(\bR\x0eensureOnDemand\x129\n" +
 	"\bschedule\x18\x01 \x01(\v2\x1d.galemeet.cluster.v1.ScheduleR\bschedule\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12;\n" +
 	"\vupdate_mask\x18\x05 \x01(\v2\x1a.google.protobuf.FieldMaskR\n" +
@@ -2586,11 +2671,12 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\tschedules\x18\x03 \x03(\v2\x1d.galemeet.cluster.v1.ScheduleR\tschedules\x128\n" +
 	"\x06ticket\x18\x04 \x01(\v2 .galemeet.cluster.v1.WriteTicketR\x06ticket\"R\n" +
 	"\x13SetScheduleResponse\x12;\n" +
-	"\tschedules\x18\x01 \x03(\v2\x1d.galemeet.cluster.v1.ScheduleR\tschedules\"P\n" +
+	"\tschedules\x18\x01 \x03(\v2\x1d.galemeet.cluster.v1.ScheduleR\tschedules\"m\n" +
 	"\x12GetScheduleRequest\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x1b\n" +
-	"\tlesson_id\x18\x02 \x01(\x03R\blessonId\"\xf2\x01\n" +
+	"\tlesson_id\x18\x02 \x01(\x03R\blessonId\x12\x1b\n" +
+	"\ton_demand\x18\x03 \x01(\bR\bonDemand\"\xf2\x01\n" +
 	"\x14ListSchedulesRequest\x12*\n" +
 	"\x11meeting_id_prefix\x18\x01 \x01(\tR\x0fmeetingIdPrefix\x123\n" +
 	"\x05after\x18\x02 \x01(\v2\x1d.galemeet.cluster.v1.ScheduleR\x05after\x12\x14\n" +
@@ -2710,7 +2796,7 @@ func file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP() []byte {
 }
 
 var file_galemeet_cluster_v1_global_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_galemeet_cluster_v1_global_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_galemeet_cluster_v1_global_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_galemeet_cluster_v1_global_controller_proto_goTypes = []any{
 	(ScheduleState)(0),               // 0: galemeet.cluster.v1.ScheduleState
 	(*RegisterNodeRequest)(nil),      // 1: galemeet.cluster.v1.RegisterNodeRequest
@@ -2733,95 +2819,97 @@ var file_galemeet_cluster_v1_global_controller_proto_goTypes = []any{
 	(*SetDrainRequest)(nil),          // 18: galemeet.cluster.v1.SetDrainRequest
 	(*SetDrainResponse)(nil),         // 19: galemeet.cluster.v1.SetDrainResponse
 	(*Schedule)(nil),                 // 20: galemeet.cluster.v1.Schedule
-	(*SetScheduleRequest)(nil),       // 21: galemeet.cluster.v1.SetScheduleRequest
-	(*SetScheduleResponse)(nil),      // 22: galemeet.cluster.v1.SetScheduleResponse
-	(*GetScheduleRequest)(nil),       // 23: galemeet.cluster.v1.GetScheduleRequest
-	(*ListSchedulesRequest)(nil),     // 24: galemeet.cluster.v1.ListSchedulesRequest
-	(*ListSchedulesResponse)(nil),    // 25: galemeet.cluster.v1.ListSchedulesResponse
-	(*ListMeetingsRequest)(nil),      // 26: galemeet.cluster.v1.ListMeetingsRequest
-	(*ListMeetingsResponse)(nil),     // 27: galemeet.cluster.v1.ListMeetingsResponse
-	(*GetStatusRequest)(nil),         // 28: galemeet.cluster.v1.GetStatusRequest
-	(*ClusterStatus)(nil),            // 29: galemeet.cluster.v1.ClusterStatus
-	(*ShardStatus)(nil),              // 30: galemeet.cluster.v1.ShardStatus
-	(*ClusterEvent)(nil),             // 31: galemeet.cluster.v1.ClusterEvent
-	(*ZoneStatus)(nil),               // 32: galemeet.cluster.v1.ZoneStatus
-	(*NodeStatus)(nil),               // 33: galemeet.cluster.v1.NodeStatus
-	(*MeetingStatus)(nil),            // 34: galemeet.cluster.v1.MeetingStatus
-	(*NodeRecord)(nil),               // 35: galemeet.cluster.v1.NodeRecord
-	(*OverflowRecord)(nil),           // 36: galemeet.cluster.v1.OverflowRecord
-	(*Node)(nil),                     // 37: galemeet.cluster.v1.Node
-	(AdmissionClass)(0),              // 38: galemeet.cluster.v1.AdmissionClass
-	(*Assignment)(nil),               // 39: galemeet.cluster.v1.Assignment
-	(*Refusal)(nil),                  // 40: galemeet.cluster.v1.Refusal
-	(*ForwarderLoad)(nil),            // 41: galemeet.cluster.v1.ForwarderLoad
-	(*LessonPolicy)(nil),             // 42: galemeet.cluster.v1.LessonPolicy
-	(*fieldmaskpb.FieldMask)(nil),    // 43: google.protobuf.FieldMask
+	(*OnDemandLesson)(nil),           // 21: galemeet.cluster.v1.OnDemandLesson
+	(*SetScheduleRequest)(nil),       // 22: galemeet.cluster.v1.SetScheduleRequest
+	(*SetScheduleResponse)(nil),      // 23: galemeet.cluster.v1.SetScheduleResponse
+	(*GetScheduleRequest)(nil),       // 24: galemeet.cluster.v1.GetScheduleRequest
+	(*ListSchedulesRequest)(nil),     // 25: galemeet.cluster.v1.ListSchedulesRequest
+	(*ListSchedulesResponse)(nil),    // 26: galemeet.cluster.v1.ListSchedulesResponse
+	(*ListMeetingsRequest)(nil),      // 27: galemeet.cluster.v1.ListMeetingsRequest
+	(*ListMeetingsResponse)(nil),     // 28: galemeet.cluster.v1.ListMeetingsResponse
+	(*GetStatusRequest)(nil),         // 29: galemeet.cluster.v1.GetStatusRequest
+	(*ClusterStatus)(nil),            // 30: galemeet.cluster.v1.ClusterStatus
+	(*ShardStatus)(nil),              // 31: galemeet.cluster.v1.ShardStatus
+	(*ClusterEvent)(nil),             // 32: galemeet.cluster.v1.ClusterEvent
+	(*ZoneStatus)(nil),               // 33: galemeet.cluster.v1.ZoneStatus
+	(*NodeStatus)(nil),               // 34: galemeet.cluster.v1.NodeStatus
+	(*MeetingStatus)(nil),            // 35: galemeet.cluster.v1.MeetingStatus
+	(*NodeRecord)(nil),               // 36: galemeet.cluster.v1.NodeRecord
+	(*OverflowRecord)(nil),           // 37: galemeet.cluster.v1.OverflowRecord
+	(*Node)(nil),                     // 38: galemeet.cluster.v1.Node
+	(AdmissionClass)(0),              // 39: galemeet.cluster.v1.AdmissionClass
+	(*Assignment)(nil),               // 40: galemeet.cluster.v1.Assignment
+	(*Refusal)(nil),                  // 41: galemeet.cluster.v1.Refusal
+	(*ForwarderLoad)(nil),            // 42: galemeet.cluster.v1.ForwarderLoad
+	(*LessonPolicy)(nil),             // 43: galemeet.cluster.v1.LessonPolicy
+	(*fieldmaskpb.FieldMask)(nil),    // 44: google.protobuf.FieldMask
 }
 var file_galemeet_cluster_v1_global_controller_proto_depIdxs = []int32{
-	37, // 0: galemeet.cluster.v1.RegisterNodeRequest.node:type_name -> galemeet.cluster.v1.Node
-	38, // 1: galemeet.cluster.v1.ExtendAssignmentRequest.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
-	39, // 2: galemeet.cluster.v1.AssignmentResponse.assignment:type_name -> galemeet.cluster.v1.Assignment
-	40, // 3: galemeet.cluster.v1.AssignmentResponse.refusal:type_name -> galemeet.cluster.v1.Refusal
-	39, // 4: galemeet.cluster.v1.AssignmentResponse.other_assignments:type_name -> galemeet.cluster.v1.Assignment
-	39, // 5: galemeet.cluster.v1.AssignmentUpdate.assignments:type_name -> galemeet.cluster.v1.Assignment
-	37, // 6: galemeet.cluster.v1.AssignmentUpdate.gateways:type_name -> galemeet.cluster.v1.Node
-	37, // 7: galemeet.cluster.v1.AssignmentUpdate.probe_targets:type_name -> galemeet.cluster.v1.Node
-	41, // 8: galemeet.cluster.v1.RequestReliefRequest.load:type_name -> galemeet.cluster.v1.ForwarderLoad
+	38, // 0: galemeet.cluster.v1.RegisterNodeRequest.node:type_name -> galemeet.cluster.v1.Node
+	39, // 1: galemeet.cluster.v1.ExtendAssignmentRequest.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
+	40, // 2: galemeet.cluster.v1.AssignmentResponse.assignment:type_name -> galemeet.cluster.v1.Assignment
+	41, // 3: galemeet.cluster.v1.AssignmentResponse.refusal:type_name -> galemeet.cluster.v1.Refusal
+	40, // 4: galemeet.cluster.v1.AssignmentResponse.other_assignments:type_name -> galemeet.cluster.v1.Assignment
+	40, // 5: galemeet.cluster.v1.AssignmentUpdate.assignments:type_name -> galemeet.cluster.v1.Assignment
+	38, // 6: galemeet.cluster.v1.AssignmentUpdate.gateways:type_name -> galemeet.cluster.v1.Node
+	38, // 7: galemeet.cluster.v1.AssignmentUpdate.probe_targets:type_name -> galemeet.cluster.v1.Node
+	42, // 8: galemeet.cluster.v1.RequestReliefRequest.load:type_name -> galemeet.cluster.v1.ForwarderLoad
 	15, // 9: galemeet.cluster.v1.SetDrainRequest.target:type_name -> galemeet.cluster.v1.DrainTarget
 	17, // 10: galemeet.cluster.v1.SetDrainRequest.ticket:type_name -> galemeet.cluster.v1.WriteTicket
-	42, // 11: galemeet.cluster.v1.Schedule.policy:type_name -> galemeet.cluster.v1.LessonPolicy
+	43, // 11: galemeet.cluster.v1.Schedule.policy:type_name -> galemeet.cluster.v1.LessonPolicy
 	0,  // 12: galemeet.cluster.v1.Schedule.state:type_name -> galemeet.cluster.v1.ScheduleState
-	20, // 13: galemeet.cluster.v1.SetScheduleRequest.schedule:type_name -> galemeet.cluster.v1.Schedule
-	43, // 14: galemeet.cluster.v1.SetScheduleRequest.update_mask:type_name -> google.protobuf.FieldMask
-	20, // 15: galemeet.cluster.v1.SetScheduleRequest.schedules:type_name -> galemeet.cluster.v1.Schedule
-	17, // 16: galemeet.cluster.v1.SetScheduleRequest.ticket:type_name -> galemeet.cluster.v1.WriteTicket
-	20, // 17: galemeet.cluster.v1.SetScheduleResponse.schedules:type_name -> galemeet.cluster.v1.Schedule
-	20, // 18: galemeet.cluster.v1.ListSchedulesRequest.after:type_name -> galemeet.cluster.v1.Schedule
-	20, // 19: galemeet.cluster.v1.ListSchedulesResponse.schedules:type_name -> galemeet.cluster.v1.Schedule
-	34, // 20: galemeet.cluster.v1.ListMeetingsResponse.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
-	32, // 21: galemeet.cluster.v1.ClusterStatus.zones:type_name -> galemeet.cluster.v1.ZoneStatus
-	33, // 22: galemeet.cluster.v1.ClusterStatus.nodes:type_name -> galemeet.cluster.v1.NodeStatus
-	34, // 23: galemeet.cluster.v1.ClusterStatus.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
-	31, // 24: galemeet.cluster.v1.ClusterStatus.events:type_name -> galemeet.cluster.v1.ClusterEvent
-	30, // 25: galemeet.cluster.v1.ClusterStatus.shards:type_name -> galemeet.cluster.v1.ShardStatus
-	37, // 26: galemeet.cluster.v1.NodeStatus.node:type_name -> galemeet.cluster.v1.Node
-	39, // 27: galemeet.cluster.v1.MeetingStatus.assignment:type_name -> galemeet.cluster.v1.Assignment
-	37, // 28: galemeet.cluster.v1.NodeRecord.node:type_name -> galemeet.cluster.v1.Node
-	1,  // 29: galemeet.cluster.v1.GlobalController.RegisterNode:input_type -> galemeet.cluster.v1.RegisterNodeRequest
-	3,  // 30: galemeet.cluster.v1.GlobalController.ResolveMeeting:input_type -> galemeet.cluster.v1.ResolveMeetingRequest
-	4,  // 31: galemeet.cluster.v1.GlobalController.ExtendAssignment:input_type -> galemeet.cluster.v1.ExtendAssignmentRequest
-	5,  // 32: galemeet.cluster.v1.GlobalController.ConfirmStopped:input_type -> galemeet.cluster.v1.ConfirmStoppedRequest
-	7,  // 33: galemeet.cluster.v1.GlobalController.EndMeeting:input_type -> galemeet.cluster.v1.EndMeetingRequest
-	9,  // 34: galemeet.cluster.v1.GlobalController.WatchAssignments:input_type -> galemeet.cluster.v1.WatchAssignmentsRequest
-	11, // 35: galemeet.cluster.v1.GlobalController.DrainIncarnation:input_type -> galemeet.cluster.v1.DrainIncarnationRequest
-	13, // 36: galemeet.cluster.v1.GlobalController.RequestRelief:input_type -> galemeet.cluster.v1.RequestReliefRequest
-	16, // 37: galemeet.cluster.v1.GlobalController.GetWriteTicket:input_type -> galemeet.cluster.v1.GetWriteTicketRequest
-	18, // 38: galemeet.cluster.v1.GlobalController.SetDrain:input_type -> galemeet.cluster.v1.SetDrainRequest
-	21, // 39: galemeet.cluster.v1.GlobalController.SetSchedule:input_type -> galemeet.cluster.v1.SetScheduleRequest
-	23, // 40: galemeet.cluster.v1.GlobalController.GetSchedule:input_type -> galemeet.cluster.v1.GetScheduleRequest
-	24, // 41: galemeet.cluster.v1.GlobalController.ListSchedules:input_type -> galemeet.cluster.v1.ListSchedulesRequest
-	26, // 42: galemeet.cluster.v1.GlobalController.ListMeetings:input_type -> galemeet.cluster.v1.ListMeetingsRequest
-	28, // 43: galemeet.cluster.v1.GlobalController.GetStatus:input_type -> galemeet.cluster.v1.GetStatusRequest
-	2,  // 44: galemeet.cluster.v1.GlobalController.RegisterNode:output_type -> galemeet.cluster.v1.RegisterNodeResponse
-	6,  // 45: galemeet.cluster.v1.GlobalController.ResolveMeeting:output_type -> galemeet.cluster.v1.AssignmentResponse
-	6,  // 46: galemeet.cluster.v1.GlobalController.ExtendAssignment:output_type -> galemeet.cluster.v1.AssignmentResponse
-	6,  // 47: galemeet.cluster.v1.GlobalController.ConfirmStopped:output_type -> galemeet.cluster.v1.AssignmentResponse
-	8,  // 48: galemeet.cluster.v1.GlobalController.EndMeeting:output_type -> galemeet.cluster.v1.EndMeetingResponse
-	10, // 49: galemeet.cluster.v1.GlobalController.WatchAssignments:output_type -> galemeet.cluster.v1.AssignmentUpdate
-	12, // 50: galemeet.cluster.v1.GlobalController.DrainIncarnation:output_type -> galemeet.cluster.v1.DrainIncarnationResponse
-	14, // 51: galemeet.cluster.v1.GlobalController.RequestRelief:output_type -> galemeet.cluster.v1.RequestReliefResponse
-	17, // 52: galemeet.cluster.v1.GlobalController.GetWriteTicket:output_type -> galemeet.cluster.v1.WriteTicket
-	19, // 53: galemeet.cluster.v1.GlobalController.SetDrain:output_type -> galemeet.cluster.v1.SetDrainResponse
-	22, // 54: galemeet.cluster.v1.GlobalController.SetSchedule:output_type -> galemeet.cluster.v1.SetScheduleResponse
-	20, // 55: galemeet.cluster.v1.GlobalController.GetSchedule:output_type -> galemeet.cluster.v1.Schedule
-	25, // 56: galemeet.cluster.v1.GlobalController.ListSchedules:output_type -> galemeet.cluster.v1.ListSchedulesResponse
-	27, // 57: galemeet.cluster.v1.GlobalController.ListMeetings:output_type -> galemeet.cluster.v1.ListMeetingsResponse
-	29, // 58: galemeet.cluster.v1.GlobalController.GetStatus:output_type -> galemeet.cluster.v1.ClusterStatus
-	44, // [44:59] is the sub-list for method output_type
-	29, // [29:44] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	21, // 13: galemeet.cluster.v1.Schedule.on_demand:type_name -> galemeet.cluster.v1.OnDemandLesson
+	20, // 14: galemeet.cluster.v1.SetScheduleRequest.schedule:type_name -> galemeet.cluster.v1.Schedule
+	44, // 15: galemeet.cluster.v1.SetScheduleRequest.update_mask:type_name -> google.protobuf.FieldMask
+	20, // 16: galemeet.cluster.v1.SetScheduleRequest.schedules:type_name -> galemeet.cluster.v1.Schedule
+	17, // 17: galemeet.cluster.v1.SetScheduleRequest.ticket:type_name -> galemeet.cluster.v1.WriteTicket
+	20, // 18: galemeet.cluster.v1.SetScheduleResponse.schedules:type_name -> galemeet.cluster.v1.Schedule
+	20, // 19: galemeet.cluster.v1.ListSchedulesRequest.after:type_name -> galemeet.cluster.v1.Schedule
+	20, // 20: galemeet.cluster.v1.ListSchedulesResponse.schedules:type_name -> galemeet.cluster.v1.Schedule
+	35, // 21: galemeet.cluster.v1.ListMeetingsResponse.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
+	33, // 22: galemeet.cluster.v1.ClusterStatus.zones:type_name -> galemeet.cluster.v1.ZoneStatus
+	34, // 23: galemeet.cluster.v1.ClusterStatus.nodes:type_name -> galemeet.cluster.v1.NodeStatus
+	35, // 24: galemeet.cluster.v1.ClusterStatus.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
+	32, // 25: galemeet.cluster.v1.ClusterStatus.events:type_name -> galemeet.cluster.v1.ClusterEvent
+	31, // 26: galemeet.cluster.v1.ClusterStatus.shards:type_name -> galemeet.cluster.v1.ShardStatus
+	38, // 27: galemeet.cluster.v1.NodeStatus.node:type_name -> galemeet.cluster.v1.Node
+	40, // 28: galemeet.cluster.v1.MeetingStatus.assignment:type_name -> galemeet.cluster.v1.Assignment
+	38, // 29: galemeet.cluster.v1.NodeRecord.node:type_name -> galemeet.cluster.v1.Node
+	1,  // 30: galemeet.cluster.v1.GlobalController.RegisterNode:input_type -> galemeet.cluster.v1.RegisterNodeRequest
+	3,  // 31: galemeet.cluster.v1.GlobalController.ResolveMeeting:input_type -> galemeet.cluster.v1.ResolveMeetingRequest
+	4,  // 32: galemeet.cluster.v1.GlobalController.ExtendAssignment:input_type -> galemeet.cluster.v1.ExtendAssignmentRequest
+	5,  // 33: galemeet.cluster.v1.GlobalController.ConfirmStopped:input_type -> galemeet.cluster.v1.ConfirmStoppedRequest
+	7,  // 34: galemeet.cluster.v1.GlobalController.EndMeeting:input_type -> galemeet.cluster.v1.EndMeetingRequest
+	9,  // 35: galemeet.cluster.v1.GlobalController.WatchAssignments:input_type -> galemeet.cluster.v1.WatchAssignmentsRequest
+	11, // 36: galemeet.cluster.v1.GlobalController.DrainIncarnation:input_type -> galemeet.cluster.v1.DrainIncarnationRequest
+	13, // 37: galemeet.cluster.v1.GlobalController.RequestRelief:input_type -> galemeet.cluster.v1.RequestReliefRequest
+	16, // 38: galemeet.cluster.v1.GlobalController.GetWriteTicket:input_type -> galemeet.cluster.v1.GetWriteTicketRequest
+	18, // 39: galemeet.cluster.v1.GlobalController.SetDrain:input_type -> galemeet.cluster.v1.SetDrainRequest
+	22, // 40: galemeet.cluster.v1.GlobalController.SetSchedule:input_type -> galemeet.cluster.v1.SetScheduleRequest
+	24, // 41: galemeet.cluster.v1.GlobalController.GetSchedule:input_type -> galemeet.cluster.v1.GetScheduleRequest
+	25, // 42: galemeet.cluster.v1.GlobalController.ListSchedules:input_type -> galemeet.cluster.v1.ListSchedulesRequest
+	27, // 43: galemeet.cluster.v1.GlobalController.ListMeetings:input_type -> galemeet.cluster.v1.ListMeetingsRequest
+	29, // 44: galemeet.cluster.v1.GlobalController.GetStatus:input_type -> galemeet.cluster.v1.GetStatusRequest
+	2,  // 45: galemeet.cluster.v1.GlobalController.RegisterNode:output_type -> galemeet.cluster.v1.RegisterNodeResponse
+	6,  // 46: galemeet.cluster.v1.GlobalController.ResolveMeeting:output_type -> galemeet.cluster.v1.AssignmentResponse
+	6,  // 47: galemeet.cluster.v1.GlobalController.ExtendAssignment:output_type -> galemeet.cluster.v1.AssignmentResponse
+	6,  // 48: galemeet.cluster.v1.GlobalController.ConfirmStopped:output_type -> galemeet.cluster.v1.AssignmentResponse
+	8,  // 49: galemeet.cluster.v1.GlobalController.EndMeeting:output_type -> galemeet.cluster.v1.EndMeetingResponse
+	10, // 50: galemeet.cluster.v1.GlobalController.WatchAssignments:output_type -> galemeet.cluster.v1.AssignmentUpdate
+	12, // 51: galemeet.cluster.v1.GlobalController.DrainIncarnation:output_type -> galemeet.cluster.v1.DrainIncarnationResponse
+	14, // 52: galemeet.cluster.v1.GlobalController.RequestRelief:output_type -> galemeet.cluster.v1.RequestReliefResponse
+	17, // 53: galemeet.cluster.v1.GlobalController.GetWriteTicket:output_type -> galemeet.cluster.v1.WriteTicket
+	19, // 54: galemeet.cluster.v1.GlobalController.SetDrain:output_type -> galemeet.cluster.v1.SetDrainResponse
+	23, // 55: galemeet.cluster.v1.GlobalController.SetSchedule:output_type -> galemeet.cluster.v1.SetScheduleResponse
+	20, // 56: galemeet.cluster.v1.GlobalController.GetSchedule:output_type -> galemeet.cluster.v1.Schedule
+	26, // 57: galemeet.cluster.v1.GlobalController.ListSchedules:output_type -> galemeet.cluster.v1.ListSchedulesResponse
+	28, // 58: galemeet.cluster.v1.GlobalController.ListMeetings:output_type -> galemeet.cluster.v1.ListMeetingsResponse
+	30, // 59: galemeet.cluster.v1.GlobalController.GetStatus:output_type -> galemeet.cluster.v1.ClusterStatus
+	45, // [45:60] is the sub-list for method output_type
+	30, // [30:45] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_global_controller_proto_init() }
@@ -2840,7 +2928,7 @@ func file_galemeet_cluster_v1_global_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_global_controller_proto_rawDesc), len(file_galemeet_cluster_v1_global_controller_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

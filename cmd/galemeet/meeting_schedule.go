@@ -22,7 +22,7 @@ var scheduleFieldsByFlag = map[string]string{
 	"title": "title", "start": "start_time", "end": "end_time", "size": "declared_size", "zone": "zone",
 	"lobby": "policy.lobby", "locked": "policy.locked", "mute-all": "policy.mute_all", "chat-disabled": "policy.chat_disabled",
 	"cameras-disabled": "policy.cameras_disabled", "screens-disabled": "policy.screens_disabled", "teacher-absence": "policy.teacher_absence",
-	"banned-ids": "policy.banned_ids", "open-without-teacher": "policy.open_without_teacher", "record": "policy.record",
+	"banned-ids": "policy.banned_ids", "open-without-teacher": "policy.open_without_teacher", "record": "policy.record", "recording-disabled": "policy.recording_disabled",
 }
 
 // addLessonFlag adds --lesson. It refuses zero, which would select another lesson or all of them.
@@ -67,6 +67,7 @@ func newScheduleCommand(adminFlags *adminFlags) *cobra.Command {
 	flags.BoolVar(&policy.OpenWithoutTeacher, "open-without-teacher", false, "let students and viewers join while no teacher is present")
 	flags.StringVar((*string)(&policy.TeacherAbsence), "teacher-absence", "", "what follows the last teacher's departure: continue, mute or end")
 	flags.StringVar((*string)(&policy.Record), "record", "", "record the lesson with this `SCOPE`: teachers or everyone")
+	flags.BoolVar(&policy.RecordingDisabled, "recording-disabled", false, "refuse the start of a recording")
 	flags.StringSliceVar(&policy.BannedIDs, "banned-ids", nil, "replace the list of refused participants")
 	command.MarkFlagsOneRequired("start", "lesson")
 	return completeAdminCommand(adminFlags, command, func(ctx context.Context, client *admin.Client, arguments []string) ([]admin.Schedule, error) {
@@ -124,7 +125,7 @@ func writeSchedules(output io.Writer, schedules []admin.Schedule) error {
 			end = schedule.EndTime.Format(time.RFC3339)
 		}
 		policyText := formatSettings(policy.Settings, namedFlag{"open_without_teacher", policy.OpenWithoutTeacher}, namedFlag{"record=" + string(policy.Record), policy.Record != ""},
-			namedFlag{"ban_count=" + strconv.Itoa(len(policy.BannedIDs)), len(policy.BannedIDs) > 0})
+			namedFlag{"recording_disabled", policy.RecordingDisabled}, namedFlag{"ban_count=" + strconv.Itoa(len(policy.BannedIDs)), len(policy.BannedIDs) > 0})
 		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%d\t%s\t%s\t%s\n", schedule.MeetingID, schedule.StartTime.Format(time.RFC3339), schedule.DeclaredSize, schedule.Zone,
 			schedule.LessonID, end, policyText, cmp.Or(schedule.Title, "-"))
 	}

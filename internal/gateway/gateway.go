@@ -23,6 +23,8 @@ import (
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
 	"github.com/galewood-learning/galemeet/internal/gateway/httpapi"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
+	"github.com/galewood-learning/galemeet/internal/gateway/platform"
+	"github.com/galewood-learning/galemeet/internal/gateway/platform/bigbluebutton"
 	"github.com/galewood-learning/galemeet/internal/gateway/proxy"
 	"github.com/galewood-learning/galemeet/internal/gateway/socket"
 	"github.com/galewood-learning/galemeet/internal/membership"
@@ -62,6 +64,7 @@ type gateway struct {
 	leader      clusterpb.GlobalControllerClient
 	store       *store.Client
 	revocations admin.Revocations
+	schools     platform.Schools
 	forwarders  *forwarderlink.Pool
 	metrics     *metrics
 	cluster     *clusterView
@@ -216,6 +219,7 @@ func (g *gateway) serve(ctx context.Context, clientListener, controlListener net
 	g.workers.Go(func() { stopWork(controlServer.Serve(controlListener)) })
 	g.workers.Go(func() { stopWork(publicServer.Serve(clientListener)) })
 	g.workers.Go(func() { stopWork(g.revocations.Follow(workContext, g.store)) })
+	g.workers.Go(func() { stopWork(g.schools.Follow(workContext, g.store, g.environment.Logger)) })
 	g.workers.Go(func() { g.revocations.RepairFromAudit(workContext, g.admin) })
 	g.workers.Go(func() { g.endpoint.hub.Run(workContext) })
 	g.workers.Go(func() { g.probeStore(workContext) })
@@ -253,6 +257,11 @@ func (g *gateway) newHandler(providers *providerexchange.Monitor) http.Handler {
 	}
 	mux.HandleFunc("POST /check-token", g.router.checkToken)
 	mux.Handle(playback.Pattern, playback.NewHandler(g.admin, g.router.keyring, g.revocations.CheckMeetingToken, g.environment.Logger))
+	platforms := &platform.Services{
+		TokenIssuer: admin.TokenIssuer{Client: g.admin, GetCluster: g.environment.GetCluster, Keyring: g.router.keyring},
+		Schools:     &g.schools, CheckRevocation: g.checkRevocation,
+	}
+	mux.Handle(bigbluebutton.Pattern, bigbluebutton.NewHandler(platforms))
 	mux.Handle("/", web.NewHandler())
 	return mux
 }

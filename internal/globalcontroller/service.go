@@ -219,7 +219,11 @@ func (r *replica) SetSchedule(ctx context.Context, request *clusterpb.SetSchedul
 
 func (r *replica) GetSchedule(ctx context.Context, request *clusterpb.GetScheduleRequest) (*clusterpb.Schedule, error) {
 	return callLeader(ctx, r, apiRoles, func(_ time.Duration, leader *core.Leader, reply func(*clusterpb.Schedule, error)) {
-		reply(leader.GetSchedule(request.MeetingId, request.LessonId))
+		if request.OnDemand {
+			reply(leader.GetOnDemandLesson(request.MeetingId))
+		} else {
+			reply(leader.GetSchedule(request.MeetingId, request.LessonId))
+		}
 	})
 }
 

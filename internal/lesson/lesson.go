@@ -22,8 +22,8 @@ const (
 	maxDuration = 24 * time.Hour
 	// MaxYear is the last one that RFC 3339 can express.
 	MaxYear = 9999
-	// maxTitleBytes keeps assignments small, which carry up to six titles.
-	maxTitleBytes = 256
+	// MaxTitleBytes keeps assignments small, which carry up to six titles.
+	MaxTitleBytes = 256
 )
 
 // Lesson is one scheduled use of a meeting ID.
@@ -86,8 +86,8 @@ func ValidateInterval(startUnixMs, endUnixMs int64) error {
 
 // ValidateTitle accepts an empty title.
 func ValidateTitle(title string) error {
-	if len(title) > maxTitleBytes || !utf8.ValidString(title) || strings.ContainsFunc(title, unicode.IsControl) {
-		return fmt.Errorf("title must be UTF-8 of at most %d bytes without control characters", maxTitleBytes)
+	if len(title) > MaxTitleBytes || !utf8.ValidString(title) || strings.ContainsFunc(title, unicode.IsControl) {
+		return fmt.Errorf("title must be UTF-8 of at most %d bytes without control characters", MaxTitleBytes)
 	}
 	return nil
 }

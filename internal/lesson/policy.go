@@ -25,6 +25,9 @@ func ValidatePolicy(policy signaling.LessonPolicy) error {
 	if err := policy.Record.Validate("policy.record"); err != nil {
 		return err
 	}
+	if policy.Record != "" && policy.RecordingDisabled {
+		return errors.New("policy.record and policy.recording_disabled are both set; expected at most one")
+	}
 	switch policy.TeacherAbsence {
 	case "", signaling.AbsenceContinue, signaling.AbsenceMute, signaling.AbsenceEnd:
 		return nil
@@ -37,7 +40,7 @@ func ConvertPolicy(policy signaling.LessonPolicy) *clusterpb.LessonPolicy {
 	return &clusterpb.LessonPolicy{
 		MuteAll: policy.MuteAll, Locked: policy.Locked, Lobby: policy.Lobby, ChatDisabled: policy.ChatDisabled,
 		CamerasDisabled: policy.CamerasDisabled, ScreensDisabled: policy.ScreensDisabled, TeacherAbsence: string(policy.TeacherAbsence),
-		BannedIds: policy.BannedIDs, OpenWithoutTeacher: policy.OpenWithoutTeacher, Record: string(policy.Record),
+		BannedIds: policy.BannedIDs, OpenWithoutTeacher: policy.OpenWithoutTeacher, Record: string(policy.Record), RecordingDisabled: policy.RecordingDisabled,
 	}
 }
 
@@ -50,5 +53,6 @@ func RestorePolicy(record *clusterpb.LessonPolicy) signaling.LessonPolicy {
 			TeacherAbsence: signaling.AbsencePolicy(record.GetTeacherAbsence()),
 		},
 		BannedIDs: record.GetBannedIds(), OpenWithoutTeacher: record.GetOpenWithoutTeacher(), Record: signaling.RecordingScope(record.GetRecord()),
+		RecordingDisabled: record.GetRecordingDisabled(),
 	}
 }

@@ -44,6 +44,8 @@ const (
 	MemberCountPrefix = "m/"
 	// RevocationPrefix holds one empty key per revoked token, named TOKEN_ID or MEETING_ID/TOKEN_ID, and TokenCutoffKey.
 	RevocationPrefix = "k/"
+	// SchoolPrefix holds one clusterpb.SchoolRecord per school, by name.
+	SchoolPrefix = "schools/"
 
 	// TokenCutoffKey holds a Unix second as a decimal number. Tokens that were issued before it are revoked.
 	TokenCutoffKey = RevocationPrefix + "issued-before"

@@ -51,10 +51,11 @@ func (c *Client) applyAudited(ctx context.Context, caller *auth.Caller, apply fu
 }
 
 func isFinalRefusal(err error) bool {
-	return hasErrorCode(err, signaling.CodeInvalidRequest) || hasErrorCode(err, CodeNotFound)
+	return HasErrorCode(err, signaling.CodeInvalidRequest) || HasErrorCode(err, CodeNotFound)
 }
 
-func hasErrorCode(err error, code signaling.ErrorCode) bool {
+// HasErrorCode reports whether err is a *signaling.Error with code.
+func HasErrorCode(err error, code signaling.ErrorCode) bool {
 	refusal, isRefusal := errors.AsType[*signaling.Error](err)
 	return isRefusal && refusal.Code == code
 }

@@ -108,7 +108,7 @@ func (c *Client) DeleteRecording(ctx context.Context, caller *auth.Caller, targe
 // IsRecordingOpen reports whether a lesson's roster still has the recording with startUnixMs.
 func (c *Client) IsRecordingOpen(ctx context.Context, meetingID string, lessonID, startUnixMs int64) (bool, error) {
 	description, err := c.DescribeMeeting(ctx, string(signaling.RoleRecorder), meetingID, lessonID)
-	if hasErrorCode(err, CodeNotFound) {
+	if HasErrorCode(err, CodeNotFound) {
 		return false, nil
 	}
 	return err == nil && description.Roster.Settings.Recording.StartUnixMs == startUnixMs, err

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -164,4 +165,15 @@ func (r *Revocations) CheckMeetingToken(claims *auth.Claims) *signaling.Error {
 		return errRevokedByRestore
 	}
 	return nil
+}
+
+// readRevocations returns a copy that is not kept current.
+func readRevocations(ctx context.Context, client *store.Client) (*Revocations, error) {
+	snapshot, err := client.Read(ctx, store.RevocationPrefix)
+	stored, revocations := &revocationSet{isRevoked: map[revocation]bool{}}, &Revocations{}
+	for _, entry := range snapshot.Entries {
+		err = errors.Join(err, stored.addEntry(entry))
+	}
+	revocations.current.Store(stored)
+	return revocations, err
 }

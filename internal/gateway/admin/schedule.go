@@ -32,6 +32,8 @@ type Schedule struct {
 	// Zone is the home zone in which the meeting is expected.
 	Zone   string                 `json:"zone"`
 	Policy signaling.LessonPolicy `json:"policy,omitzero"`
+	// OnDemand is set if a learning platform has created the lesson.
+	OnDemand *clusterpb.OnDemandLesson `json:"-"`
 }
 
 // recordPathsByField has the JSON fields of Schedule that have another name in clusterpb.Schedule.
@@ -64,6 +66,7 @@ func convertSchedule(caller *auth.Caller, schedule Schedule) *clusterpb.Schedule
 	return &clusterpb.Schedule{
 		MeetingId: schedule.MeetingID, LessonId: schedule.LessonID, Title: schedule.Title, StartUnixMs: convertTime(schedule.StartTime), EndUnixMs: convertTime(schedule.EndTime),
 		DeclaredSize: schedule.DeclaredSize, OriginZone: schedule.Zone, Policy: lesson.ConvertPolicy(schedule.Policy), CallerPrefix: caller.MeetingIDPrefix,
+		OnDemand: schedule.OnDemand,
 	}
 }
 
@@ -72,7 +75,7 @@ func restoreSchedules(records ...*clusterpb.Schedule) []Schedule {
 	for index, record := range records {
 		schedules[index] = Schedule{
 			record.MeetingId, record.LessonId, record.Title, restoreTime(record.StartUnixMs), restoreTime(record.EndUnixMs),
-			record.DeclaredSize, record.OriginZone, lesson.RestorePolicy(record.Policy),
+			record.DeclaredSize, record.OriginZone, lesson.RestorePolicy(record.Policy), record.OnDemand,
 		}
 	}
 	return schedules
@@ -163,7 +166,7 @@ func (c *Client) sendSchedules(ctx context.Context, caller *auth.Caller, request
 		// The leader takes a bounded number of writes at a time, also of one deletion.
 		for deadline := time.Now().Add(CallTimeout); ; {
 			response, err = callLeaderWithTicket(ctx, c.leader, c.leader.SetSchedule, request, &request.Ticket)
-			if !hasErrorCode(err, signaling.CodeOverloaded) || time.Now().After(deadline) || !clock.Sleep(ctx, retryInterval) {
+			if !HasErrorCode(err, signaling.CodeOverloaded) || time.Now().After(deadline) || !clock.Sleep(ctx, retryInterval) {
 				return err
 			}
 		}

@@ -36,7 +36,7 @@ func TestRefusalAfterUnknownOutcomeKeepsAuditRecord(t *testing.T) {
 	client.leader = &failingLeader{statusCodes: []codes.Code{codes.Unavailable, codes.InvalidArgument, codes.InvalidArgument, codes.Aborted, codes.NotFound}}
 	for index, expected := range []signaling.ErrorCode{signaling.CodeUnavailable, signaling.CodeInvalidRequest, signaling.CodeUnavailable} {
 		_, err := client.SetSchedules(t.Context(), &auth.Caller{ID: "portal"}, Schedule{MeetingID: "math", StartTime: time.Now()})
-		require.True(t, hasErrorCode(err, expected), "error is %v; expected %s", err, expected)
+		require.True(t, HasErrorCode(err, expected), "error is %v; expected %s", err, expected)
 		page, err := client.ReadAudit(t.Context(), "math", PageRequest{})
 		require.NoError(t, err)
 		require.Len(t, page.Items, 1+index/2)

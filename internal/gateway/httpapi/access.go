@@ -76,7 +76,7 @@ func forbid(format string, arguments ...any) error {
 func (h *handler) logChange(request *apiRequest, err error) {
 	result := "ok"
 	if err != nil {
-		result = string(convertError(err).Code)
+		result = string(ConvertError(err).Code)
 	}
 	attributes := []any{"caller", request.caller.ID, "token_id", request.caller.TokenID, "operation", request.Pattern, "result", result}
 	if request.target != "" {

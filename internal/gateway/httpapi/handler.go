@@ -67,7 +67,7 @@ type Services struct {
 
 type handler struct {
 	Services
-	slots requestSlots
+	slots *RequestSlots
 }
 
 // apiRequest is an authenticated request.
@@ -96,7 +96,7 @@ type document struct {
 
 // NewHandler returns the handler for the paths below PathPrefix.
 func NewHandler(services Services) http.Handler {
-	h := &handler{services, requestSlots{callerCounts: map[callerKey]int{}}}
+	h := &handler{services, NewRequestSlots()}
 	mux := http.NewServeMux()
 	for pattern, selected := range h.listOperations() {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
@@ -125,7 +125,7 @@ func (h *handler) runOperation(selected operation, writer http.ResponseWriter, h
 	if err != nil {
 		return nil, err
 	}
-	releaseSlot, err := h.slots.acquireSlot(caller)
+	releaseSlot, err := h.slots.AcquireSlot(caller)
 	if err != nil {
 		return nil, err
 	}
@@ -179,7 +179,13 @@ func encodeResult(result any) (document, error) {
 	return document{contentType: "application/json", content: append(content, '\n')}, err
 }
 
-func convertError(err error) *signaling.Error {
+// GetStatusCode returns the HTTP status of refusal.
+func GetStatusCode(refusal *signaling.Error) int {
+	return cmp.Or(statusCodes[refusal.Code], http.StatusServiceUnavailable)
+}
+
+// ConvertError gives an error without a code signaling.CodeUnavailable.
+func ConvertError(err error) *signaling.Error {
 	refusal := &signaling.Error{Code: signaling.CodeUnavailable, Message: err.Error()}
 	errors.As(err, &refusal)
 	return refusal
@@ -192,8 +198,8 @@ func writeResponse(writer http.ResponseWriter, request *http.Request, result any
 		response, err = encodeResult(result)
 	}
 	if err != nil {
-		refusal := convertError(err)
-		if statusCode = cmp.Or(statusCodes[refusal.Code], http.StatusServiceUnavailable); statusCode >= http.StatusInternalServerError {
+		refusal := ConvertError(err)
+		if statusCode = GetStatusCode(refusal); statusCode >= http.StatusInternalServerError {
 			header.Set("Retry-After", strconv.Itoa(int(refusal.RetryAfterMs/1000)+1))
 		} else if statusCode == http.StatusUnauthorized {
 			header.Set("WWW-Authenticate", "Bearer")

@@ -19,15 +19,18 @@ var errNoSlot = &signaling.Error{
 // callerKey is equal for all tokens of one caller. Schools may share an ID, but not a prefix.
 type callerKey struct{ id, meetingIDPrefix string }
 
-// requestSlots counts the requests in progress. It is safe for concurrent use.
-type requestSlots struct {
+// RequestSlots counts the requests in progress. It is safe for concurrent use.
+type RequestSlots struct {
 	mutex        sync.Mutex
 	totalCount   int
 	callerCounts map[callerKey]int
 }
 
-// acquireSlot returns the function that releases the slot.
-func (s *requestSlots) acquireSlot(caller *auth.Caller) (func(), error) {
+// NewRequestSlots returns slots that are all free.
+func NewRequestSlots() *RequestSlots { return &RequestSlots{callerCounts: map[callerKey]int{}} }
+
+// AcquireSlot returns the function that releases the slot.
+func (s *RequestSlots) AcquireSlot(caller *auth.Caller) (func(), error) {
 	key := callerKey{caller.ID, caller.MeetingIDPrefix}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

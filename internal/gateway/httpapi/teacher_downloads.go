@@ -20,12 +20,12 @@ type teacherDownloadHandler struct {
 	admin *admin.Client
 	// verifyToken also returns the claims of a token that has expired and is not revoked.
 	verifyToken func(token string) (auth.Claims, *signaling.Error)
-	slots       requestSlots
+	slots       RequestSlots
 }
 
 // NewTeacherDownloadHandler has its own request slots, so that teachers cannot take those of the portal.
 func NewTeacherDownloadHandler(client *admin.Client, verifyToken func(string) (auth.Claims, *signaling.Error)) http.Handler {
-	return &teacherDownloadHandler{client, verifyToken, requestSlots{callerCounts: map[callerKey]int{}}}
+	return &teacherDownloadHandler{client, verifyToken, RequestSlots{callerCounts: map[callerKey]int{}}}
 }
 
 func (h *teacherDownloadHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -48,7 +48,7 @@ func (h *teacherDownloadHandler) readDocument(request *http.Request) (any, error
 	if err != nil {
 		return nil, err
 	}
-	releaseSlot, err := h.slots.acquireSlot(&auth.Caller{ID: claims.ParticipantID, MeetingIDPrefix: claims.MeetingID})
+	releaseSlot, err := h.slots.AcquireSlot(&auth.Caller{ID: claims.ParticipantID, MeetingIDPrefix: claims.MeetingID})
 	if err != nil {
 		return nil, err
 	}

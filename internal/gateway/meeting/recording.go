@@ -15,7 +15,10 @@ import (
 // placementInterval is how long a placed recorder may take to join before another is requested.
 const placementInterval = 2 * time.Second
 
-var errRecordingDisabled = &signaling.Error{Code: signaling.CodeInvalidRequest, Message: config.ErrRecordingDisabled.Error()}
+var (
+	errRecordingDisabled  = &signaling.Error{Code: signaling.CodeInvalidRequest, Message: config.ErrRecordingDisabled.Error()}
+	errRecordingForbidden = &signaling.Error{Code: signaling.CodeInvalidRequest, Message: "recording is turned off for this lesson"}
+)
 
 // Recorders is the cluster's fleet of recorders. Its methods block.
 type Recorders interface {
@@ -45,12 +48,19 @@ func (m *Meeting) submitToRoster(request *roster.Request, handleError func(*sign
 		submitWithRefusal(nil)
 	case m.services.Recorders == nil:
 		submitWithRefusal(errRecordingDisabled)
+	case m.isRecordingForbidden():
+		submitWithRefusal(errRecordingForbidden)
 	default:
 		m.services.System.StartTask(func() {
 			refusal := m.services.Recorders.CheckCapacity(m.ctx)
 			m.queueTask(func() { submitWithRefusal(refusal) })
 		})
 	}
+}
+
+func (m *Meeting) isRecordingForbidden() bool {
+	own := lesson.Find(m.lessons.Load().all, m.getScheduledID())
+	return own != nil && own.Policy.RecordingDisabled
 }
 
 // getAnnouncedScope returns signaling.Lesson.Record, which also reaches the lobby.

@@ -40,9 +40,11 @@ func (l *Leader) SetSchedule(wallTime time.Time, request *clusterpb.SetScheduleR
 	planChanges := l.planScheduleWrites
 	if request.Remove {
 		planChanges = l.planScheduleDeletions
+	} else if request.EnsureOnDemand {
+		planChanges = l.planOnDemandLesson
 	}
 	changes, err := planChanges(wallTime, request)
-	if err != nil && !errors.Is(err, ErrNotFound) {
+	if err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrOverloaded) {
 		err = fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	if err != nil || len(changes) == 0 {

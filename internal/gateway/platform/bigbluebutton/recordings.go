@@ -1,0 +1,213 @@
+package bigbluebutton
+
+import (
+	"cmp"
+	"encoding/xml"
+	"fmt"
+	"maps"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/gateway/admin"
+)
+
+// playbackLifetime is short, because a platform requests the links whenever it shows them.
+const playbackLifetime = 24 * time.Hour
+
+// metadataKeyPattern matches the keys that are valid XML names.
+var metadataKeyPattern = regexp.MustCompile(`^[a-zA-Z][\w-]*$`)
+
+// lessonRecording has the finished recordings of one lesson, in order. The API knows one recording per meeting, so each is a playback format.
+type lessonRecording []eventdb.Recording
+
+type recordingInfo struct {
+	RecordID          string `xml:"recordID"`
+	MeetingID         string `xml:"meetingID"`
+	InternalMeetingID string `xml:"internalMeetingID"`
+	Name              string `xml:"name"`
+	IsPublished       bool   `xml:"published"`
+	State             string `xml:"state"`
+	StartUnixMs       int64  `xml:"startTime"`
+	EndUnixMs         int64  `xml:"endTime"`
+	ByteCount         int64  `xml:"size"`
+	Metadata          struct {
+		Entries []element
+	} `xml:"metadata"`
+	Formats []playbackFormat `xml:"playback>format"`
+}
+
+type playbackFormat struct {
+	Type          string `xml:"type"`
+	URL           string `xml:"url"`
+	LengthMinutes int    `xml:"length"`
+}
+
+func (r lessonRecording) getState() string {
+	if slices.ContainsFunc(r, func(part eventdb.Recording) bool { return part.IsPublished }) {
+		return "published"
+	}
+	return "unpublished"
+}
+
+// parseMetadata returns the meta_ parameters without that prefix.
+func (r *apiRequest) parseMetadata() map[string]string {
+	metadata := map[string]string{}
+	for name := range r.parameters {
+		if key, isMetadata := strings.CutPrefix(name, "meta_"); isMetadata {
+			metadata[strings.ToLower(key)] = r.parameters.Get(name)
+		}
+	}
+	return metadata
+}
+
+// buildFilters returns disjoint filters for recordIDs, or else for the parameter meetingID, or else for the whole school.
+func (r *apiRequest) buildFilters(recordIDs []string) (filters []eventdb.Filter, _ error) {
+	prefix, externalIDs := r.school.GetIDPrefix(), splitList(r.parameters.Get("meetingID"))
+	for _, recordID := range recordIDs {
+		_, suffix, _ := strings.Cut(recordID, "-")
+		lessonID, _ := strconv.ParseInt(suffix, 10, 64)
+		if filter := (eventdb.Filter{MeetingIDPrefix: prefix, LessonID: lessonID}); lessonID > 0 && !slices.Contains(filters, filter) {
+			filters = append(filters, filter)
+		}
+	}
+	if len(recordIDs) > 0 {
+		return filters, nil
+	} else if len(externalIDs) == 0 {
+		return []eventdb.Filter{{MeetingIDPrefix: prefix}}, nil
+	}
+	for _, externalID := range externalIDs {
+		meetingID, err := r.mapMeetingID(externalID)
+		if err != nil {
+			return nil, err
+		}
+		filters = append(filters, eventdb.Filter{MeetingID: meetingID})
+	}
+	return filters, nil
+}
+
+func (h *handler) findRecordings(request *apiRequest) (recordings []lessonRecording, _ error) {
+	recordIDs, indexesByID := splitList(request.parameters.Get("recordID")), map[string]int{}
+	filters, err := request.buildFilters(recordIDs)
+	for _, filter := range filters {
+		page, err := h.Client.ListRecordings(request.Context(), filter, admin.PageRequest{})
+		if err != nil {
+			return nil, err
+		}
+		for _, part := range page.Items {
+			recordID := formatInternalID(part.MeetingID, part.LessonID)
+			if _, isMapped := request.unmapID(part.MeetingID); !isMapped || part.State != eventdb.RecordingReady || len(recordIDs) > 0 && !slices.Contains(recordIDs, recordID) {
+				continue
+			}
+			if index, isKnown := indexesByID[recordID]; isKnown {
+				recordings[index] = append(recordings[index], part)
+			} else {
+				indexesByID[recordID], recordings = len(recordings), append(recordings, lessonRecording{part})
+			}
+		}
+	}
+	return recordings, err
+}
+
+func (h *handler) describeRecording(request *apiRequest, recording lessonRecording) (recordingInfo, error) {
+	first := recording[0]
+	recordID := formatInternalID(first.MeetingID, first.LessonID)
+	info := recordingInfo{
+		RecordID: recordID, InternalMeetingID: recordID, State: recording.getState(), StartUnixMs: first.StartTime.UnixMilli(),
+		Name: cmp.Or(first.Metadata["name"], first.Metadata["title"], first.StartTime.Format("2006-01-02 15:04 MST")),
+	}
+	info.MeetingID, _ = request.unmapID(first.MeetingID)
+	for _, key := range slices.Sorted(maps.Keys(first.Metadata)) {
+		if metadataKeyPattern.MatchString(key) {
+			info.Metadata.Entries = append(info.Metadata.Entries, element{xml.Name{Local: key}, first.Metadata[key]})
+		}
+	}
+	for index, part := range recording {
+		link, err := admin.IssuePlaybackLink(h.Keyring, request.school.GatewayUrl, &part, playbackLifetime)
+		if err != nil {
+			return info, err
+		}
+		format := playbackFormat{"video", link.Link, int(math.Ceil((time.Duration(part.DurationMs) * time.Millisecond).Minutes()))}
+		if index > 0 {
+			format.Type = fmt.Sprint("video-", index+1)
+		}
+		info.Formats, info.IsPublished = append(info.Formats, format), info.IsPublished || part.IsPublished
+		info.EndUnixMs, info.ByteCount = part.StartTime.UnixMilli()+part.DurationMs, info.ByteCount+part.ByteCount
+	}
+	return info, nil
+}
+
+func (h *handler) listRecordings(request *apiRequest) (any, error) {
+	recordings, err := h.findRecordings(request)
+	if err != nil {
+		return nil, err
+	}
+	states, metadata := splitList(cmp.Or(request.parameters.Get("state"), "any")), request.parseMetadata()
+	recordings = slices.DeleteFunc(recordings, func(recording lessonRecording) bool {
+		for key, value := range metadata {
+			if recording[0].Metadata[key] != value {
+				return true
+			}
+		}
+		return !slices.Contains(states, "any") && !slices.Contains(states, recording.getState())
+	})
+	infos := make([]recordingInfo, len(recordings))
+	for index, recording := range recordings {
+		if infos[index], err = h.describeRecording(request, recording); err != nil {
+			return nil, err
+		}
+	}
+	return struct {
+		status
+		Recordings []recordingInfo `xml:"recordings>recording"`
+	}{newListStatus(len(infos), "noRecordings"), infos}, nil
+}
+
+// changeRecordings calls applyChange for each part of the recordings in the parameter recordID.
+func (h *handler) changeRecordings(request *apiRequest, applyChange func(*eventdb.Recording) error) error {
+	if len(splitList(request.parameters.Get("recordID"))) == 0 {
+		return rejectRequest("missingParamRecordID", "recordID is missing")
+	}
+	recordings, err := h.findRecordings(request)
+	if len(recordings) == 0 {
+		return cmp.Or[error](err, admin.ErrNoSuchRecording)
+	}
+	for _, part := range slices.Concat(recordings...) {
+		if err := applyChange(&part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *handler) applyUpdate(request *apiRequest, update admin.RecordingUpdate) error {
+	return h.changeRecordings(request, func(part *eventdb.Recording) error {
+		_, err := h.Client.UpdateRecording(request.Context(), request.caller, part, update)
+		return err
+	})
+}
+
+func (h *handler) publishRecordings(request *apiRequest) (any, error) {
+	if request.parameters.Get("publish") == "" {
+		return nil, rejectRequest("missingParamPublish", "publish is missing")
+	}
+	isPublished, err := parseBoolean(request.parameters, "publish", false)
+	if err != nil {
+		return nil, err
+	}
+	return newValueResponse("published", isPublished), h.applyUpdate(request, admin.RecordingUpdate{IsPublished: &isPublished})
+}
+
+func (h *handler) updateRecordings(request *apiRequest) (any, error) {
+	return newValueResponse("updated", true), h.applyUpdate(request, admin.RecordingUpdate{Metadata: request.parseMetadata()})
+}
+
+func (h *handler) deleteRecordings(request *apiRequest) (any, error) {
+	return newValueResponse("deleted", true), h.changeRecordings(request, func(part *eventdb.Recording) error {
+		return h.Client.DeleteRecording(request.Context(), request.caller, part)
+	})
+}
