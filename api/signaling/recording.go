@@ -15,6 +15,8 @@ const (
 
 	// CodeRecordingUnavailable refuses ActionStartRecording while no recorder has capacity.
 	CodeRecordingUnavailable ErrorCode = "recording_unavailable"
+	// CodeRecordingDisabled refuses ActionStartRecording under LessonPolicy.RecordingDisabled.
+	CodeRecordingDisabled ErrorCode = "recording_disabled"
 )
 
 // Actions on the lesson's recording.

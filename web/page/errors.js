@@ -18,6 +18,7 @@ const TEXTS_BY_CODE = {
   meeting_ended: 'The teacher ended the meeting.',
   session_ended: 'You were disconnected from the meeting.',
   outcome_unknown: 'The connection was lost before that was confirmed. Check whether it took effect.',
+  recording_disabled: 'Recording is turned off for this lesson.',
   recording_unavailable: 'No recorder is available at the moment. Try again later.',
   forbidden: 'That is not allowed in this class at the moment.',
 };

@@ -44,12 +44,13 @@ const (
 )
 
 var statusCodes = map[signaling.ErrorCode]int{
-	signaling.CodeInvalidRequest: http.StatusBadRequest,
-	signaling.CodeInvalidToken:   http.StatusUnauthorized,
-	signaling.CodeTokenExpired:   http.StatusUnauthorized,
-	signaling.CodeForbidden:      http.StatusForbidden,
-	admin.CodeNotFound:           http.StatusNotFound,
-	signaling.CodeOutcomeUnknown: http.StatusGatewayTimeout,
+	signaling.CodeInvalidRequest:    http.StatusBadRequest,
+	signaling.CodeInvalidToken:      http.StatusUnauthorized,
+	signaling.CodeTokenExpired:      http.StatusUnauthorized,
+	signaling.CodeForbidden:         http.StatusForbidden,
+	signaling.CodeRecordingDisabled: http.StatusBadRequest,
+	admin.CodeNotFound:              http.StatusNotFound,
+	signaling.CodeOutcomeUnknown:    http.StatusGatewayTimeout,
 }
 
 // Services is what the API uses of its gateway.

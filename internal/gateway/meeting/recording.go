@@ -17,7 +17,7 @@ const placementInterval = 2 * time.Second
 
 var (
 	errRecordingDisabled  = &signaling.Error{Code: signaling.CodeInvalidRequest, Message: config.ErrRecordingDisabled.Error()}
-	errRecordingForbidden = &signaling.Error{Code: signaling.CodeInvalidRequest, Message: "recording is turned off for this lesson"}
+	errRecordingForbidden = &signaling.Error{Code: signaling.CodeRecordingDisabled, Message: "recording is turned off for this lesson"}
 )
 
 // Recorders is the cluster's fleet of recorders. Its methods block.
