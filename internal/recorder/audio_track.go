@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxAudioErrorMs is how far a frame is moved to follow the previous one. Beyond it, silence is inserted or the frame is dropped.
-	maxAudioErrorMs = 30
+	maxAudioErrorMs = opus.FrameMs
 	// audioIdleMs is the silence after which a track is free for another speaker.
 	audioIdleMs = 1000
 )

@@ -139,7 +139,9 @@ func (c *capture) addAudio(now time.Duration, event *client.AudioEvent) {
 
 // observeConnection handles a new transport, whose timestamps are unrelated to those of the previous one.
 func (c *capture) observeConnection(now time.Duration) {
-	clear(c.clocks)
+	for _, clock := range c.clocks {
+		clock.isDiscontinuous = true
+	}
 	if c.isFailingOver && c.lastMediaMs > 0 {
 		c.freezes = append(c.freezes, recording.Span{StartMs: max(c.lastMediaMs, (now - transportTimeout).Milliseconds()), EndMs: now.Milliseconds()})
 	}

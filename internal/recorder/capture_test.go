@@ -93,7 +93,7 @@ func TestSenderReportsSynchronizeDelayedVideoAcrossWraparound(t *testing.T) {
 			picture := makePicture(pictures, signaling.SourceCamera, captureMs/40, 3, uint32(firstTimestamp+90*captureMs))
 			if c.addPicture(now, picture); captureMs%2000 == 0 {
 				c.clocks.observeSenderClock(client.SenderClockEvent{SourceID: picture.SourceID, Timestamp: picture.Timestamp, SenderTime: time.Duration(captureMs) * time.Millisecond})
-				c.clocks.observeSenderClock(client.SenderClockEvent{SourceID: audio.SourceID, Timestamp: audio.Timestamp, SenderTime: time.Duration(nowMs) * time.Millisecond})
+				c.clocks.observeSenderClock(client.SenderClockEvent{SourceID: audio.SourceID, Timestamp: audio.Timestamp, SenderTime: time.Duration(nowMs)*time.Millisecond + audioEncodingDelay})
 			}
 		}
 	}

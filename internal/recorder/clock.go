@@ -12,12 +12,14 @@ const (
 	audioClockRate, videoClockRate = 48_000, 90_000
 	// offsetWindow is how long the fastest frame determines a source's times. A longer one follows the drift of its clock later.
 	offsetWindow = 2 * time.Second
-	// maxJitter is the delay beyond which a frame's timestamp counts as a jump of its clock.
+	// maxJitter is the delay beyond which a frame's timestamp is replaced by its arrival time.
 	maxJitter = 500 * time.Millisecond
 	// maxCorrection is the largest plausible difference between the latencies of one publisher's sources.
 	maxCorrection = 500 * time.Millisecond
 	// latencySampleCount lets the median ignore a report that belongs to the slot's previous source.
 	latencySampleCount = 3
+	// audioEncodingDelay is one Opus frame and the encoder's lookahead. A browser's sender report dates audio by its sending, and video by its capture.
+	audioEncodingDelay = 26500 * time.Microsecond
 )
 
 // sourceClock maps a source's RTP timestamps to the session time at which they would arrive without jitter.
@@ -29,8 +31,10 @@ type sourceClock struct {
 	// These are the least arrival time minus media time in the window that ends at windowEndTime, and in the one before it.
 	offset, previousOffset time.Duration
 	windowEndTime          time.Duration
-	// latencies has the latest values of session time minus the publisher's time.
-	latencies []time.Duration
+	// senderOffsets has the latest values of media time minus the publisher's time.
+	senderOffsets []time.Duration
+	// isDiscontinuous means that the next timestamp is unrelated to lastTimestamp.
+	isDiscontinuous bool
 }
 
 func (c *sourceClock) getMediaTime(timestamp uint32) time.Duration {
@@ -43,8 +47,16 @@ func (c *sourceClock) getSessionTime(timestamp uint32) time.Duration {
 
 func (c *sourceClock) observeArrival(now time.Duration, timestamp uint32) {
 	c.tickCount, c.lastTimestamp = c.tickCount+int64(int32(timestamp-c.lastTimestamp)), timestamp
-	switch offset := now - c.getMediaTime(timestamp); {
-	case now >= c.windowEndTime+offsetWindow || now-c.getSessionTime(timestamp) > maxJitter:
+	offset, delay := now-c.getMediaTime(timestamp), now-c.getSessionTime(timestamp)
+	hasJumped := c.isDiscontinuous || delay.Abs() > offsetWindow
+	if c.isDiscontinuous = false; hasJumped {
+		// The latency stays the same until further reports arrive.
+		for index := range c.senderOffsets {
+			c.senderOffsets[index] -= delay
+		}
+	}
+	switch {
+	case hasJumped || delay > maxJitter || now >= c.windowEndTime+offsetWindow:
 		c.offset, c.previousOffset, c.windowEndTime = offset, offset, now+offsetWindow
 	case now >= c.windowEndTime:
 		c.offset, c.previousOffset, c.windowEndTime = offset, c.offset, now+offsetWindow
@@ -53,11 +65,12 @@ func (c *sourceClock) observeArrival(now time.Duration, timestamp uint32) {
 	}
 }
 
+// getLatency returns the session time minus the publisher's time.
 func (c *sourceClock) getLatency() time.Duration {
 	var buffer [latencySampleCount]time.Duration
-	sorted := append(buffer[:0], c.latencies...)
+	sorted := append(buffer[:0], c.senderOffsets...)
 	slices.Sort(sorted)
-	return sorted[len(sorted)/2]
+	return sorted[len(sorted)/2] + min(c.offset, c.previousOffset)
 }
 
 // sourceClocks gives each frame its time in the session. Sender reports synchronize the sources of one publisher.
@@ -67,7 +80,7 @@ type sourceClocks map[signaling.SourceID]*sourceClock
 func (s sourceClocks) computeTimeMs(now time.Duration, source signaling.SourceID, timestamp uint32) int64 {
 	clock := s[source]
 	if clock == nil {
-		clock = &sourceClock{ticksPerSecond: videoClockRate, lastTimestamp: timestamp, windowEndTime: now - offsetWindow}
+		clock = &sourceClock{ticksPerSecond: videoClockRate, lastTimestamp: timestamp, isDiscontinuous: true}
 		if source.GetKind() == signaling.SourceMicrophone {
 			clock.ticksPerSecond = audioClockRate
 		}
@@ -75,8 +88,8 @@ func (s sourceClocks) computeTimeMs(now time.Duration, source signaling.SourceID
 	}
 	clock.observeArrival(now, timestamp)
 	var correction time.Duration
-	for kind := signaling.SourceMicrophone; kind <= signaling.SourceScreen && len(clock.latencies) > 0; kind++ {
-		if other := s[signaling.MakeSourceID(source.GetMemberIndex(), kind)]; other != nil && len(other.latencies) > 0 {
+	for kind := signaling.SourceMicrophone; kind <= signaling.SourceScreen && len(clock.senderOffsets) > 0; kind++ {
+		if other := s[signaling.MakeSourceID(source.GetMemberIndex(), kind)]; other != nil && len(other.senderOffsets) > 0 {
 			if difference := clock.getLatency() - other.getLatency(); difference <= maxCorrection {
 				correction = max(correction, difference)
 			}
@@ -86,7 +99,10 @@ func (s sourceClocks) computeTimeMs(now time.Duration, source signaling.SourceID
 }
 
 func (s sourceClocks) observeSenderClock(report client.SenderClockEvent) {
-	if clock := s[report.SourceID]; clock != nil {
-		clock.latencies = append(clock.latencies[max(len(clock.latencies)-latencySampleCount+1, 0):], clock.getSessionTime(report.Timestamp)-report.SenderTime)
+	if report.SourceID.GetKind() == signaling.SourceMicrophone {
+		report.SenderTime -= audioEncodingDelay
+	}
+	if clock := s[report.SourceID]; clock != nil && !clock.isDiscontinuous {
+		clock.senderOffsets = append(clock.senderOffsets[max(len(clock.senderOffsets)-latencySampleCount+1, 0):], clock.getMediaTime(report.Timestamp)-report.SenderTime)
 	}
 }

@@ -35,8 +35,40 @@ async function findActiveRecorder(cluster) {
   return null;
 }
 
-function probeFile(path, entries) {
-  return JSON.parse(execFileSync('ffprobe', ['-v', 'error', '-show_entries', entries, '-of', 'json', path], { maxBuffer: 1 << 28 }));
+function probeFile(path, entries, inputOptions = []) {
+  return JSON.parse(execFileSync('ffprobe', ['-v', 'error', '-show_entries', entries, '-of', 'json', ...inputOptions, path], { maxBuffer: 1 << 28 }));
+}
+
+// Runs in the teacher's page. The camera turns white and the microphone loud at the same moment, in every other second.
+function installSignalSources(frameRate) {
+  const getUserMedia = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
+  const canvas = Object.assign(document.createElement('canvas'), { width: 1280, height: 720 });
+  let gainNode;
+  let frameCount = 0;
+  setInterval(() => {
+    const isOn = Math.floor(frameCount++ / frameRate) % 2 === 1;
+    Object.assign(canvas.getContext('2d'), { fillStyle: isOn ? 'white' : 'black' }).fillRect(0, 0, canvas.width, canvas.height);
+    if (gainNode) gainNode.gain.value = isOn ? 0.5 : 0.02;
+  }, 1000 / frameRate);
+  navigator.mediaDevices.getUserMedia = async (constraints) => {
+    if (constraints.video) return canvas.captureStream();
+    // A page that captures may start an AudioContext.
+    await getUserMedia(constraints);
+    const audio = new AudioContext();
+    const [oscillator, destination] = [audio.createOscillator(), audio.createMediaStreamDestination()];
+    gainNode = oscillator.connect(audio.createGain());
+    gainNode.connect(destination);
+    oscillator.start();
+    return destination.stream;
+  };
+}
+
+// Returns the recording's times at which a value that filter computes for each frame rises above threshold.
+function listOnsetsMs(directory, track, filter, threshold) {
+  const source = track.height ? 'movie' : 'amovie';
+  const { frames } = probeFile(`${source}=${join(directory, track.name)}.webm,${filter.name}`, `frame=pts_time:frame_tags=${filter.tag}`, ['-f', 'lavfi']);
+  const isOn = (frame) => Number(frame.tags[filter.tag]) > threshold;
+  return frames.filter((frame, index) => index > 0 && isOn(frame) && !isOn(frames[index - 1])).map((frame) => track.offset_ms + 1000 * frame.pts_time);
 }
 
 // Runs in the playback page.
@@ -53,7 +85,7 @@ test('a lesson is recorded across failures, and plays in Chromium and Firefox', 
   const outputDirectory = mkdtempSync(join(tmpdir(), 'galemeet-recording-'));
   context.after(() => rmSync(outputDirectory, { recursive: true }));
 
-  const teacher = await joinMeeting(chromium, cluster.createLink({ id: 'teacher', role: 'teacher' }));
+  const teacher = await joinMeeting(chromium, cluster.createLink({ id: 'teacher', role: 'teacher' }), (page) => page.evaluateOnNewDocument(installSignalSources, FRAME_RATE));
   await pressButton(teacher, '#screen');
   await pressButton(teacher, '#people');
   await teacher.$eval('#teacher-controls', (details) => (details.open = true));
@@ -91,7 +123,12 @@ test('a lesson is recorded across failures, and plays in Chromium and Firefox', 
     assert.equal(framesByTrack[name].length, probeFile(path, 'packet=pts').packets.length, `each block of ${name} is one frame`);
   }
   assert.equal(framesByTrack['audio-1'].reduce((sum, frame) => sum + frame.nb_samples, 0), 48 * manifest.duration_ms, 'the audio has no hole and no overlap');
-  const [, camera, screen] = manifest.tracks;
+  const [audio, camera, screen] = manifest.tracks;
+  const toneTimesMs = listOnsetsMs(outputDirectory, audio, { name: 'astats=metadata=1:reset=1', tag: 'lavfi.astats.Overall.RMS_level' }, -20);
+  const offsetsMs = listOnsetsMs(outputDirectory, camera, { name: 'scale=16:16,signalstats', tag: 'lavfi.signalstats.YAVG' }, 128)
+    .map((flashTimeMs) => toneTimesMs.map((toneTimeMs) => Math.round(toneTimeMs - flashTimeMs)).sort((a, b) => Math.abs(a) - Math.abs(b))[0]);
+  context.diagnostic(`audio offsets in ms: ${offsetsMs}`);
+  assert.ok(offsetsMs.map(Math.abs).sort((a, b) => a - b)[Math.floor(offsetsMs.length / 2)] < 100, `audio offsets in ms: ${offsetsMs}`);
   const fullSizeTime = camera.offset_ms / 1000 + Number(framesByTrack['camera-1'].find(({ height }) => height === 720).pts_time);
 
   // Without an output device, Firefox fails every element that has only audio.
@@ -126,6 +163,7 @@ test('a lesson is recorded across failures, and plays in Chromium and Firefox', 
     });
   }
 
-  cluster.runCommand('recording', 'delete', id);
+  assert.match(cluster.runCommand('history', 'erase', 'teacher'), new RegExp(`were kept[^]*${id}`));
+  assert.match(cluster.runCommand('history', 'erase', 'teacher', '--delete-recordings'), /Deleted 1 recordings/);
   await waitForText(await openPage(chromium, link), '#problem', 'not available');
 });
