@@ -25,15 +25,17 @@ import (
 	"github.com/galewood-learning/galemeet/internal/localcluster/clustertest"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 var (
-	joinRate     = flag.Int("joins.rate", 10_000, "joins per second of BenchmarkDurableJoins")
-	joinDuration = flag.Duration("joins.duration", 18*time.Second, "duration of BenchmarkDurableJoins")
-	memberSpread = flag.Float64("joins.spread", 1, "share of the duration over which one class arrives; with 1, all classes start in the first seconds")
-	gatewayCount = flag.Int("joins.gateways", 1, "gateways in each of the three zones of BenchmarkDurableJoins")
-	interZoneRTT = flag.Duration("joins.rtt", 0, "round trip between the zones of BenchmarkDurableJoins")
+	joinRate       = flag.Int("joins.rate", 10_000, "joins per second of BenchmarkDurableJoins")
+	joinDuration   = flag.Duration("joins.duration", 18*time.Second, "duration of BenchmarkDurableJoins")
+	memberSpread   = flag.Float64("joins.spread", 1, "share of the duration over which one class arrives; with 1, all classes start in the first seconds")
+	gatewayCount   = flag.Int("joins.gateways", 1, "gateways in each of the three zones of BenchmarkDurableJoins")
+	joinShardCount = flag.Int("joins.shards", 0, "shards of BenchmarkDurableJoins")
+	interZoneRTT   = flag.Duration("joins.rtt", 0, "round trip between the zones of BenchmarkDurableJoins")
 )
 
 // benchmarkJoin is one client's connection, as the owner gateway sees it through another gateway.
@@ -68,9 +70,13 @@ func BenchmarkDurableJoins(b *testing.B) {
 	for _, name := range []string{"north", "south", "west"} {
 		zones = append(zones, localcluster.Zone{Name: name, ForwarderCount: 3, GatewayCount: *gatewayCount})
 	}
-	cluster := clustertest.Start(b, localcluster.Options{Zones: zones, InterZoneRTT: *interZoneRTT})
+	cluster := clustertest.Start(b, localcluster.Options{Zones: zones, InterZoneRTT: *interZoneRTT, ShardCount: *joinShardCount})
 	edge := newBenchmarkEdge(b, cluster)
-	runStorm(edge, cluster, planStorm(edge))
+	joins, members := planStorm(edge), connectChangingMembers(edge)
+	var changes sync.WaitGroup
+	defer changes.Wait()
+	changes.Go(func() { runChanges(b, members) })
+	runStorm(edge, cluster, joins)
 }
 
 // runStorm sends joins at joinRate, and reports their latencies and the nodes' usage.
@@ -209,12 +215,16 @@ func countStoredMembers(b *testing.B, environment *node.Environment) (memberCoun
 	storeClient, err := store.NewClusterClient(environment)
 	require.NoError(b, err)
 	defer storeClient.Close()
-	snapshot, err := storeClient.Read(b.Context(), store.MemberCountPrefix)
+	shardCount, err := storeClient.GetShards().ReadCount(b.Context())
 	require.NoError(b, err)
-	for _, entry := range snapshot.Entries {
-		count, err := strconv.Atoi(string(entry.Value))
+	for _, number := range sharding.ListShards(shardCount) {
+		snapshot, err := storeClient.GetShards().GetClient(number).Read(b.Context(), store.MemberCountPrefix)
 		require.NoError(b, err)
-		memberCount += count
+		for _, entry := range snapshot.Entries {
+			count, err := strconv.Atoi(string(entry.Value))
+			require.NoError(b, err)
+			memberCount += count
+		}
 	}
 	return memberCount
 }

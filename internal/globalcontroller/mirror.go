@@ -170,6 +170,9 @@ func (m *mirror) applyMemberCountUpdate(update store.Update) error {
 			attendance = placement.NewSettledAttendance(now, int(memberCount))
 		} else if !isKnown {
 			attendance.CreatedAt = now
+		} else if attendance.MemberCount == int(memberCount) {
+			// Most commits change no count, and must not wait for the term's mutex.
+			continue
 		}
 		attendance.SetMemberCount(now, int(memberCount))
 		m.attendance[meetingID] = attendance

@@ -121,9 +121,13 @@ func createBenchmarkMeetings(b *testing.B, cluster *localcluster.Cluster) (meeti
 		committer := store.NewCommitter(client, store.CommitterOptions{})
 		b.Cleanup(func() { committer.Close(); require.NoError(b, client.Close()) })
 		committers, shards = append(committers, committer), client.GetShards()
+		for number := range *shardCount + 1 {
+			_, err := shards.ReadGroupCount(b.Context(), number)
+			require.NoError(b, err)
+		}
 	}
 	var creations errgroup.Group
-	creations.SetLimit(saturatingCommitCount)
+	creations.SetLimit(saturatingCommitCount / 10)
 	for index := range benchmarkMeetingCount {
 		committer, id := committers[index%len(committers)], fmt.Sprint("class-", index)
 		meeting := &benchmarkMeeting{id: id, rosters: New(committer)}
