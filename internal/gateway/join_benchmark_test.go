@@ -34,6 +34,7 @@ var (
 	joinDuration   = flag.Duration("joins.duration", 18*time.Second, "duration of BenchmarkDurableJoins")
 	memberSpread   = flag.Float64("joins.spread", 1, "share of the duration over which one class arrives; with 1, all classes start in the first seconds")
 	gatewayCount   = flag.Int("joins.gateways", 1, "gateways in each of the three zones of BenchmarkDurableJoins")
+	forwarderCount = flag.Int("joins.forwarders", 3, "forwarders in each zone of BenchmarkDurableJoins")
 	joinShardCount = flag.Int("joins.shards", 0, "shards of BenchmarkDurableJoins")
 	interZoneRTT   = flag.Duration("joins.rtt", 0, "round trip between the zones of BenchmarkDurableJoins")
 )
@@ -68,7 +69,7 @@ func (j *benchmarkJoin) Send(payload []byte) {
 func BenchmarkDurableJoins(b *testing.B) {
 	var zones []localcluster.Zone
 	for _, name := range []string{"north", "south", "west"} {
-		zones = append(zones, localcluster.Zone{Name: name, ForwarderCount: 3, GatewayCount: *gatewayCount})
+		zones = append(zones, localcluster.Zone{Name: name, ForwarderCount: *forwarderCount, GatewayCount: *gatewayCount})
 	}
 	cluster := clustertest.Start(b, localcluster.Options{Zones: zones, InterZoneRTT: *interZoneRTT, ShardCount: *joinShardCount})
 	edge := newBenchmarkEdge(b, cluster)

@@ -33,9 +33,10 @@ type mirror struct {
 	mutex sync.Mutex
 	// shardCount is the group's own. Keys of meetings that it gives to another shard await their deletion.
 	shardCount int
-	// entries omits the schedules.
-	entries   map[string]store.Entry
-	schedules scheduleMirror
+	// entries omits the schedules and assignments.
+	entries     map[string]store.Entry
+	schedules   scheduleMirror
+	assignments *assignmentMirror
 	// fenceTimes has, by key, when each node fence of entries first arrived.
 	fenceTimes map[string]time.Duration
 	// version is the version of entries.
@@ -50,7 +51,7 @@ type mirror struct {
 
 func newMirror(logger *slog.Logger, shardNumber int) *mirror {
 	return &mirror{
-		shardNumber: shardNumber, shardCount: shardNumber,
+		shardNumber: shardNumber, shardCount: shardNumber, assignments: newAssignmentMirror(),
 		logger: logger, loaded: make(chan struct{}), schedules: newScheduleMirror(), entries: map[string]store.Entry{}, fenceTimes: map[string]time.Duration{}, updated: make(chan struct{}),
 	}
 }
@@ -73,11 +74,14 @@ func (m *mirror) isMoved(lessonKey string) bool {
 	return sharding.SelectShard(lessonKey, m.shardCount) != m.shardNumber
 }
 
-// decodeState is the function decodeState without the moved meetings, and with the schedules. The caller holds the mutex.
+// decodeState is the function decodeState with the schedules and assignments of the meetings that have not moved. The caller holds the mutex.
 func (m *mirror) decodeState(entries map[string]store.Entry) (core.State, map[uint64]string, error) {
 	state, nodeKeys, err := decodeState(entries)
 	if err == nil {
 		state.Schedules, err = m.schedules.cloneIndex()
+	}
+	if err == nil {
+		state.Assignments, err = m.assignments.listAssignments()
 	}
 	if err != nil {
 		return state, nil, fmt.Errorf("%w: %w", errUnreadableRecords, err)
@@ -94,11 +98,14 @@ func (m *mirror) applyControlUpdate(update store.Update) error {
 	if update.IsSnapshot {
 		clear(m.entries)
 		m.shardCount = m.shardNumber
-		m.schedules = newScheduleMirror()
+		m.schedules, m.assignments = newScheduleMirror(), newAssignmentMirror()
 	}
 	for _, entry := range update.Entries {
 		if strings.HasPrefix(entry.Key, store.SchedulePrefix) {
 			m.schedules.applyEntry(entry)
+			continue
+		}
+		if strings.HasPrefix(entry.Key, store.AssignmentPrefix) {
 			continue
 		}
 		if entry.IsDeleted {
@@ -111,6 +118,7 @@ func (m *mirror) applyControlUpdate(update store.Update) error {
 			m.fenceTimes[entry.Key] = clock.ReadBootTime()
 		}
 	}
+	m.assignments.applyEntries(update.Entries, m.entries)
 	if update.IsSnapshot {
 		maps.DeleteFunc(m.fenceTimes, func(key string, _ time.Duration) bool { _, isStored := m.entries[key]; return !isStored })
 	}

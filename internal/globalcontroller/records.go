@@ -118,11 +118,6 @@ func decodeState(entries map[string]store.Entry) (core.State, map[uint64]string,
 	for key, entry := range entries {
 		var err error
 		switch {
-		case strings.HasPrefix(key, store.AssignmentPrefix):
-			assignment := &clusterpb.Assignment{}
-			err = store.DecodeRecord(entry.Value, assignment)
-			assignment.Epoch, assignment.OwnerEpoch = entry.Version, entries[store.GetOwnerKey(assignment.MeetingId)].Version
-			state.Assignments = append(state.Assignments, assignment)
 		case strings.HasPrefix(key, store.NodePrefix):
 			var registration *clusterpb.Node
 			registration, err = decodeNode(entry.Value, store.GetRevision(entry.Version))

@@ -1,7 +1,6 @@
 package globalcontroller
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"unique"
@@ -41,10 +40,7 @@ func (m *scheduleMirror) applyEntry(entry store.Entry) {
 
 // cloneIndex fails if a stored schedule is undecodable, because its lesson would start without its policy.
 func (m *scheduleMirror) cloneIndex() (*timetable.Index, error) {
-	for key, err := range m.decodingErrors {
-		return nil, fmt.Errorf("store key %q: %w", key, err)
-	}
-	return m.index.Clone(), nil
+	return m.index.Clone(), findDecodingError(m.decodingErrors)
 }
 
 func (m *scheduleMirror) deleteMeetings(isDeleted func(lessonKey string) bool) {

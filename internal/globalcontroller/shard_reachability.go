@@ -73,7 +73,7 @@ func (t *term) monitorShardReachability() {
 func (r *replica) listBetterConnectedFollowers(ctx context.Context) (names []string) {
 	ctx, cancel := context.WithTimeout(ctx, 2*shardPingTimeout)
 	defer cancel()
-	controllers := r.environment.Config.GlobalControllers
+	controllers := r.environment.GetTopology().GlobalControllers
 	responses := make([]*clusterpb.CountReachableShardsResponse, len(controllers))
 	var requests sync.WaitGroup
 	for index, controller := range controllers {

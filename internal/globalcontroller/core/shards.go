@@ -33,6 +33,11 @@ type shard struct {
 // LoadShard adds the meetings of a shard, once per term. It takes ownership of state.
 func (l *Leader) LoadShard(now time.Duration, shardNumber int, state ShardState) {
 	l.shards[shardNumber].isLoaded, l.shards[shardNumber].isAvailable = true, true
+	if len(l.meetings) == 0 {
+		// The shards are about equal. Growing the maps would take a seventh of a term's start.
+		meetingCount := len(state.Assignments) * max(1, len(l.shards)-1)
+		l.meetings, l.meetingsByMeetingID = make(map[string]*meeting, meetingCount), make(map[string][]*meeting, meetingCount)
+	}
 	if state.Schedules != nil {
 		l.schedules.ShardedIndex[shardNumber] = state.Schedules
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/affinity"
+	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
 	"github.com/galewood-learning/galemeet/internal/localcluster/clustertest"
 	"github.com/galewood-learning/galemeet/internal/node"
@@ -27,11 +28,13 @@ import (
 )
 
 var (
-	shardCount     = flag.Int("shards.count", 1, "shards of BenchmarkShards")
-	shardCPUCount  = flag.Int("shards.cpus", 0, "CPUs that the three members of each shard have to themselves (default: all processes share all)")
-	committerCount = flag.Int("shards.gateways", 15, "committers, each with its own connections")
-	commitRate     = flag.Int("shards.rate", 0, "commits per second (default: as many as the shards take)")
-	commitDuration = flag.Duration("shards.duration", 15*time.Second, "duration of the load")
+	shardCount       = flag.Int("shards.count", 1, "shards of BenchmarkShards")
+	shardCPUCount    = flag.Int("shards.cpus", 0, "CPUs that the three members of each shard have to themselves (default: all processes share all)")
+	committerCount   = flag.Int("shards.gateways", 15, "committers, each with its own connections")
+	commitRate       = flag.Int("shards.rate", 0, "commits per second (default: as many as the shards take)")
+	clusterPath      = flag.String("shards.config", "", "cluster file of running global controllers and shards (default: start them)")
+	startUnixSeconds = flag.Int64("shards.start", 0, "Unix time at which the load starts, for several benchmark processes")
+	commitDuration   = flag.Duration("shards.duration", 15*time.Second, "duration of the load")
 )
 
 const (
@@ -69,17 +72,10 @@ func (m *benchmarkMeeting) commitChange() (isApplied bool) {
 //
 //	go test ./internal/roster/rosterstore -run '^$' -bench Shards -benchtime 1x -shards.count 4 -shards.cpus 6
 func BenchmarkShards(b *testing.B) {
-	cpus := affinity.ListCPUs()
-	sharedCPUs := cpus[*shardCount**shardCPUCount:]
-	cluster := clustertest.Start(b, localcluster.Options{Zones: []localcluster.Zone{{Name: "north"}}, DeferredShardCount: *shardCount, ControlCPUs: sharedCPUs})
-	for _, member := range cluster.Select(func(process *localcluster.Process) bool { return process.ShardNumber > 0 && *shardCPUCount > 0 }) {
-		member.CPUs = cpus[(member.ShardNumber-1)**shardCPUCount:][:*shardCPUCount]
-	}
-	require.NoError(b, cluster.AddShards(b.Context(), *shardCount))
-	affinity.PinProcess(sharedCPUs)
-	defer affinity.PinProcess(cpus)
+	cluster := startBenchmarkCluster(b)
 	meetings, shards := createBenchmarkMeetings(b, cluster)
 
+	time.Sleep(time.Until(time.Unix(*startUnixSeconds, 0)))
 	readCPUSeconds := func(shardNumber int) (seconds float64) {
 		for _, member := range cluster.SelectShard(shardNumber) {
 			seconds += member.ReadUsage().CPUTime.Seconds()
@@ -110,6 +106,25 @@ func BenchmarkShards(b *testing.B) {
 	}
 }
 
+func startBenchmarkCluster(b *testing.B) *localcluster.Cluster {
+	if *clusterPath != "" {
+		settings, err := config.Load(*clusterPath)
+		require.NoError(b, err)
+		*shardCount = len(settings.Shards)
+		return &localcluster.Cluster{Config: settings}
+	}
+	cpus := affinity.ListCPUs()
+	sharedCPUs := cpus[*shardCount**shardCPUCount:]
+	cluster := clustertest.Start(b, localcluster.Options{Zones: []localcluster.Zone{{Name: "north"}}, DeferredShardCount: *shardCount, ControlCPUs: sharedCPUs})
+	for _, member := range cluster.Select(func(process *localcluster.Process) bool { return process.ShardNumber > 0 && *shardCPUCount > 0 }) {
+		member.CPUs = cpus[(member.ShardNumber-1)**shardCPUCount:][:*shardCPUCount]
+	}
+	require.NoError(b, cluster.AddShards(b.Context(), *shardCount))
+	affinity.PinProcess(sharedCPUs)
+	b.Cleanup(func() { affinity.PinProcess(cpus) })
+	return cluster
+}
+
 func createBenchmarkMeetings(b *testing.B, cluster *localcluster.Cluster) (meetings []*benchmarkMeeting, shards *store.Shards) {
 	environment, err := node.NewEnvironment(node.Identity{Role: pki.RoleOperator}, cluster.Config, nil, slog.Default())
 	require.NoError(b, err)
@@ -126,10 +141,11 @@ func createBenchmarkMeetings(b *testing.B, cluster *localcluster.Cluster) (meeti
 			require.NoError(b, err)
 		}
 	}
+	schoolID := rand.Uint32()
 	var creations errgroup.Group
 	creations.SetLimit(saturatingCommitCount / 10)
 	for index := range benchmarkMeetingCount {
-		committer, id := committers[index%len(committers)], fmt.Sprint("class-", index)
+		committer, id := committers[index%len(committers)], fmt.Sprint(schoolID, ".class-", index)
 		meeting := &benchmarkMeeting{id: id, rosters: New(committer)}
 		meetings = append(meetings, meeting)
 		creations.Go(func() error {
@@ -147,7 +163,14 @@ func runCommits(meetings []*benchmarkMeeting) (latencies []time.Duration, failur
 	var mutex sync.Mutex
 	var workers sync.WaitGroup
 	arrivals := make(chan time.Time)
-	for range saturatingCommitCount * max(1, *shardCount) {
+	// With common workers, the slowest shard would hold most of them.
+	meetingsByShard := make([][]*benchmarkMeeting, *shardCount)
+	for _, meeting := range meetings {
+		index := sharding.SelectShard(meeting.id, *shardCount) - 1
+		meetingsByShard[index] = append(meetingsByShard[index], meeting)
+	}
+	for index := range saturatingCommitCount * *shardCount {
+		meetings := meetingsByShard[index%*shardCount]
 		workers.Go(func() {
 			for arrivalTime := range arrivals {
 				var meeting *benchmarkMeeting

@@ -1,0 +1,50 @@
+# Meetings are divided among several etcd groups
+
+## Problem
+
+One etcd group committed 12,000 to 16,000 changes per second on six vCPUs, and a closure day needs about three times that. Its loss also stopped every join and mute.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Does the global group keep meetings? | As shard 0 of N, or only while it is alone | Only while alone. Otherwise its outage would stop 1/N of the running meetings. The price is one more group, and a first addition that pauses all meetings |
+| Mapping | A stored partition table, or a function of the shard count | A function. The layout is then one number that only grows, and needs no publishing step: a group refuses a write that was routed by a lower count, and returns the new records. A gateway learns of a shard without the global group |
+| Moving meetings | Write their keys to a running group; clone one shard and delete half; build a new database from all sources | The last. Epochs and roster versions are etcd revisions, so rewriting keys would change them. Cloning gives three shards a half and two quarters. The built database keeps each key's revision, so owners continue without a reload, and a commit with an unknown outcome is resolved on the new shard |
+| Who completes an addition? | The command, or the cluster | The command makes one write. The leader freezes the sources, each new member builds the same pending restore, and the leader deletes the moved keys. There is no cancellation, so the command first checks that all groups answer |
+| A failed write of the leader | Reload the shard, or repeat the pending writes | Repeat them after a new fence. They are idempotent, nobody has seen their results, and a reload would have to undo placement decisions |
+| Unsaved events of moved meetings | Move them, or leave them | They stay in the source's outbox. The new shard's first cursor commits only after the sources' cursors have passed the freeze, which the same SQL transaction checks |
+| Restore of one shard | Alone, or with all | With all, because only the global group's restore fences forwarders. Each group has its own file, so a surviving one loses nothing |
+
+Three assumptions of one revision sequence had to go:
+
+- A forwarder ordered reserves by the assignment's epoch. They now carry the leader epoch and a sequence number.
+- A gateway compared a new owner epoch with the highest one that it had removed. Every new meeting of a shard with lower revisions would have loaded its roster and raised the barrier. It now keeps one per partition.
+- A guard per transaction cannot check the shard count: the barrier lets a group omit its guards, and a version from the new shard can exceed the old one's barrier. The whole group compares the count.
+
+## Fault tests
+
+| Test | Result |
+|---|---|
+| `go test ./internal/simulation -run BetweenShards -seed-count 300` | No violation in 11,131 faults |
+| The same with 40 seeds, without the shard's guard of the leader's writes; with a fence that accepts a lower epoch; without the comparison of the shard count | 12, 10 and 40 seeds fail |
+| `go test ./internal/gateway -run ThroughCrashes -shards.count 4`, seeds 2 to 13: the command and two thirds of all store members are killed at a random time of each addition | All 48 additions complete, and the attendance has each session once |
+| `shard-faults.yaml` on four shared vCPUs | No violation, eviction or refusal in 4,572 sessions. The additions took 1.5 s, and 2.4 and 3.3 s with their faults. The run is invalid for its generator's delay |
+
+## Throughput
+
+`BenchmarkShards`: real processes on one 32-vCPU AMD EPYC VM, five vCPUs for the three members of each shard, three alternating runs of 7 s. The host withheld 4 to 250 vCPU-seconds per minute, and more in the runs with merging.
+
+The leader of a group **merges** the commit groups that arrive within 3 ms, if the barrier replaces all their guards. etcd evaluates all guards of a transaction before its writes, so other groups cannot be merged.
+
+| | Without merging | With merging |
+|---|---|---|
+| One shard, 15 committers, commits/s | 20,000, 28,100, 31,200 | 32,200, 35,500, 40,200 |
+| Four shards | 58,900, 68,100, 80,800 | 43,600, 53,000, 63,300 |
+| Four shards at 30,000/s: cores per shard, and of the global group | 2.9 to 3.0, 1.8 to 1.9 | 2.1 to 2.4, 1.0 to 1.1 |
+| Its p99 | 42, 44, 54 ms | 46, 150, 287 ms |
+| With 180 committers: cores per shard, p50 | 3.2 to 3.4; 77, 96, 119 ms | 2.3 to 2.9; 21, 59, 129 ms |
+
+The four shards used only half of their CPUs. They shared one disk and one host, and the benchmark's common pool of workers collected at the slowest shard; each shard now has its own.
+
+**Question for separate machines:** do four shards commit 3.4 times as much as one when each member has its own CPUs and disk, and does merging gain there?
