@@ -48,3 +48,17 @@ The leader of a group **merges** the commit groups that arrive within 3 ms, if t
 The four shards used only half of their CPUs. They shared one disk and one host, and the benchmark's common pool of workers collected at the slowest shard; each shard now has its own.
 
 **Question for separate machines:** do four shards commit 3.4 times as much as one when each member has its own CPUs and disk, and does merging gain there?
+
+RESULTS
+
+## Start of a term
+
+Every replica now decodes and sorts assignments as they arrive, and a term sizes its maps once. `BenchmarkTermStart`, with 115,000 meetings on four overloaded vCPUs, fell from 1.47, 1.57 and 1.74 s to 0.74, 0.76 and 0.83 s in alternating runs. In a profile, decoding had been 31% of the time, sorting 7%, and the growth of all maps 13%.
+
+The rest builds the placement model. Restoring meetings on demand was not built: in a storm, requests reach every partition at once, and new meetings would be placed on a partial model. For a constant time, followers must maintain that model.
+
+## Open
+
+- Placement counts only meetings that the leader has read. The forwarders' reports could supply the load of the others.
+- `closure-day-twentieth.yaml` with three shards fails on one 32-vCPU VM [as it does without](roster-churn.md): the generator is 32 s late at p99, so the run is invalid. 45,008 of 72,033 sessions are admitted and 566 evicted. The checker reports 225,717 violations, which were not examined.
+- `galemeet simulate` models one group, and ignores `shard_count`.

@@ -10,6 +10,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
 	"github.com/galewood-learning/galemeet/internal/placement"
 	"github.com/galewood-learning/galemeet/internal/provision"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 )
 
 const metricPrefix = "galemeet_global_"
@@ -62,7 +63,7 @@ var (
 	zoneLoadDescription    = prometheus.NewDesc(metricPrefix+"zone_kbps", "Capacity, present load and reserved load of a zone.", []string{"zone", "kind"}, nil)
 	zoneRunningDescription = prometheus.NewDesc(metricPrefix+"zone_running", "1 for a zone that should take meetings: it is not drained, stopped or starting.", []string{"zone"}, nil)
 	gatewaysDescription    = prometheus.NewDesc(metricPrefix+"gateways", "Gateways that take meetings.", nil, nil)
-	shardDescription       = prometheus.NewDesc(metricPrefix+"shard_available", "1 for a shard that takes the leader's writes and is not being added.", []string{"shard"}, nil)
+	shardDescription       = prometheus.NewDesc(metricPrefix+"shard_available", "1 for a shard that takes the leader's writes and is not being added. Shard 0 is the global group.", []string{"shard"}, nil)
 	unreachableDescription = prometheus.NewDesc(metricPrefix+"forwarder_unreachable", "1 for a forwarder that its clients do not reach.", []string{"forwarder", "forwarder_zone"}, nil)
 )
 
@@ -101,6 +102,7 @@ func (c fleetCollector) Collect(samples chan<- prometheus.Metric) {
 		addGauge(zoneLoadDescription, zone.ReservedKbps, zone.Name, "reserved")
 		addGauge(zoneRunningDescription, convertToGauge(zone.State == string(provision.StateRunning)), zone.Name)
 	}
+	addGauge(shardDescription, 1, fmt.Sprint(sharding.GlobalGroup))
 	for _, shard := range status.Shards {
 		addGauge(shardDescription, convertToGauge(shard.State == core.ShardStateAvailable), fmt.Sprint(shard.Number))
 	}
