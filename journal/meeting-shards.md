@@ -49,7 +49,17 @@ The four shards used only half of their CPUs. They shared one disk and one host,
 
 **Question for separate machines:** do four shards commit 3.4 times as much as one when each member has its own CPUs and disk, and does merging gain there?
 
-RESULTS
+Each store member had an AMD EPYC VM with two vCPUs, and two VMs with eight ran 16 committers. User-space tunnels with a round trip of at least 2 ms connected them, on the same CPUs. The VMs' speeds can differ by a factor of 2. Three alternating runs of 10 s, each on a new store:
+
+| Commits/s | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| One shard | 17,100 | 19,200 | 11,800 |
+| Four shards | 80,300 | 72,000 | 77,400 |
+| Four shards without merging | 68,300 | 69,700 | 68,600 |
+
+The worst pairing is 3.7 times, and merging gains 3% to 18%. No commit failed.
+
+A first attempt kept four clusters running on those VMs and reused their stores. One shard then committed 5,200 to 18,200 per second and four 40,500 to 76,900, with failed commits in half of the runs. Its ratios, 3.2 to 10.9, say nothing, because the clusters shared the VMs.
 
 ## Start of a term
 
