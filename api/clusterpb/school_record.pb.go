@@ -30,7 +30,9 @@ type SchoolRecord struct {
 	// The home zone of the lessons that the platform creates.
 	Zone string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The oldest is first.
-	Secrets       []*SchoolSecret `protobuf:"bytes,4,rep,name=secrets,proto3" json:"secrets,omitempty"`
+	Secrets []*SchoolSecret `protobuf:"bytes,4,rep,name=secrets,proto3" json:"secrets,omitempty"`
+	// Absent if the school does not use LTI.
+	Lti           *LtiPlatform `protobuf:"bytes,5,opt,name=lti,proto3" json:"lti,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,19 +95,105 @@ func (x *SchoolRecord) GetSecrets() []*SchoolSecret {
 	return nil
 }
 
+func (x *SchoolRecord) GetLti() *LtiPlatform {
+	if x != nil {
+		return x.Lti
+	}
+	return nil
+}
+
+// LtiPlatform has the values that a platform shows after its administrator has added the tool.
+type LtiPlatform struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Issuer           string                 `protobuf:"bytes,1,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	ClientId         string                 `protobuf:"bytes,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	DeploymentIds    []string               `protobuf:"bytes,3,rep,name=deployment_ids,json=deploymentIds,proto3" json:"deployment_ids,omitempty"`
+	AuthorizationUrl string                 `protobuf:"bytes,4,opt,name=authorization_url,json=authorizationUrl,proto3" json:"authorization_url,omitempty"`
+	KeySetUrl        string                 `protobuf:"bytes,5,opt,name=key_set_url,json=keySetUrl,proto3" json:"key_set_url,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *LtiPlatform) Reset() {
+	*x = LtiPlatform{}
+	mi := &file_galemeet_cluster_v1_school_record_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LtiPlatform) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LtiPlatform) ProtoMessage() {}
+
+func (x *LtiPlatform) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_school_record_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LtiPlatform.ProtoReflect.Descriptor instead.
+func (*LtiPlatform) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_school_record_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LtiPlatform) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+func (x *LtiPlatform) GetClientId() string {
+	if x != nil {
+		return x.ClientId
+	}
+	return ""
+}
+
+func (x *LtiPlatform) GetDeploymentIds() []string {
+	if x != nil {
+		return x.DeploymentIds
+	}
+	return nil
+}
+
+func (x *LtiPlatform) GetAuthorizationUrl() string {
+	if x != nil {
+		return x.AuthorizationUrl
+	}
+	return ""
+}
+
+func (x *LtiPlatform) GetKeySetUrl() string {
+	if x != nil {
+		return x.KeySetUrl
+	}
+	return ""
+}
+
 // SchoolSecret is revoked like an API token with the same ID and time of issue.
 type SchoolSecret struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	IssuedUnixMs  int64                  `protobuf:"varint,2,opt,name=issued_unix_ms,json=issuedUnixMs,proto3" json:"issued_unix_ms,omitempty"`
-	SharedSecret  string                 `protobuf:"bytes,3,opt,name=shared_secret,json=sharedSecret,proto3" json:"shared_secret,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Id           string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	IssuedUnixMs int64                  `protobuf:"varint,2,opt,name=issued_unix_ms,json=issuedUnixMs,proto3" json:"issued_unix_ms,omitempty"`
+	SharedSecret string                 `protobuf:"bytes,3,opt,name=shared_secret,json=sharedSecret,proto3" json:"shared_secret,omitempty"`
+	// An RSA key in PKCS #1 DER form. It signs LTI's nonces and deep linking responses.
+	PrivateKey    []byte `protobuf:"bytes,4,opt,name=private_key,json=privateKey,proto3" json:"private_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SchoolSecret) Reset() {
 	*x = SchoolSecret{}
-	mi := &file_galemeet_cluster_v1_school_record_proto_msgTypes[1]
+	mi := &file_galemeet_cluster_v1_school_record_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -117,7 +205,7 @@ func (x *SchoolSecret) String() string {
 func (*SchoolSecret) ProtoMessage() {}
 
 func (x *SchoolSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_school_record_proto_msgTypes[1]
+	mi := &file_galemeet_cluster_v1_school_record_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -130,7 +218,7 @@ func (x *SchoolSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchoolSecret.ProtoReflect.Descriptor instead.
 func (*SchoolSecret) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_school_record_proto_rawDescGZIP(), []int{1}
+	return file_galemeet_cluster_v1_school_record_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SchoolSecret) GetId() string {
@@ -154,21 +242,37 @@ func (x *SchoolSecret) GetSharedSecret() string {
 	return ""
 }
 
+func (x *SchoolSecret) GetPrivateKey() []byte {
+	if x != nil {
+		return x.PrivateKey
+	}
+	return nil
+}
+
 var File_galemeet_cluster_v1_school_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_school_record_proto_rawDesc = "" +
 	"\n" +
-	"'galemeet/cluster/v1/school_record.proto\x12\x13galemeet.cluster.v1\"\x94\x01\n" +
+	"'galemeet/cluster/v1/school_record.proto\x12\x13galemeet.cluster.v1\"\xc8\x01\n" +
 	"\fSchoolRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vgateway_url\x18\x02 \x01(\tR\n" +
 	"gatewayUrl\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12;\n" +
-	"\asecrets\x18\x04 \x03(\v2!.galemeet.cluster.v1.SchoolSecretR\asecrets\"i\n" +
+	"\asecrets\x18\x04 \x03(\v2!.galemeet.cluster.v1.SchoolSecretR\asecrets\x122\n" +
+	"\x03lti\x18\x05 \x01(\v2 .galemeet.cluster.v1.LtiPlatformR\x03lti\"\xb6\x01\n" +
+	"\vLtiPlatform\x12\x16\n" +
+	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x1b\n" +
+	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12%\n" +
+	"\x0edeployment_ids\x18\x03 \x03(\tR\rdeploymentIds\x12+\n" +
+	"\x11authorization_url\x18\x04 \x01(\tR\x10authorizationUrl\x12\x1e\n" +
+	"\vkey_set_url\x18\x05 \x01(\tR\tkeySetUrl\"\x8a\x01\n" +
 	"\fSchoolSecret\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12$\n" +
 	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\x12#\n" +
-	"\rshared_secret\x18\x03 \x01(\tR\fsharedSecretB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
+	"\rshared_secret\x18\x03 \x01(\tR\fsharedSecret\x12\x1f\n" +
+	"\vprivate_key\x18\x04 \x01(\fR\n" +
+	"privateKeyB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
 
 var (
 	file_galemeet_cluster_v1_school_record_proto_rawDescOnce sync.Once
@@ -182,18 +286,20 @@ func file_galemeet_cluster_v1_school_record_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_school_record_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_school_record_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_galemeet_cluster_v1_school_record_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_galemeet_cluster_v1_school_record_proto_goTypes = []any{
 	(*SchoolRecord)(nil), // 0: galemeet.cluster.v1.SchoolRecord
-	(*SchoolSecret)(nil), // 1: galemeet.cluster.v1.SchoolSecret
+	(*LtiPlatform)(nil),  // 1: galemeet.cluster.v1.LtiPlatform
+	(*SchoolSecret)(nil), // 2: galemeet.cluster.v1.SchoolSecret
 }
 var file_galemeet_cluster_v1_school_record_proto_depIdxs = []int32{
-	1, // 0: galemeet.cluster.v1.SchoolRecord.secrets:type_name -> galemeet.cluster.v1.SchoolSecret
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: galemeet.cluster.v1.SchoolRecord.secrets:type_name -> galemeet.cluster.v1.SchoolSecret
+	1, // 1: galemeet.cluster.v1.SchoolRecord.lti:type_name -> galemeet.cluster.v1.LtiPlatform
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_school_record_proto_init() }
@@ -207,7 +313,7 @@ func file_galemeet_cluster_v1_school_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_school_record_proto_rawDesc), len(file_galemeet_cluster_v1_school_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

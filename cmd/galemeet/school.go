@@ -33,6 +33,7 @@ func newSchoolRegisterCommand(flags *adminFlags) *cobra.Command {
 	}
 	gatewayURL := command.Flags().String("link", "", "base `URL` at which the platform and its users reach the gateways")
 	zoneName := command.Flags().String("zone", "", "home zone of the lessons that the platform creates; optional if the cluster has only one")
+	ltiFlags := addLTIFlags(command)
 	return completeAdminCommand(flags, command, func(ctx context.Context, client *admin.Client, arguments []string) (*schoolSettings, error) {
 		cluster, err := config.Load(*flags.configPath)
 		if err != nil {
@@ -43,7 +44,7 @@ func newSchoolRegisterCommand(flags *adminFlags) *cobra.Command {
 				return errors.New("--link is required for a new school")
 			}
 			school.Zone, err = selectHomeZone(cluster, cmp.Or(*zoneName, school.Zone))
-			if err = cmp.Or(err, config.ValidateGatewayURL("--link", school.GatewayUrl)); err != nil {
+			if err = cmp.Or(err, config.ValidateGatewayURL("--link", school.GatewayUrl), applyLTIFlags(school, ltiFlags)); err != nil {
 				return err
 			}
 			if len(school.Secrets) == 0 {

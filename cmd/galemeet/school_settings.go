@@ -8,6 +8,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
 	"github.com/galewood-learning/galemeet/internal/gateway/platform"
 	"github.com/galewood-learning/galemeet/internal/gateway/platform/bigbluebutton"
+	"github.com/galewood-learning/galemeet/internal/gateway/platform/lti"
 )
 
 // schoolSettings is what a school's administrator enters in the learning platform.
@@ -18,6 +19,11 @@ type schoolSettings struct {
 	Secret           string `json:"secret"`
 	BigBlueButtonURL string `json:"bigbluebutton_url"`
 	CanvasDomain     string `json:"canvas_domain"`
+	LaunchURL        string `json:"lti_launch_url"`
+	LoginURL         string `json:"lti_login_url"`
+	KeySetURL        string `json:"lti_key_set_url"`
+	DeepLinkURL      string `json:"lti_deep_link_url"`
+	Issuer           string `json:"lti_issuer,omitempty"`
 }
 
 const schoolSettingsTemplate = `School {{.School}} has the meeting IDs that start with "{{.MeetingIDPrefix}}". Its newest secret has the ID {{.SecretID}}.
@@ -26,6 +32,13 @@ BigBlueButton settings
   Server URL (Moodle)  {{.BigBlueButtonURL}}
   Domain (Canvas)      {{.CanvasDomain}}
   Shared secret        {{.Secret}}
+
+LTI 1.3 settings
+  Tool and redirect URL  {{.LaunchURL}}
+  Login initiation URL   {{.LoginURL}}
+  Public key set URL     {{.KeySetURL}}
+  Deep linking URL       {{.DeepLinkURL}}
+{{if .Issuer}}LTI launches from {{.Issuer}} are accepted.{{else}}For LTI, repeat this command with the platform's values in the --lti flags.{{end}}
 `
 
 func describeSchoolSettings(school *admin.School) *schoolSettings {
@@ -34,6 +47,8 @@ func describeSchoolSettings(school *admin.School) *schoolSettings {
 	return &schoolSettings{
 		School: school.Name, MeetingIDPrefix: school.GetIDPrefix(), SecretID: secret.Id, Secret: secret.SharedSecret,
 		BigBlueButtonURL: platform.FormatURL(school, bigbluebutton.Pattern), CanvasDomain: strings.TrimSuffix(domain, "/"),
+		LaunchURL: platform.FormatURL(school, lti.LaunchPattern), LoginURL: platform.FormatURL(school, lti.LoginPattern),
+		KeySetURL: platform.FormatURL(school, lti.KeySetPattern), DeepLinkURL: platform.FormatURL(school, lti.DeepLinkPattern), Issuer: school.Lti.GetIssuer(),
 	}
 }
 

@@ -25,6 +25,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 	"github.com/galewood-learning/galemeet/internal/gateway/platform"
 	"github.com/galewood-learning/galemeet/internal/gateway/platform/bigbluebutton"
+	"github.com/galewood-learning/galemeet/internal/gateway/platform/lti"
 	"github.com/galewood-learning/galemeet/internal/gateway/proxy"
 	"github.com/galewood-learning/galemeet/internal/gateway/socket"
 	"github.com/galewood-learning/galemeet/internal/membership"
@@ -65,6 +66,7 @@ type gateway struct {
 	store       *store.Client
 	revocations admin.Revocations
 	schools     platform.Schools
+	nonces      *lti.NonceStore
 	forwarders  *forwarderlink.Pool
 	metrics     *metrics
 	cluster     *clusterView
@@ -125,6 +127,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	endpoint := &signalEndpoint{hub: socket.NewHub(clientListener.gate.IsCongested), metrics: counters, refusals: refusals, slots: &connectionSlots{limits: limits}}
 	g := newGateway(environment, options, keyring, endpoint, rosterstore.New(committer))
 	g.store, g.cluster.shards = storeClient, storeClient.GetShards()
+	g.nonces = &lti.NonceStore{Client: storeClient, Committer: committer}
 	environment.SetReadinessCheck(g.checkStoreIsolation)
 	stopHistoryWorkers, err := startHistoryWorkers(environment, storeClient)
 	if err != nil {
@@ -220,6 +223,7 @@ func (g *gateway) serve(ctx context.Context, clientListener, controlListener net
 	g.workers.Go(func() { stopWork(publicServer.Serve(clientListener)) })
 	g.workers.Go(func() { stopWork(g.revocations.Follow(workContext, g.store)) })
 	g.workers.Go(func() { stopWork(g.schools.Follow(workContext, g.store, g.environment.Logger)) })
+	g.workers.Go(func() { g.nonces.RunDeletions(workContext) })
 	g.workers.Go(func() { g.revocations.RepairFromAudit(workContext, g.admin) })
 	g.workers.Go(func() { g.endpoint.hub.Run(workContext) })
 	g.workers.Go(func() { g.probeStore(workContext) })
@@ -262,6 +266,7 @@ func (g *gateway) newHandler(providers *providerexchange.Monitor) http.Handler {
 		Schools:     &g.schools, CheckRevocation: g.checkRevocation,
 	}
 	mux.Handle(bigbluebutton.Pattern, bigbluebutton.NewHandler(platforms))
+	mux.Handle(lti.Pattern, lti.NewHandler(platforms, g.nonces))
 	mux.Handle("/", web.NewHandler())
 	return mux
 }

@@ -31,7 +31,7 @@ func (c *testCluster) signAsPortal(t *testing.T, participantID string) string {
 	return signed
 }
 
-func (c *testCluster) joinWithToken(t *testing.T, gatewayIndex int, token string) error {
+func (c *testCluster) joinWithToken(t testing.TB, gatewayIndex int, token string) error {
 	member, err := client.Join(t.Context(), client.Config{GatewayURLs: c.GetGatewayURLs("")[gatewayIndex:], Token: token, DisableMedia: true, JoinTimeout: stepTimeout}, c.httpClient)
 	if err == nil {
 		t.Cleanup(member.Close)

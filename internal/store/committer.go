@@ -47,6 +47,8 @@ type Transaction struct {
 	// LessonKey, if not empty, sends the transaction to the shard of that meeting. The addition of a shard can
 	// reorder such transactions, so their caller waits for each result before it submits a dependent one.
 	LessonKey string
+	// ShardNumber, at most Shards.GetCount, is the group of a transaction without LessonKey. The default is the global group.
+	ShardNumber int
 	// ConflictKey names the data that the transaction guards and writes, such as a
 	// meeting ID. etcd evaluates all guards of a group before any of its writes, so
 	// transactions with equal conflict keys go into successive groups, in order.

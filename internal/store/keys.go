@@ -46,6 +46,8 @@ const (
 	RevocationPrefix = "k/"
 	// SchoolPrefix holds one clusterpb.SchoolRecord per school, by name.
 	SchoolPrefix = "schools/"
+	// NoncePrefix, in every group, holds the used nonces of LTI launches. They never move.
+	NoncePrefix = "n/"
 
 	// TokenCutoffKey holds a Unix second as a decimal number. Tokens that were issued before it are revoked.
 	TokenCutoffKey = RevocationPrefix + "issued-before"

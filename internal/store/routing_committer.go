@@ -45,7 +45,7 @@ func (c *Committer) Close() {
 // returned or passed to handleResult, wraps ErrNotSubmitted or ErrOutcomeUnknown.
 // A transaction that waits longer than the client's request timeout, while others are sent, fails.
 func (c *Committer) Submit(transaction Transaction, handleResult func(Result, error)) error {
-	routed, shardNumber := &submission{transaction, handleResult, sharding.MaxShardCount}, sharding.GlobalGroup
+	routed, shardNumber := &submission{transaction, handleResult, sharding.MaxShardCount}, transaction.ShardNumber
 	if transaction.LessonKey != "" {
 		routed.shardCount = c.shards.GetCount()
 		shardNumber = sharding.SelectShard(transaction.LessonKey, routed.shardCount)

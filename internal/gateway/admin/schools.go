@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/rsa"
+	"crypto/x509"
 	"fmt"
 	"regexp"
 	"slices"
@@ -18,8 +20,11 @@ import (
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
-// maxValidSecretCount bounds the checksums that one request costs.
-const maxValidSecretCount = 4
+const (
+	// maxValidSecretCount bounds the checksums that one request costs.
+	maxValidSecretCount = 4
+	privateKeyBits      = 2048
+)
 
 // schoolNamePattern excludes the period, so that no school's meeting ID prefix covers another's.
 var schoolNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,31}$`)
@@ -62,7 +67,11 @@ func (s *School) AddSecret() error {
 	if len(s.ValidSecrets) >= maxValidSecretCount {
 		return fmt.Errorf("school %q has %d valid secrets, which is the limit; revoke one first", s.Name, len(s.ValidSecrets))
 	}
-	secret := &clusterpb.SchoolSecret{IssuedUnixMs: time.Now().UnixMilli(), SharedSecret: rand.Text() + rand.Text()}
+	privateKey, err := rsa.GenerateKey(rand.Reader, privateKeyBits)
+	if err != nil {
+		return err
+	}
+	secret := &clusterpb.SchoolSecret{IssuedUnixMs: time.Now().UnixMilli(), SharedSecret: rand.Text() + rand.Text(), PrivateKey: x509.MarshalPKCS1PrivateKey(privateKey)}
 	secret.Id = auth.GetTokenID(secret.SharedSecret + ".")
 	s.ValidSecrets = append(s.ValidSecrets, secret)
 	s.Secrets = s.ValidSecrets
