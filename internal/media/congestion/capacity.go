@@ -52,8 +52,6 @@ type capacityEstimator struct {
 	// provenRate is the lower of the last two values of lowerBound. The bound is tested after every
 	// sample, so a single one is too often wrong.
 	provenRate rate
-	// recent sums the samples since the last probe decision.
-	recent transfer
 	// pending sums samples until they have minSampleBytes.
 	pending transfer
 
@@ -77,7 +75,6 @@ func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseS
 	e.newestIndex = (e.newestIndex + 1) % capacitySampleCount
 	e.sampleCount = min(e.sampleCount+1, capacitySampleCount)
 	e.samples[e.newestIndex] = capacitySample{transfer: sample, milliseconds: uint32(now.Milliseconds())}
-	e.recent.add(sample)
 
 	window := e.selectWindow(noiseSeconds)
 	window.seconds = max(window.seconds, 0)

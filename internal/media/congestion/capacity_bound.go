@@ -39,6 +39,8 @@ type capacityBound struct {
 	withholdingEnd time.Duration
 	// A token bucket that an overload or a trial has emptied passes bursts quickly again before reboundEnd.
 	reboundEnd time.Duration
+	// isLossy means that sustained loss has set rate, so it also limits the allocated layers.
+	isLossy bool
 	// trialStart is 0 outside a trial.
 	trialStart time.Duration
 }
@@ -72,8 +74,14 @@ func (c *Controller) updateBound(now time.Duration) {
 }
 
 func (b *capacityBound) setRate(boundRate rate, noiseSeconds float32) {
-	b.rate, b.riseScore = boundRate, 0
+	b.rate, b.riseScore, b.isLossy = boundRate, 0, false
 	b.tokenBytes = b.getEmptyBucketBytes(noiseSeconds)
+}
+
+// lowerToLossyRate takes the delivery rate of a path that drops packets although its bursts are fast, as a policer does.
+func (b *capacityBound) lowerToLossyRate(now time.Duration, lossyRate rate, noiseSeconds float32) {
+	b.setRate(clampRate(lossyRate), noiseSeconds)
+	b.isLossy, b.withholdingEnd, b.reboundEnd = true, now+stateDuration, now+stateDuration
 }
 
 // getEmptyBucketBytes returns the tokens that are assumed after a slow sample. Jitter can shorten the time between two reports.
@@ -98,9 +106,9 @@ func (c *Controller) updateBoundTrial(now time.Duration, r report) {
 	if d.isOwnQueue {
 		b.maxQueueBytes = max(b.maxQueueBytes, min(b.rate, c.capacity.latest).getBytesIn(d.ownQueueDelay))
 	}
-	hasQueue := d.queueDelay > toleratedQueueDelay+3*d.jitter && !d.hasForeignQueue() || c.queue.isOverflowing(now)
+	hasQueue := d.queueDelay > toleratedQueueDelay+3*d.jitter && !d.hasForeignQueue() || c.queue.isOverflowing(now) || c.loss.score >= lossScoreThreshold/4
 	isOverloaded := c.capacity.estimate*keepShare < c.allocatedRate || hasQueue && (b.trialStart > 0 || c.getState(now) != stateSteady)
-	if isOverloaded || now < b.reboundEnd && (hasQueue || b.trialStart > 0) {
+	if isOverloaded || now < b.reboundEnd && (hasQueue || d.isOwnQueue || b.trialStart > 0) {
 		b.reboundEnd = now + stateDuration
 	}
 	switch {
@@ -128,6 +136,9 @@ func (c *Controller) getBoundTrialRate(now time.Duration) rate {
 
 // getSustainedRate returns the capacity without the rebound of a possible token bucket. It leaves room for the allocated layers.
 func (c *Controller) getSustainedRate(now time.Duration) rate {
+	if c.bound.isTokenBucketPossible(now) && c.bound.isLossy {
+		return min(c.capacity.estimate, c.bound.rate)
+	}
 	if c.bound.isTokenBucketPossible(now) && c.allocatedRate < c.demandRate {
 		return min(c.capacity.estimate, max(c.bound.rate, c.allocatedRate/baseRaiseShare))
 	}

@@ -26,3 +26,14 @@ func TestLayerAboveTheSustainedRateIsAddedOnlyAfterARise(t *testing.T) {
 		require.Equal(t, 1310, l.highestKbps, name)
 	}
 }
+
+func TestPolicerWithoutAQueueKeepsTheLayerThatFits(t *testing.T) {
+	for _, rateKbps := range []float64{700, 800, 900, 1000} {
+		l := newClosedLoop(t, link.Config{RateKbps: 20_000, QueueDuration: 100 * time.Millisecond}, 0)
+		l.policer = link.New(link.Config{RateKbps: rateKbps, TokenBucketBytes: 30_000}, 1)
+		l.advance(t, 4*time.Second)
+		l.resetExtremes()
+		l.advance(t, 20*time.Second)
+		require.Equal(t, [2]int{556, 556}, [2]int{l.lowestKbps, l.highestKbps}, "%v kbps", rateKbps)
+	}
+}

@@ -3,20 +3,14 @@ package congestion
 import (
 	"math"
 	"time"
-
-	"github.com/galewood-learning/galemeet/internal/media/twcc"
 )
 
 const (
 	// A ceiling is needed only while bursts pass hiddenLimitGain times faster. Otherwise they measure the path.
 	hiddenLimitGain = 2
 
-	// A queue on a link that is over maxDownloadLinkRatio times the demand is more likely shared with
-	// other homes than with a download, which would overflow it too briefly to cause a ceiling.
-	maxDownloadLinkRatio = 16
-
-	// A ceiling is tested after minTrialDelay. At a shared queue, where a trial delays the other flows
-	// too, the delay doubles with each failure up to maxTrialDelay.
+	// A ceiling is tested after minTrialDelay. A trial delays the other flows too, so the delay
+	// doubles with each failure up to maxTrialDelay.
 	minTrialDelay = 700 * time.Millisecond
 	maxTrialDelay = 10 * time.Second
 
@@ -29,8 +23,7 @@ const (
 	trialProvenShare = 0.5
 )
 
-// ceiling limits the estimate where bursts pass at a high rate but sustained traffic does not:
-// at a token bucket, or at a queue that other flows share. A trial of sustained padding lifts it.
+// ceiling limits the estimate after sustained loss at a queue that other flows share. A trial of padding lifts it.
 type ceiling struct {
 	// limit is 0 if there is no ceiling.
 	limit rate
@@ -44,10 +37,6 @@ type ceiling struct {
 	trialStart, trialDelay time.Duration
 	// lowestQueueDelay is the least queueing delay from setTime to trialStart.
 	lowestQueueDelay time.Duration
-	// excess sums the packets that were in flight at setTime.
-	excess transfer
-	// isShared means that the limit comes from a queue of other traffic, and not from a token bucket.
-	isShared bool
 	// hasFailedTrial means that a trial ended at setTime.
 	hasFailedTrial bool
 }
@@ -62,19 +51,8 @@ func (c *Controller) getTrialRate(sendTime time.Duration) rate {
 	if !l.isActive() || sendTime < l.trialStart {
 		return 0
 	}
-	startRate, elapsed, doublingTime := l.limit, sendTime-l.trialStart, trialDoublingTime+2*c.roundTripTime
-	if !l.isShared && l.hasFailedTrial {
-		excessRate := rateFromTransfer(bucketQueueBytes, c.roundTripTime+twcc.FeedbackInterval)
-		startRate, elapsed, doublingTime = startRate+excessRate, max(elapsed-excessRate.getDuration(c.getRefilledBytes()), 0), doublingTime/2
-	}
-	doublingCount := min(float64(elapsed)/float64(doublingTime), 10)
-	return min(startRate*rate(math.Exp2(doublingCount)), c.demandRate*trialHeadroom)
-}
-
-// getRefilledBytes bounds the tokens at the start of a trial. The failure of the previous one had emptied the bucket.
-func (c *Controller) getRefilledBytes() float32 {
-	l := &c.ceiling
-	return min(max(l.limit*pacingGain-c.allocatedRate, 0).getBytesIn(l.trialStart-l.setTime)+2*bucketQueueBytes, maxBucketBytes)
+	doublingCount := min(float64(sendTime-l.trialStart)/float64(trialDoublingTime+2*c.roundTripTime), 10)
+	return min(l.limit*rate(math.Exp2(doublingCount)), c.demandRate*trialHeadroom)
 }
 
 func (c *Controller) updateCeiling(now time.Duration, r report, hasSample bool) {
@@ -95,7 +73,6 @@ func (c *Controller) updateCeiling(now time.Duration, r report, hasSample bool) 
 		}
 	}
 	if r.firstSendTime < l.setTime {
-		l.excess.add(transfer{byteCount: float32(r.receivedBytes), seconds: toSeconds(r.arrivalSpan)})
 		l.lowestQueueDelay = c.delay.queueDelay
 		return
 	}
@@ -110,6 +87,9 @@ func (c *Controller) updateCeiling(now time.Duration, r report, hasSample bool) 
 		// On a link of this size, or without other viewers, a download that starts is the likeliest cause. Its share may suffice.
 		c.contention.endTime, c.contention.lossTime = now+contentionDuration, now
 		c.loss.score, c.loss.ignoreUntil = 0, now
+	case !c.delay.hasForeignQueue() && !c.isContended(now) && !l.isActive():
+		c.bound.lowerToLossyRate(now, limit, c.delay.getSpacingNoise())
+		c.loss.score, c.loss.ignoreUntil = 0, now
 	default:
 		c.setCeiling(now, limit)
 		l.lossyRate, l.lossyCapacity = c.allocatedRate, c.loss.runCapacity
@@ -119,24 +99,19 @@ func (c *Controller) updateCeiling(now time.Duration, r report, hasSample bool) 
 // judgeCeiling keeps, raises or lifts an active ceiling, from a report of packets that were sent under it.
 func (c *Controller) judgeCeiling(now time.Duration, r report) {
 	l, trialRate := &c.ceiling, c.getTrialRate(r.lastSendTime)
-	if l.hasFailedTrial && l.excess.seconds > 0 && !l.isShared {
-		// Those packets met an empty bucket or a full queue, so the path sustains their rate.
-		l.limit = max(l.limit, clampRate(rate(l.excess.byteCount/l.excess.seconds)*keepShare))
-	}
-	l.excess = transfer{}
 	hasQueueGrown := c.delay.queueDelay > l.lowestQueueDelay+standingQueueDelay+c.delay.jitter
 	isOverloaded := c.loss.score >= lossScoreThreshold/2 || c.capacity.latest < trialRate
 	switch {
 	case trialRate <= c.allocatedRate:
 		l.lowestQueueDelay = min(l.lowestQueueDelay, c.delay.queueDelay)
-		if hasQueueGrown && c.delay.hasForeignQueue() && c.loss.score == 0 && (c.backoff.isDownload || c.isQueueOfDownload(now)) {
+		if hasQueueGrown && c.delay.hasForeignQueue() && c.loss.score == 0 && c.backoff.isDownload {
 			l.limit = 0 // A download takes whatever the transport yields.
 		}
-	case isOverloaded && !l.isHiddenFromBursts():
-		// Either bursts measure the path, or the bucket has not refilled yet.
-		l.limit = 0
+	case isOverloaded && (!l.isHiddenFromBursts() || c.delay.isOwnQueue && !c.delay.hasForeignQueue()):
+		// Bursts or the capacity bound measure the path.
+		l.limit, c.bound.reboundEnd = 0, now+stateDuration
 	// A download's queue grows in any case, so a short shared one fails a trial only by loss.
-	case isOverloaded || hasQueueGrown && (!l.isShared || c.backoff.limit > 0 || c.delay.queueDelay > shortQueueDelay):
+	case isOverloaded || hasQueueGrown && (c.backoff.limit > 0 || c.delay.queueDelay > shortQueueDelay):
 		limit, lossyRate, lossyCapacity := l.limit, l.lossyRate, l.lossyCapacity
 		if c.delay.hasForeignQueue() {
 			// Other flows fill this queue too, so the delivery rate would overstate the free capacity.
@@ -149,12 +124,6 @@ func (c *Controller) judgeCeiling(now time.Duration, r report) {
 	}
 }
 
-// isQueueOfDownload reports whether a queue has stood for longer than another flow's trial, on a link
-// that bursts measure well and that a download could keep full.
-func (c *Controller) isQueueOfDownload(now time.Duration) bool {
-	return now-c.contention.lastEmptyTime > stateDuration && c.capacity.estimate < min(c.demandRate*maxDownloadLinkRatio, c.capacity.lowerBound*reboundGain)
-}
-
 // hasTrialPassed reports whether the trial had sent enough when the packets of sendTime left.
 func (c *Controller) hasTrialPassed(sendTime time.Duration) bool {
 	fullRate := c.demandRate * trialHeadroom
@@ -165,11 +134,11 @@ func (c *Controller) hasTrialPassed(sendTime time.Duration) bool {
 // setCeiling sets the limit and schedules its trial.
 func (c *Controller) setCeiling(now time.Duration, limit rate) {
 	l := &c.ceiling
-	l.isShared, l.hasFailedTrial = c.delay.hasForeignQueue(), false
-	if !l.isShared || now-l.trialStart > maxTrialDelay/2 {
+	l.hasFailedTrial = false
+	if now-l.trialStart > maxTrialDelay/2 {
 		l.trialDelay = 0
 	}
 	l.trialDelay = min(max(2*l.trialDelay, minTrialDelay), maxTrialDelay)
 	l.limit, l.peakCapacity, l.lossyRate, l.lossyCapacity, l.setTime, l.trialStart = clampRate(limit), 0, 0, 0, now, now+c.drawJittered(l.trialDelay)
-	l.excess, l.lowestQueueDelay, c.loss.score = transfer{}, c.delay.queueDelay, 0
+	l.lowestQueueDelay, c.loss.score = c.delay.queueDelay, 0
 }

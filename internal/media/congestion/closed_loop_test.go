@@ -28,6 +28,8 @@ type closedLoop struct {
 	arrivals, feedback []timedPacket
 	// aggregateBytes is the largest part of a burst that arrives at once, as a GSO packet does behind Linux's tbf.
 	aggregateBytes int
+	// policer, if not nil, drops each packet that it would delay.
+	policer *link.Link
 	// stallEnd is the time until which the receiver reads no packet.
 	stallEnd time.Duration
 	// lowestKbps and highestKbps are the extremes of the allocated rate since resetExtremes.
@@ -89,6 +91,12 @@ func (l *closedLoop) sendBytes(byteCount int) {
 	for ; byteCount > 0; byteCount -= testPacketBytes {
 		ipBytes := min(byteCount, testPacketBytes)
 		sequence := l.controller.RecordSentPacket(l.now, ipBytes)
+		if l.policer != nil {
+			if l.policer.GetQueueDelay(l.now) > 0 {
+				continue
+			}
+			l.policer.Send(l.now, ipBytes)
+		}
 		if arrivalTime, outcome := l.link.Send(l.now, ipBytes); outcome.IsDelivered() {
 			l.arrivals = append(l.arrivals, timedPacket{arrivalTime: arrivalTime, sequence: sequence})
 		}

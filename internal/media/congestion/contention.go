@@ -4,12 +4,12 @@ import "time"
 
 // While other traffic fills the queue, the estimate is contentionShare of the capacity. That lasts for
 // contentionDuration after its queue has grown or overflowed, which a longer route never does. It
-// ends when the queue has been empty for emptyQueueDuration, which exceeds a download's backoff.
+// ends when the queue has neither stood nor overflowed for emptyQueueDuration.
 const (
 	contentionShare      = 0.5
 	longQueuePacingShare = 0.75
 	contentionDuration   = 4 * time.Second
-	emptyQueueDuration   = 500 * time.Millisecond
+	emptyQueueDuration   = 300 * time.Millisecond
 )
 
 const (
@@ -88,7 +88,7 @@ func (c *Controller) detectContention(now time.Duration, r report) {
 	}
 	c.updateContendedCapacity(now)
 	// On a narrow link, jitter alone often reaches standingQueueDelay.
-	if d.hasForeignQueue() || d.queueDelay >= standingQueueDelay+3*d.jitter {
+	if d.hasForeignQueue() || d.queueDelay >= standingQueueDelay+3*d.jitter || c.isContended(now) && c.queue.isOverflowing(now) {
 		t.lastQueueTime = now
 	}
 	if d.queueDelay < standingQueueDelay {
@@ -121,10 +121,14 @@ func (c *Controller) detectContention(now time.Duration, r report) {
 }
 
 // getPacedShare returns the rate at which a backlog leaves. In a long queue of other traffic, a picture has no time
-// to wait at the sender too, so that rate exceeds contentionShare. The mean rate stays that of the layers.
-func (c *Controller) getPacedShare() rate {
-	if c.delay.queueDelay <= shortQueueDelay {
-		return c.estimate
+// to wait at the sender too, so that rate exceeds contentionShare. But a download's full queue drops the tail of each
+// burst, so the rate then barely exceeds that of the layers.
+func (c *Controller) getPacedShare(now time.Duration) rate {
+	switch {
+	case c.isContended(now) && c.queue.isOverflowing(now) && !c.backoff.isMediaQueue:
+		return min(c.estimate, max(c.allocatedRate/collapseShare, rateFromKbps(oneTileKbps)))
+	case c.delay.queueDelay > shortQueueDelay:
+		return max(c.estimate, min(c.pathRate, c.capacity.estimate*longQueuePacingShare))
 	}
-	return max(c.estimate, min(c.pathRate, c.capacity.estimate*longQueuePacingShare))
+	return c.estimate
 }

@@ -123,7 +123,7 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 	c.updateQueueModel(now, capacity)
 	c.setEstimate(now, min(c.pathRate, c.getCapacityShare(now)))
 	// A trial's padding must not use up the media's budget.
-	pacedRate := min(max(c.limitPacingRate(now, c.getPacedShare()), c.getTrialRate(now), c.getBoundTrialRate(now)), capacity)
+	pacedRate := min(max(c.limitPacingRate(now, c.getPacedShare(now)), c.getTrialRate(now), c.getBoundTrialRate(now)), capacity)
 	if c.HasShallowQueue() && c.IsRecovering(now) {
 		pacedRate /= pacingGain // The backlog of a downshift would overflow the queue again.
 	}

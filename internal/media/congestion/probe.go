@@ -19,10 +19,6 @@ const (
 	// The interval stretches with it.
 	probeDeviations = 8
 
-	// No probe is needed if the media's bursts since the last one were measuredDeviations times longer
-	// than their noise.
-	measuredDeviations = 12
-
 	// paddingPacketBytes is the IP size of an RTP packet that holds only the largest padding.
 	paddingPacketBytes = 331
 
@@ -88,26 +84,13 @@ func (c *Controller) TakeProbeBytes(now time.Duration) int {
 	if !c.history.isEmpty() && now-c.pacer.lastSendTime >= solicitationInterval {
 		probeBytes = max(probeBytes, solicitationBytes)
 	}
-	if c.needsQuickSolicitation(now) {
-		probeBytes = max(probeBytes, minProbeBytes)
-	}
 	c.counters.ProbeBytes += uint64(probeBytes)
 	return probeBytes
 }
 
-// hasUnexplainedDelay reports whether packets wait although the estimate has room and no other traffic is known.
-// Under jitter, the media's bursts are too short to refute a stale estimate.
-func (c *Controller) hasUnexplainedDelay() bool {
-	d := &c.delay
-	if 3*d.jitter < standingQueueDelay/2 || c.shared.HasFairShare {
-		return false // The bursts or the coordinator explain it.
-	}
-	return d.queueDelay > standingQueueDelay && !d.isOwnQueue && !d.hasForeignQueue() && c.estimate > c.allocatedRate*reboundGain
-}
-
 func (c *Controller) takeTrainBytes(now time.Duration) int {
 	p := &c.prober
-	if (c.delay.isCauseUndecided() || c.hasUnexplainedDelay()) && now >= p.nextCauseTime {
+	if c.delay.isCauseUndecided() && now >= p.nextCauseTime {
 		// At the media rate this burst would take several times the noise of its measurement.
 		p.nextCauseTime = now + c.roundTripTime + probeInterval/2
 		return min(clampProbeBytes(float32(c.allocatedRate)*6*c.delay.getSpacingNoise()), maxCauseProbeBytes)
@@ -133,17 +116,14 @@ func (c *Controller) takeTrainBytes(now time.Duration) int {
 	if c.delay.ownQueueDelay > probeDuration && now-c.pacer.lastSendTime < probeInterval/2 {
 		return 0
 	}
-	noiseSeconds, recent := c.delay.getSpacingNoise(), c.capacity.recent
-	isMeasured := recent.seconds > measuredDeviations*noiseSeconds*sqrt(max(recent.trainCount, 1)) && !isRising
-	c.capacity.recent = transfer{}
-	stretch := min(max(probeDeviations*noiseSeconds/toSeconds(probeDuration), 1), 2)
+	stretch := min(max(probeDeviations*c.delay.getSpacingNoise()/toSeconds(probeDuration), 1), 2)
 	interval := time.Duration(stretch * float32(probeInterval))
 	if c.allocatedRate < rateFromKbps(oneTileKbps)/2 {
 		interval /= 2 // There is no video that a probe could delay.
 	}
 	p.nextTime, p.lastEstimate = now+c.drawJittered(interval), c.capacity.estimate
 	isProven := min(c.capacity.estimate*raiseShare, c.capacity.provenRate*boundShare) >= c.demandRate && !c.ceiling.isActive()
-	if isMeasured || isProven {
+	if isProven {
 		return 0
 	}
 	probeBytes := min((c.capacity.lowerBound+c.capacity.estimate)/2, 2*c.demandRate).getBytesIn(probeDuration) * stretch

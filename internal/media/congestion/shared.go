@@ -1,10 +1,6 @@
 package congestion
 
-import (
-	"time"
-
-	"github.com/galewood-learning/galemeet/internal/media/twcc"
-)
+import "time"
 
 // spareCapacityRatio is how far the capacity must exceed the allocated rate for a delay to be
 // attributed to a bottleneck other than the transport's own link.
@@ -73,13 +69,6 @@ func (c *Controller) SetSharedControl(now time.Duration, control SharedControl) 
 		c.shared.drainEnd = now + sharedDrainDuration
 	}
 	c.shared.lastOverloadTime = now
-}
-
-// needsQuickSolicitation reports whether an overload has dropped all packets in flight. Only a later packet
-// reveals that, and at one per solicitationInterval a burst of random loss would outlast the downshift.
-func (c *Controller) needsQuickSolicitation(now time.Duration) bool {
-	return c.shared.lastOverloadTime > 0 && now < c.shared.lastOverloadTime+stateDuration && now >= c.shared.drainEnd &&
-		now-c.pacer.lastSendTime >= twcc.FeedbackInterval && c.measureOverdueTime(now) > lateQueueDelay
 }
 
 // observeReport adds a report with at least one received packet to the pending observation.

@@ -36,9 +36,7 @@ func (c *Controller) ObserveTile(now, backlog time.Duration, isAboveTarget bool)
 		c.pacingLimit.expiry = 0 // The limit delays pictures, and bursts no longer meet a token bucket.
 	}
 	delay := backlog + c.projectQueueDelay(now)
-	// Below half of the demand, the old layer would only delay the other tiles.
-	isFarAboveEstimate := isAboveTarget && 2*c.estimate < c.demandRate && c.getState(now) == stateCollapsed
-	if delay <= restartDelay && !isFarAboveEstimate {
+	if delay <= restartDelay {
 		return TileContinues
 	}
 	// A full queue holds the old layer back, and may be the projection of one wrong sample.

@@ -23,17 +23,24 @@ type variation struct {
 	// meanCapacity is weighted by time until updateTime.
 	meanCapacity rate
 	// lowestCapacity is the minimum of the fall that began at fallStart, or 0 outside a fall.
-	lowestCapacity        rate
-	updateTime, fallStart time.Duration
+	lowestCapacity rate
+	// previousLowestCapacity is that of the latest transient fall.
+	previousLowestCapacity rate
+	updateTime, fallStart  time.Duration
 	// A transient fall that ends before repetitionDeadline sets endTime.
 	repetitionDeadline, endTime time.Duration
 }
 
 func (c *Controller) isVarying(now time.Duration) bool { return now < c.variation.endTime }
 
+func isSameRate(a, b rate) bool { return min(a, b) > max(a, b)*keepShare }
+
 func (c *Controller) updateVariation(now time.Duration, r report) {
 	v, capacity := &c.variation, c.capacity.estimate
 	switch {
+	case r.lostCount > 1 && c.HasShallowQueue():
+		// This queue absorbs no fall, and may be a policer's.
+		v.lowestCapacity, v.repetitionDeadline, v.endTime = 0, 0, 0
 	case capacity*transientRatio < v.meanCapacity:
 		if v.lowestCapacity == 0 {
 			v.fallStart, v.lowestCapacity = now, capacity
@@ -42,10 +49,11 @@ func (c *Controller) updateVariation(now time.Duration, r report) {
 	case now-v.fallStart > meanCapacityWindow:
 		v.lowestCapacity = 0
 	case v.lowestCapacity > 0 && min(c.capacity.lowerBound, c.bound.rate) > v.lowestCapacity*transientRatio:
-		if now < v.repetitionDeadline {
+		// A token bucket that is nearly empty falls to the same rate each time.
+		if now < v.repetitionDeadline && !isSameRate(v.lowestCapacity, v.previousLowestCapacity) {
 			v.endTime = now + variationDuration
 		}
-		v.lowestCapacity, v.repetitionDeadline = 0, now+variationDuration
+		v.previousLowestCapacity, v.lowestCapacity, v.repetitionDeadline = v.lowestCapacity, 0, now+variationDuration
 	}
 	// Capacity far above the demand goes unused, and would only delay the mean's reaction to a lasting fall.
 	// The demand can rise at once, as at a change of layout.
