@@ -23,3 +23,29 @@ Opus cannot be mixed without decoding, so there are three audio tracks, filled w
 ## Consent and fencing
 
 A recorder that obeys a roster flag would keep storing while its WebSocket is down. So a pause ends its session, and the forwarder stops sending. The same mechanism replaces a crashed recorder. The roster admits one recorder, and its join's version names its segments, so the leader's placement needs no stored state and no lease.
+
+The first heartbeat was the empty message. The socket layer takes that for a progress report and does not pass it on, so each recorder was replaced every 3.5 s. The recording still played, and only its list of gaps showed it. The browser test now requires a session of three segments.
+
+## Audio offset
+
+The browser test flashes the camera and raises a tone together, and compares their onsets in the decoded files. Each row is one run on a loaded machine.
+
+| Times of the frames | Median offset | After the forwarder's crash |
+|---|---|---|
+| Fastest arrival per source, corrected by sender reports | 68 ms | Up to 119 ms |
+| The correction also survives a new transport | 74 ms, audio late | 73 ms, and one onset at 296 ms |
+| Audio is dated 26.5 ms earlier, and moved by at most 20 ms instead of 30 | 51 ms | Up to 93 ms |
+
+The guess that sender reports are exact was wrong. libwebrtc gives audio no capture time, so its report dates a frame by its sending.
+
+## Cost
+
+`BenchmarkRecordings`, with real processes on four cores of a shared 32-vCPU AMD EPYC VM at a load average of 33 to 100. The recorder had one of them, and wrote to a directory.
+
+| Recordings | Seconds | Cores | MB per quarter | Stored kbps | Gaps |
+|---|---|---|---|---|---|
+| 80, partly under `perf` | 30 | 0.55 | 135, 148, 143, 143 | 1,247 | 0 |
+| 200 | 80 | 0.77 | 336, 347, 375, 317 | 1,020 | 2,058 |
+| 200 | 80 | 0.75 | 311, 311, 306, 338 | 1,247 | 5 |
+
+Which process caused the gaps was not established. At 80 recordings, system calls took 47% of the samples, and WebM encoding 7%. The next step would be `client.Engine` on one batched socket.
