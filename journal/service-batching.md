@@ -69,6 +69,39 @@ Temporary switches, drawn at random every 250 ms for 85 s on veth at 39% utiliza
 | Prefetching payloads for every viewer | 0.0% | No |
 | No prefetching for received datagrams | +6.5% | No |
 
+## At the admission limit
+
+f306f0f7 against the version without the rule for unstable links below. Real processes on an idle 32-vCPU AMD EPYC VM, alternating, seeds 5201 to 5203. Four forwarders ran side by side for 45 s, each offered more viewers than it admitted, so these are costs and no passing loads.
+
+| Workload | µs per viewer and second, before | After | Admitted per core, median | Picture delay p99, ms |
+|---|---|---|---|---|
+| School hour, loopback | 1,102, 1,057, 854 | 808, 754, 634 | 758 to 969 | |
+| School hour, veth | 719, 737, 668 | 517, 527, 476 | 1,080 to 1,422 | |
+| Lecture, loopback | 703, 733, 650 | 584, 546, 514 | 1,221 to 1,414 | 86-116 to 78-85 |
+| Class, loopback | 1,151, 1,129, 1,046 | 894, 904, 850 | 729 to 856 | 72-76 to 83-84 |
+
+The forwarders then used 71 to 80% of their cores. In one `school-hour.yaml --scale 5.4` on loopback, `sendmmsg` had 49% of their samples, `recvmmsg` 9%, AES-GCM 7% and relays under 2%, also after the kill. So relays were left alone. Loopback's work per datagram is now the largest part, and only larger datagrams would lower it.
+
+On the shared VM, one run each, 440 members of meetings of 2 took 632 instead of 698 ms per second, of which 47% is input. Their memory is unchanged. Galleries of 25 need 80 instead of 110 messages in the simulator, half of them on narrow links; a real run resolved no gain.
+
+## Unstable links
+
+That version made `home-population.yaml --cpu-factor 5.5` worse in 64 paired seeds: main tiles froze for 10.95 instead of 9.68 s/h (±0.41), and 14.7 instead of 12.5 s/h of audio were missing (±0.66). The freezes were on mobile, Wi-Fi and policed links, whose estimate is high until the capacity falls.
+
+Simulations with 75% of such links, 8 seeds, with the policy of 80% utilization:
+
+| Links that count as unstable | They get | Main tile frozen, s/h | Missing audio, s/h | Smooth |
+|---|---|---|---|---|
+| Reference: the policy of 30% | | 19.3 ± 1.0 | 29.2 ± 1.8 | 0.964 ± 0.004 |
+| None | | 34.3 | 44.4 | 0.895 |
+| Congestion within 30 s, shallow queue, jitter | Single pictures | 25.1 | 36.5 | 0.937 |
+| The same | 7% of padding | 26.1 | 36.8 | 0.919 |
+| Congestion within 30 s, shallow queue | Both | 21.4 | 35.8 | 0.949 |
+| **Congestion within 2 minutes, shallow queue, jitter** | **Both** | **20.7** | **33.1** | 0.937 ± 0.014 |
+| The same without shallow queues; no wait for packets that are 40 ms late on the publisher's uplink | Both | 23.3 | 32.8 | 0.910 |
+
+The rule costs the school hour 34 instead of 27 messages per viewer and second, about 5% of the CPU time.
+
 ## Media over TCP
 
 The bridge read and wrote each datagram by itself. It now receives a segmented message whole and writes it once. `BenchmarkDownlink` on one core, with the loop's and the client's system calls, three alternating runs: 13 datagrams take 26, 26 and 33 µs instead of 140, 133 and 140. An authenticated connection has 64 KB more buffer.

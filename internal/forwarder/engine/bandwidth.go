@@ -92,9 +92,7 @@ func (s *session) leaveProviderGroup() { s.loop.providerGroups.tracker.Leave(&s.
 
 func (s *session) handleTransportFeedback(packet []byte) bool {
 	err := s.bandwidth.controller.HandleFeedback(s.loop.now, packet)
-	if s.batching.deferral == 0 || !s.bandwidth.hasSpareCapacity || !s.bandwidth.controller.HasHeadroom(wideLinkHeadroom) || s.isCongested() {
-		s.nextAllocationTime = 0
-	}
+	s.scheduleAllocation()
 	return err == nil
 }
 

@@ -22,6 +22,11 @@ const (
 	// Padding takes at most paddedSpareShare of the rate that the layers leave of paddedEstimateShare of the estimate.
 	paddedEstimateShare, paddedSpareShare = 0.9, 0.5
 
+	// A link is unstable for instabilityDuration after congestion, with a shallow queue, or with the jitter of a radio link. Its capacity
+	// may fall at any time, so it gets no deferral, and at most unstablePaddingShare.
+	instabilityDuration  = 2 * time.Minute
+	unstablePaddingShare = 0.07
+
 	// pictureInterval is that of a camera at 30 pictures per second.
 	pictureInterval = time.Second / 30
 	// The share of meetings whose services wait for a second picture rises from 0 to 1 between
@@ -65,6 +70,8 @@ type sessionBatching struct {
 	// deferral is how much longer than the coalescing delay a packet may wait: a multiple of pictureInterval.
 	deferral        time.Duration
 	lastServiceTime time.Duration
+	// instabilityEndTime is instabilityDuration after the link was last congested.
+	instabilityEndTime time.Duration
 	// paddingShare of the sent bytes is added to paddingCredit, the number of bytes that the session may still pad.
 	paddingShare  float32
 	paddingCredit int32
@@ -75,10 +82,15 @@ func (s *session) updateBatching(estimateKbps, allocatedKbps int) {
 	batching := &s.batching
 	batching.deferral, batching.paddingShare = 0, 0
 	if s.isCongested() {
+		batching.instabilityEndTime = s.loop.now + instabilityDuration
 		return
 	}
 	headroom := float64(estimateKbps) / float64(max(allocatedKbps, 1))
 	batching.paddingShare = float32(min(max(1-1/(paddedEstimateShare*headroom), 0)*paddedSpareShare, s.loop.config.MaxPaddingShare))
+	if s.loop.now < batching.instabilityEndTime || s.bandwidth.controller.HasShallowQueue() || s.burstInterval >= pictureInterval {
+		batching.paddingShare = min(batching.paddingShare, unstablePaddingShare)
+		return
+	}
 	if s.redPayloadType == 0 && s.loop.now < s.redundancyEndTime {
 		// Without RED, only a prompt retransmission repairs audio.
 		return
@@ -86,6 +98,17 @@ func (s *session) updateBatching(estimateKbps, allocatedKbps int) {
 	// The link carries the pictures of one service within one pictureInterval.
 	maxPictureCount := max(int(headroom*float64(1-batching.paddingShare)), 1)
 	batching.deferral = time.Duration(min(s.meeting.countDeferredPictures(), maxPictureCount-1)) * pictureInterval
+}
+
+// scheduleAllocation follows feedback. A link that no longer carries a deferred service does not wait for one.
+func (s *session) scheduleAllocation() {
+	controller, deferral := &s.bandwidth.controller, s.batching.deferral
+	if deferral > 0 && (s.isCongested() || !controller.HasHeadroom(float32(deferral/pictureInterval+1))) {
+		s.scheduleService(s.loop.now)
+	} else if deferral > 0 && s.bandwidth.hasSpareCapacity && controller.HasHeadroom(wideLinkHeadroom) {
+		return
+	}
+	s.nextAllocationTime = 0
 }
 
 func (s *session) isCongested() bool {

@@ -113,3 +113,19 @@ func TestNarrowLinkGetsNoDeferralAndPaddingWithinItsCapacity(t *testing.T) {
 	require.Greater(t, s.loop.counters.PaddingBytes, s.loop.counters.SentBytes/50)
 	require.Less(t, float64(s.loop.counters.SentBytes*8/tickCount), paddedEstimateShare*capacityKbps)
 }
+
+func TestLinkGetsNoDeferralUntilLongAfterCongestion(t *testing.T) {
+	s := newSimulation(1, 1, 0)
+	s.warmUp()
+	viewer := s.viewers[0]
+	require.Positive(t, viewer.session.batching.deferral)
+	viewer.capacityKbps = 700
+	s.runTicks(3000)
+	viewer.capacityKbps = 0
+	s.runTicks(int(instabilityDuration / tickDuration / 2))
+	require.True(t, viewer.session.bandwidth.controller.HasHeadroom(wideLinkHeadroom))
+	require.Zero(t, viewer.session.batching.deferral)
+	require.InDelta(t, unstablePaddingShare, viewer.session.batching.paddingShare, 1e-6)
+	s.runTicks(int(instabilityDuration / tickDuration))
+	require.Positive(t, viewer.session.batching.deferral)
+}
