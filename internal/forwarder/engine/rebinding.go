@@ -45,7 +45,7 @@ func (s *session) retransmitPacketsInFlight(silence time.Duration) {
 	if s.rtxPayloadType == 0 {
 		return
 	}
-	maxAge := silence + s.bandwidth.controller.GetRoundTripTime() + s.loop.governor.GetCoalescingDelay() + s.burstInterval
+	maxAge := silence + s.bandwidth.controller.GetRoundTripTime() + s.loop.governor.GetCoalescingDelay() + max(s.burstInterval, s.batching.deferral)
 	for _, slot := range s.viewing.tileSlots {
 		for distance := slot.cursor.CountRecentPackets(s.loop.now, maxAge); distance > 0; distance-- {
 			s.queueRetransmission(retransmission{slot, uint16(slot.cursor.GetSentCount()) - uint16(distance)})
