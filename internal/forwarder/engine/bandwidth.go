@@ -114,7 +114,7 @@ func (s *session) allocateLayers() {
 	limits := controller.GetLimits(now)
 	audioKbps := s.estimateAudioKbps()
 	if audioKbps == 0 {
-		limits = limits.CapTotal(controller.GetLimitBeforeSpeech(audioSlotKbps))
+		controller.ReserveSpeech(&limits, audioSlotKbps)
 	}
 	if s.viewing.hasScreen {
 		s.fitScreens(tiles, limits.RaiseKbps-audioKbps)

@@ -76,12 +76,6 @@ func (l Limits) CapEnhancement(totalKbps int) Limits {
 	return l
 }
 
-// CapTotal returns limits under which no layer takes the total above totalKbps.
-func (l Limits) CapTotal(totalKbps int) Limits {
-	l.KeepKbps, l.RaiseKbps = min(l.KeepKbps, totalKbps), min(l.RaiseKbps, totalKbps)
-	return l
-}
-
 // Result summarizes an allocation. Every rate includes audio.
 type Result struct {
 	// AllocatedKbps is the rate of the selected layers.

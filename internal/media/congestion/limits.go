@@ -24,8 +24,8 @@ const (
 	sheddingShare = 0.7
 )
 
-// GetLimits returns the rates within which layers are allocated at time now. They are zero while the
-// path has delivered nothing for stateDuration.
+// GetLimits returns the rates within which layers are allocated at time now. They are zero while
+// feedback is silent and the oldest packet is overdue by stateDuration.
 func (c *Controller) GetLimits(now time.Duration) allocation.Limits {
 	current := c.getState(now)
 	if c.measureOverdueTime(now) > stateDuration && now-c.queue.updateTime > restartDelay {
@@ -113,8 +113,10 @@ func (c *Controller) getBaseLimits(now time.Duration, current state) (keep, rais
 // GetSafeKbps returns the highest total of the sent layers while some of them await their downshift.
 func (c *Controller) GetSafeKbps() int { return (c.estimate * baseRaiseShare).toKbps() }
 
-// GetLimitBeforeSpeech returns the highest video rate while no audio is sent. Speech of audioKbps can start at any
-// time. It may use the margin of the other limits, but must fit the link.
-func (c *Controller) GetLimitBeforeSpeech(audioKbps int) int {
-	return max(c.estimate-rateFromKbps(audioKbps), c.estimate*baseRaiseShare).toKbps()
+// ReserveSpeech lowers the limits of a viewer who receives no audio. Speech of audioKbps can start at any time. It may
+// use the margin of the limits, but must fit the link, unless that would suspend a tile with an ample margin.
+func (c *Controller) ReserveSpeech(limits *allocation.Limits, audioKbps int) {
+	videoRate := c.estimate - rateFromKbps(audioKbps)
+	limits.KeepKbps = min(limits.KeepKbps, max(videoRate, c.estimate*baseRaiseShare).toKbps())
+	limits.RaiseKbps = min(limits.RaiseKbps, max(videoRate, c.estimate*raiseShare).toKbps())
 }

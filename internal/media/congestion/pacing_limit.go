@@ -11,7 +11,7 @@ const (
 )
 
 // pacingLimit keeps keyframes from overflowing a token bucket whose rate carries the layers. Such a bucket
-// refills between keyframes, so the estimate returns to the line rate, and no overload sets a ceiling.
+// refills between keyframes, so the estimate returns to the line rate, and the capacity bound withholds no layer.
 type pacingLimit struct {
 	// rate is the capacity at which a burst overflowed the queue. It applies until expiry.
 	rate   rate
