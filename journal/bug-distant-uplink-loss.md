@@ -19,3 +19,5 @@ It is worse for a publisher that sends no copies: its uplink has no room, or it 
 **Cost.** Up to twice the Go client's uplink rate on a distant lossy link, and up to 400 ms more before a keyframe request.
 
 **Test.** `TestRepairsFollowPacketLoss`, `TestCursorWaitsForRepairsOfDistantSender` and `TestViewerResumesAtRepairAfterTimeout`. The cases `distant-uplink-loss-without-freezes` and `distant-uplink-without-room-for-copies` are expected to fail. The latter's mark was widened to accept violations of check 9 too, and bounds neither them nor the frozen time.
+
+**Later.** The forwarder now [requests fewer layers](capacity-bound.md#frozen-time-by-cause) from such a publisher.

@@ -37,9 +37,9 @@ func TestViolationsOnDifficultLinksAreRare(t *testing.T) {
 		maxViolationCount, maxSentLayerCount float64
 	}{
 		{parseScenario(t, "name: distant-collapse\n"+distantCollapseScenario), 24, 4},
-		{parseScenario(t, "name: jitter-excess\n"+jitterExcessScenario), 6, 80},
+		{parseScenario(t, "name: jitter-excess\n"+jitterExcessScenario), 6, 24},
 		{parseScenario(t, "name: download-start\n"+downloadStartScenario), 24, 4},
-		{parseScenario(t, "name: bucket-excess\n"+bucketExcessScenario), 6, 42},
+		{parseScenario(t, "name: bucket-excess\n"+bucketExcessScenario), 6, 24},
 		{parseScenario(t, "name: nearly-full-link\n"+nearlyFullLinkScenario), 16, 0},
 		{parseVaryingRateScenario(t), 8, 0},
 	} {
