@@ -23,7 +23,8 @@ type lossLimit struct {
 // updateLayerCount returns the highest demand. roundTripTime is the publisher's, or zero if it receives no media.
 func (l *lossLimit) updateLayerCount(now, lateLossTime, roundTripTime time.Duration) int {
 	switch {
-	case roundTripTime > 0 && roundTripTime < maxRepairRoundTripTime:
+	case roundTripTime < maxRepairRoundTripTime:
+		// Congestion delays repairs too, so the limit lasts only while a measured round trip explains them.
 		l.removedLayerCount, l.changeTime = 0, now
 	case lateLossTime > l.changeTime+demandHoldTime:
 		l.removedLayerCount, l.changeTime = min(l.removedLayerCount+1, packetlog.TopLayer), now
