@@ -61,6 +61,19 @@ The worst pairing is 3.7 times, and merging gains 3% to 18%. No commit failed.
 
 A first attempt kept four clusters running on those VMs and reused their stores. One shard then committed 5,200 to 18,200 per second and four 40,500 to 76,900, with failed commits in half of the runs. Its ratios, 3.2 to 10.9, say nothing, because the clusters shared the VMs.
 
+## Joins beside changes
+
+`go test ./internal/gateway -run '^$' -bench DurableJoins -benchtime 1x -joins.gateways 2 -joins.forwarders 20 -joins.changes 20000 -joins.shards 3 -joins.duration 12s` sends 10,000 joins and 20,000 changes per second, without the clients' TLS and WebSockets. All processes shared one 32-vCPU AMD EPYC VM, in alternating runs. Placement refused the classes with the default of three forwarders per zone.
+
+| | No shard | Three shards |
+|---|---|---|
+| Joins, p50 | 96, 67, 538 ms | 184, 33, 41 ms |
+| Joins, p99 | 520, 532, 2,057 ms | 947, 365, 662 ms |
+| Refused or unanswered changes of 240,000 | 0, 0, 72,594 | 147, 0, 391 |
+| vCPU-seconds that the host withheld in about 25 s | 3, 39, 191 | 110, 34, unknown |
+
+**The target of 100 ms is missed.** The servers used 19 to 21 cores beside the generator, half of them in gateways. The store alone took this rate at a p99 of 42 to 54 ms in four of the six runs above, so the shared CPUs are the likely limit. Next: the same load with gateways on separate machines, and a shorter interval between a gateway's groups, now that the leader merges them.
+
 ## Start of a term
 
 Every replica now decodes and sorts assignments as they arrive, and a term sizes its maps once. `BenchmarkTermStart`, with 115,000 meetings on four overloaded vCPUs, fell from 1.47, 1.57 and 1.74 s to 0.74, 0.76 and 0.83 s in alternating runs. In a profile, decoding had been 31% of the time, sorting 7%, and the growth of all maps 13%.
@@ -70,5 +83,5 @@ The rest builds the placement model. Restoring meetings on demand was not built:
 ## Open
 
 - Placement counts only meetings that the leader has read. The forwarders' reports could supply the load of the others.
-- `closure-day-twentieth.yaml` with three shards fails on one 32-vCPU VM [as it does without](roster-churn.md): the generator is 32 s late at p99, so the run is invalid. 45,008 of 72,033 sessions are admitted and 566 evicted. The checker reports 225,717 violations, which were not examined.
+- `closure-day-twentieth.yaml` with three shards fails on one 32-vCPU VM [as it does without](roster-churn.md): the generator is 32 s late at p99, so the run is invalid. 45,008 of 72,033 sessions are admitted and 566 evicted. The checker reports 225,717 violations, which were not examined. With `media_mode: none` and seed 977, it admits all 72,033 with no violation or eviction, and joins take 1,851 ms at p99. That run is invalid too, with a generator that is 22 ms late.
 - `galemeet simulate` models one group, and ignores `shard_count`.
