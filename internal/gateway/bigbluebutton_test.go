@@ -191,15 +191,16 @@ func (s testSchool) testCreateConcurrently(t *testing.T) {
 func (s testSchool) testRefuseInvalidRequests(t *testing.T, otherSchool testSchool) {
 	s.requireSuccess(t, "create", "meetingID=art&moderatorPW=mp")
 	for query, expectedKey := range map[string]string{
-		"name=art":                                 "missingParamMeetingID",
-		"meetingID=" + strings.Repeat("a", 200):    "validationError",
-		"meetingID=a&lockSettingsDisableMic=yes":   "validationError",
-		"meetingID=a&guestPolicy=NOBODY":           "validationError",
-		"meetingID=a&attendeePW=x&moderatorPW=x":   "validationError",
-		"meetingID=a&maxParticipants=5":            "unsupportedParameter",
-		"meetingID=a&webcamsOnlyForModerator=true": "unsupportedParameter",
-		"meetingID=a&disabledFeatures=chat,polls":  "unsupportedParameter",
-		"meetingID=art&moderatorPW=other":          "idNotUnique",
+		"name=art":                                           "missingParamMeetingID",
+		"meetingID=" + strings.Repeat("a", 200):              "validationError",
+		"meetingID=a&lockSettingsDisableMic=yes":             "validationError",
+		"meetingID=a&guestPolicy=NOBODY":                     "validationError",
+		"meetingID=a&attendeePW=x&moderatorPW=x":             "validationError",
+		"meetingID=a&attendeePW=" + strings.Repeat("a", 200): "validationError",
+		"meetingID=a&maxParticipants=5":                      "unsupportedParameter",
+		"meetingID=a&webcamsOnlyForModerator=true":           "unsupportedParameter",
+		"meetingID=a&disabledFeatures=chat,polls":            "unsupportedParameter",
+		"meetingID=art&moderatorPW=other":                    "idNotUnique",
 	} {
 		require.Equal(t, expectedKey, s.callAPI(t, 0, "create", query).MessageKey, query)
 	}
@@ -240,6 +241,7 @@ func (s testSchool) testManageRecordings(t *testing.T, otherSchool testSchool) {
 	}
 	require.Equal(t, "notFound", otherSchool.callAPI(t, 0, "deleteRecordings", selector).MessageKey)
 	require.Equal(t, "missingParamRecordID", s.callAPI(t, 0, "deleteRecordings", "recordID=,").MessageKey)
+	require.Equal(t, "unsupportedParameter", s.callAPI(t, 0, "updateRecordings", selector+"&protect=true").MessageKey)
 	s.requireSuccess(t, "updateRecordings", selector+"&meta_bbb-recording-name=%3Cb%3E&meta_%3C=x")
 	s.requireSuccess(t, "publishRecordings", selector+"&publish=false")
 	require.Empty(t, s.requireSuccess(t, "getRecordings", "state=published").Recordings)

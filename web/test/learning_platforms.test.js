@@ -22,7 +22,7 @@ async function launchMeeting(browser, link) {
 }
 
 async function submitFrameForm(page) {
-  const frame = await page.waitForFrame((candidate) => candidate.url().includes('/lti/') && !candidate.url().includes('/auth?'));
+  const frame = await page.waitForFrame((candidate) => candidate.url().includes('/lti/'));
   await (await frame.waitForSelector('button')).evaluate((button) => setTimeout(() => button.click()));
 }
 

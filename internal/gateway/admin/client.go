@@ -49,6 +49,7 @@ type Client struct {
 	store       *store.Client
 	outbox      *events.Outbox
 	importSlot  *importSlot
+	owners      ownerConnections
 	// openDatabase is called on demand, because most commands run without the database's URL.
 	openDatabase         func() (*database.Database, error)
 	openRecordingStorage func() (storage.Storage, error)
@@ -158,11 +159,20 @@ func (c *Client) attemptCall(ctx context.Context, lookup *clusterpb.ResolveMeeti
 	if err != nil {
 		return reply, err
 	}
-	connection, err := c.environment.Network.Dial(resolved.GetAssignment().GetOwner().GetControlAddress(), pki.RoleGateway)
+	owner := resolved.GetAssignment().GetOwner()
+	dialOwner := func() (*grpc.ClientConn, error) {
+		return c.environment.Network.Dial(owner.GetControlAddress(), pki.RoleGateway)
+	}
+	var connection *grpc.ClientConn
+	// A write needs its own connection: on a shared one that is dead, its outcome would be unknown.
+	if !isWrite {
+		connection, err = c.owners.getConnection(owner.GetIncarnation(), dialOwner)
+	} else if connection, err = dialOwner(); err == nil {
+		defer connection.Close()
+	}
 	if err != nil {
 		return reply, errRetry
 	}
-	defer connection.Close()
 	// gRPC fills in the peer once the request has left this process.
 	var callee peer.Peer
 	request := &clusterpb.MeetingCall{MeetingId: resolved.GetAssignment().GetMeetingId(), Call: encodedCall}

@@ -17,8 +17,12 @@ import (
 	"github.com/galewood-learning/galemeet/internal/lesson"
 )
 
-// defaultDeclaredSize is one class. Only Moodle sends the size of a course.
-const defaultDeclaredSize = 30
+const (
+	// defaultDeclaredSize is one class. Only Moodle sends the size of a course.
+	defaultDeclaredSize = 30
+	// maxPasswordBytes keeps schedules small, which every global controller holds in memory.
+	maxPasswordBytes = 128
+)
 
 // mapMeetingID is reversible, because a recording keeps only the result.
 func (r *apiRequest) mapMeetingID(externalID string) (string, error) {
@@ -63,6 +67,8 @@ func (h *handler) createMeeting(request *apiRequest) (any, error) {
 	studentPassword, teacherPassword := parameters.Get("attendeePW"), parameters.Get("moderatorPW")
 	if studentPassword != "" && studentPassword == teacherPassword {
 		return nil, rejectRequest("validationError", "attendeePW equals moderatorPW")
+	} else if max(len(studentPassword), len(teacherPassword)) > maxPasswordBytes {
+		return nil, rejectRequest("validationError", "attendeePW or moderatorPW has over %d bytes", maxPasswordBytes)
 	}
 	stored, err := h.Client.EnsureOnDemandLesson(request.Context(), request.caller, admin.Schedule{
 		MeetingID: meetingID, Title: platform.NormalizeText(parameters.Get("name"), lesson.MaxTitleBytes), StartTime: time.Now(),

@@ -203,6 +203,9 @@ func (h *handler) publishRecordings(request *apiRequest) (any, error) {
 }
 
 func (h *handler) updateRecordings(request *apiRequest) (any, error) {
+	if isProtected, err := parseBoolean(request.parameters, "protect", false); err != nil || isProtected {
+		return nil, cmp.Or(err, rejectRestriction("protect", "true"))
+	}
 	return newValueResponse("updated", true), h.applyUpdate(request, admin.RecordingUpdate{Metadata: request.parseMetadata()})
 }
 
