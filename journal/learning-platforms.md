@@ -28,3 +28,33 @@ Both platforms send `record=false` by default. It can be neither refused nor ign
 ## `join`
 
 The response is the meeting page with the token in it, because a browser's history keeps the targets of redirects. The signed URL cannot be single-use: both platforms sign the same one when a student returns.
+
+## LTI's nonces
+
+| Option | Result |
+|---|---|
+| Store a nonce at the login, and delete it at the launch | Two writes, and anybody can cause the first |
+| Only a cookie | A copy of the launch and the cookie works again |
+| Sign it, and store it at the launch on the shard of its hash | The addition of a shard would permit a second use |
+| The same, with the shard's number in the nonce | Chosen. Its key starts with the expiry, so range deletions remove it |
+
+go-oidc fetches the platform's keys after every invalid signature, and never drops a withdrawn key otherwise. Hence one fetch per second at most, and a new key set every 10 minutes.
+
+## Speed
+
+`BenchmarkLaunches`, three to nine runs of 10,000 requests per row, one version after the other. Real processes (2 gateways, 2 shards) and the load share 4 cores of a 32-vCPU AMD EPYC VM with a load average of about 75. The CPU times include idle work, about 0.4 cores for the controllers.
+
+| Request | Per second | Gateways, µs | Controllers and shards, µs |
+|---|---|---|---|
+| `join` | 4,570 to 5,390 | 239 to 259 | 233 to 275 |
+| `join`, with one leadership confirmation per batch of calls | 4,600 to 5,560 | 224 to 260 | 198 to 237 |
+| Repeated `create` | 6,060 to 8,540 | 159 to 218 | 164 to 231 |
+| `getMeetingInfo`, with a connection to the owner per call | 650 to 720 | 3,400 to 3,600 | 1,510 to 1,710 |
+| `getMeetingInfo`, with shared connections | 1,630 to 2,270 | 509 to 665 | 669 to 914 |
+| The same, with batched confirmations | 1,490 to 1,680 | 650 to 687 | 876 to 948 |
+| LTI login | 14,200 to 18,800 | 76 to 100 | 20 to 37 |
+| LTI launch | 2,490 to 3,340 | 405 to 456 | 417 to 535 |
+
+The guess that the leader's confirmation dominates was wrong, and batching was dropped: etcd already batches the round trip. The profiles are flat, with system calls and scheduling at the top.
+
+10,000 launches/s were not run. By these figures, LTI needs about 11 cores, which gateways and shards divide. Canvas's `create` and `join` need about 9, of which the global group has half. Moodle adds two `getMeetingInfo`, each with two calls of the leader and a confirmation in a group commit, so the leader is the likely limit. The next step is to read the lesson and its owner from the meeting's shard.
