@@ -29,6 +29,7 @@ func newShardCommand() *cobra.Command {
 			return err
 		}
 		defer environment.Close()
+		environment.FollowTopology()
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
 		output := command.OutOrStdout()

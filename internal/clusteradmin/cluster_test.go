@@ -38,7 +38,7 @@ type testCluster struct {
 func startTestCluster(t *testing.T, shardCount int, zones ...localcluster.Zone) *testCluster {
 	t.Parallel()
 	c := &testCluster{t: t, binary: clustertest.BuildBinary(t)}
-	c.Cluster = clustertest.Start(t, localcluster.Options{Binary: c.binary, Zones: zones, ShardCount: shardCount, SpareControllerCount: 4, Configure: func(cluster *config.Cluster) {
+	c.Cluster = clustertest.Start(t, localcluster.Options{Binary: c.binary, Zones: zones, ShardCount: shardCount, DeferredShardCount: shardCount, SpareControllerCount: 4, Configure: func(cluster *config.Cluster) {
 		cluster.Lease = config.Lease{NodeDuration: 1500 * time.Millisecond, ZoneDuration: 3 * time.Second, OutageDuration: time.Second}
 	}})
 	var err error
@@ -289,4 +289,12 @@ func TestShardKeepsItsKeysWhenAllItsMembersMove(t *testing.T) {
 	c.requireFailover("north-forwarder-1")
 	output, err := c.runCommand("", "backup", filepath.Join(t.TempDir(), "backup"), "--config", c.Config.ResolvePath("change-1.yaml"))
 	require.NoError(t, err, output)
+
+	// The record of shard 1 and the cluster file of the new members have only the addresses of its first members.
+	for _, member := range c.SelectShard(2) {
+		require.NoError(t, member.Start())
+	}
+	output, err = c.runCommand("", "shard", "add", "--config", c.Config.ResolvePath("change-1.yaml"))
+	require.NoError(t, err, output)
+	require.Contains(t, output, "Added shard 2")
 }

@@ -34,6 +34,8 @@ type shardedCluster struct {
 	*testCluster
 	meetingIDs []string
 	members    []*client.Client
+	// unshardedBackupPath has a backup from before the first addition.
+	unshardedBackupPath string
 }
 
 func TestShardMeetingsOnRealCluster(t *testing.T) {
@@ -48,6 +50,8 @@ func TestShardMeetingsOnRealCluster(t *testing.T) {
 		c.meetingIDs = append(c.meetingIDs, findMeetingID("math-", index+1, 2))
 		c.members = append(c.members, c.joinWithToken(t, 0, c.meetingIDs[index], "first"))
 	}
+	c.unshardedBackupPath = filepath.Join(t.TempDir(), "unsharded.backup")
+	c.runCommand(t, "backup", c.unshardedBackupPath)
 	for _, step := range []struct {
 		name string
 		run  func(*testing.T)
@@ -56,6 +60,7 @@ func TestShardMeetingsOnRealCluster(t *testing.T) {
 		{"ServeOtherShardDuringOutage", c.testServeOtherShardDuringOutage},
 		{"ServeRunningMeetingsWithoutGlobalGroup", c.testServeWithoutGlobalGroup},
 		{"RestoreAllGroups", c.testRestoreAllGroups},
+		{"RestoreUnshardedBackupWhileGatewaysRun", c.testRestoreUnshardedBackup},
 	} {
 		require.True(t, t.Run(step.name, step.run))
 	}
@@ -174,5 +179,20 @@ func (c *shardedCluster) testRestoreAllGroups(t *testing.T) {
 		c.changeAndChat(t, c.members[index])
 		require.Len(t, c.describeMeeting(t, meetingID).Roster.Members, 2)
 		require.NotContains(t, c.callAPI(t, http.StatusOK, http.MethodGet, "/v1/meetings/"+meetingID+"/attendance", ""), "unknown")
+	}
+}
+
+func (c *shardedCluster) testRestoreUnshardedBackup(t *testing.T) {
+	unsharded, configPath, controllers := *c.Config, c.Config.ResolvePath("unsharded.yaml"), c.SelectShard(sharding.GlobalGroup)
+	unsharded.Shards = nil
+	require.NoError(t, unsharded.Write(configPath))
+	localcluster.KillAll(c.SelectRole(pki.RoleGlobalController))
+	output, err := exec.CommandContext(t.Context(), c.binary, "restore", c.unshardedBackupPath, "--config", configPath,
+		"--name", controllers[0].Name, "--data-directory", controllers[0].DataDirectory, "--keep-api-tokens").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	startAndWait(t, controllers...)
+	for index, meetingID := range c.meetingIDs {
+		c.changeAndChat(t, c.members[index])
+		require.Regexp(t, `\nfirst,[^,]*,student,[^,]*,,.*\nsecond,.*,left,.*\nthird,.*,unknown,`, c.callAPI(t, http.StatusOK, http.MethodGet, "/v1/meetings/"+meetingID+"/attendance.csv", ""))
 	}
 }

@@ -52,14 +52,14 @@ func (c *shardCommitter) sendGroup(ctx context.Context, group []*submission) ([]
 var errShardAdded = errors.New("a shard was added")
 
 func (c *shardCommitter) sendTransaction(ctx context.Context, shardCount int, guards []clientv3.Cmp, operations, failureOperations []clientv3.Op) (response *clientv3.TxnResponse, err error) {
-	guards, failureOperations = append(guards, GuardShardCount(shardCount)...), append(slices.Clip(failureOperations), shardRecordsRead)
+	guards, failureOperations = append(guards, GuardShardCount(shardCount)...), append(slices.Clip(failureOperations), shardRecordReads...)
 	err = c.client.Attempt(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
 		response, err = member.Txn(ctx).If(guards...).Then(operations...).Else(failureOperations...).Commit()
 		return err
 	})
 	if err == nil && !response.Succeeded {
-		if records := collectEntries(response.Responses[len(failureOperations)-1:]); len(records) > shardCount {
-			return nil, cmp.Or(c.router.shards.AddRecords(records), errShardAdded)
+		if records, err := parseShardRecords(response.Responses[len(failureOperations)-len(shardRecordReads):]); err != nil || len(records) > shardCount {
+			return nil, cmp.Or(err, c.router.shards.AddRecords(records), errShardAdded)
 		}
 	}
 	return response, err

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,8 +18,8 @@ import (
 	"github.com/galewood-learning/galemeet/internal/sharding"
 )
 
-// Shards has a client for each group that this process knows. The count only grows, and an outdated
-// one is safe for writes with GuardShardCount. It is safe for concurrent use.
+// Shards has a client for each group that this process knows. Only a restore lowers the count, and
+// one that is too low is safe for writes with GuardShardCount. It is safe for concurrent use.
 type Shards struct {
 	// options apply to each shard, except for Addresses.
 	options ClientOptions
@@ -28,16 +29,19 @@ type Shards struct {
 }
 
 type shardList struct {
-	// clients is indexed by shard number.
+	// clients is indexed by shard number. It keeps those of shards that a restore has dropped.
 	clients []*Client
-	// replaced is closed when a shard is added.
+	count   int
+	// generation is the cluster generation of count.
+	generation uint64
+	// replaced is closed when the list is outdated.
 	replaced chan struct{}
 }
 
 // NewShards returns the shards of the group that global reaches. It knows none until a method reads or receives their records.
 func NewShards(global *Client, options ClientOptions) *Shards {
 	shards := &Shards{options: options}
-	shards.current.Store(&shardList{[]*Client{global}, make(chan struct{})})
+	shards.current.Store(&shardList{clients: []*Client{global}, replaced: make(chan struct{})})
 	return shards
 }
 
@@ -53,7 +57,7 @@ func (s *Shards) Close() (err error) {
 }
 
 // GetCount returns the known shard count.
-func (s *Shards) GetCount() int { return len(s.current.Load().clients) - 1 }
+func (s *Shards) GetCount() int { return s.current.Load().count }
 
 // GetClient returns the client of shardNumber, which is from sharding.GlobalGroup to GetCount.
 func (s *Shards) GetClient(shardNumber int) *Client { return s.current.Load().clients[shardNumber] }
@@ -67,7 +71,24 @@ func (s *Shards) ReadCount(ctx context.Context) (int, error) {
 // ReadGroupCount returns the shard count that the group with shardNumber enforces, and adds the shards that it knows.
 func (s *Shards) ReadGroupCount(ctx context.Context, shardNumber int) (int, error) {
 	snapshot, err := s.GetClient(shardNumber).Read(ctx, ShardPrefix)
+	if shardNumber == sharding.GlobalGroup {
+		s.applyRestore(snapshot.Version, len(snapshot.Entries))
+	}
 	return len(snapshot.Entries), errors.Join(err, s.AddRecords(snapshot.Entries))
+}
+
+// applyRestore drops the shards above shardCount, the global group's count at version, if that is of a later generation.
+func (s *Shards) applyRestore(version uint64, shardCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if known := s.current.Load(); GetGeneration(version) > known.generation {
+		s.replaceList(known.clients, min(known.count, shardCount), GetGeneration(version))
+	}
+}
+
+// replaceList requires mutex.
+func (s *Shards) replaceList(clients []*Client, count int, generation uint64) {
+	close(s.current.Swap(&shardList{clients, count, generation, make(chan struct{})}).replaced)
 }
 
 // AddRecords connects to the unknown shards among entries, which are under ShardPrefix and sorted by key.
@@ -76,29 +97,46 @@ func (s *Shards) AddRecords(entries []Entry) error {
 	defer s.mutex.Unlock()
 	for _, entry := range entries {
 		known := s.current.Load()
-		if entry.Key != GetShardKey(len(known.clients)) {
+		if entry.Key != GetShardKey(known.count+1) {
 			continue
 		}
-		var record clusterpb.ShardRecord
-		if err := DecodeRecord(entry.Value, &record); err != nil {
-			return fmt.Errorf("store key %q: %w", entry.Key, err)
+		clients, generation := known.clients, GetGeneration(entry.Version)
+		if generation < known.generation {
+			return fmt.Errorf("store key %q has generation %d; expected %d, so its shard needs a restore", entry.Key, generation, known.generation)
 		}
-		options := s.options
-		options.Addresses = record.ClientAddresses
-		client, err := NewClient(options)
-		if err != nil {
-			return err
+		if len(clients) == known.count+1 {
+			client, err := s.connectShard(entry, len(clients))
+			if err != nil {
+				return err
+			}
+			clients = append(slices.Clip(clients), client)
 		}
-		client.followShard(options, len(known.clients))
-		s.current.Store(&shardList{append(slices.Clip(known.clients), client), make(chan struct{})})
-		close(known.replaced)
+		s.replaceList(clients, known.count+1, generation)
 	}
 	return nil
 }
 
+func (s *Shards) connectShard(entry Entry, shardNumber int) (*Client, error) {
+	var record clusterpb.ShardRecord
+	if err := DecodeRecord(entry.Value, &record); err != nil {
+		return nil, fmt.Errorf("store key %q: %w", entry.Key, err)
+	}
+	options := s.options
+	options.Addresses = record.ClientAddresses
+	client, err := NewClient(options)
+	if err == nil {
+		client.followShard(options, shardNumber)
+	}
+	return client, err
+}
+
 // WaitForCount returns once GetCount is at least shardCount, or with the error of ctx. It reads nothing itself.
 func (s *Shards) WaitForCount(ctx context.Context, shardCount int) error {
-	for known := s.current.Load(); len(known.clients) <= shardCount; known = s.current.Load() {
+	return s.waitUntil(ctx, func(count int) bool { return count >= shardCount })
+}
+
+func (s *Shards) waitUntil(ctx context.Context, isExpected func(count int) bool) error {
+	for known := s.current.Load(); !isExpected(known.count); known = s.current.Load() {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -109,16 +147,38 @@ func (s *Shards) WaitForCount(ctx context.Context, shardCount int) error {
 }
 
 // RunForEach follows the global group, and calls run on its own goroutine for each present and future shard
-// from number 1 on. It returns after all calls, once ctx has ended or one has failed.
+// from number 1 on. It cancels the call of a shard that a restore drops. It returns after all calls, once ctx has ended or one has failed.
 func (s *Shards) RunForEach(ctx context.Context, run func(ctx context.Context, shardNumber int) error) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
-		return s.GetClient(sharding.GlobalGroup).Follow(ctx, ShardPrefix, func(update Update) error { return s.AddRecords(update.Entries) })
+		return s.GetClient(sharding.GlobalGroup).Follow(ctx, ShardPrefix, func(update Update) error {
+			if update.IsSnapshot {
+				s.applyRestore(update.Version, len(update.Entries))
+			}
+			return s.AddRecords(update.Entries)
+		})
 	})
 	for number := 1; s.WaitForCount(ctx, number) == nil; number++ {
-		tasks.Go(func() error { return run(ctx, number) })
+		tasks.Go(func() error { return s.runWhilePresent(ctx, number, run) })
 	}
 	return tasks.Wait()
+}
+
+// runWhilePresent calls run again whenever shardNumber was dropped and has been added again.
+func (s *Shards) runWhilePresent(ctx context.Context, shardNumber int, run func(ctx context.Context, shardNumber int) error) error {
+	for s.WaitForCount(ctx, shardNumber) == nil {
+		runContext, cancel := context.WithCancel(ctx)
+		go func() {
+			defer cancel()
+			_ = s.waitUntil(runContext, func(count int) bool { return count < shardNumber }) // An error means that run has ended.
+		}()
+		err := run(runContext, shardNumber)
+		isDropped := runContext.Err() != nil && ctx.Err() == nil
+		if cancel(); !isDropped {
+			return err
+		}
+	}
+	return nil
 }
 
 // ReadMeeting returns the entries of all lessons of meetingID under prefix, such as AssignmentPrefix, linearizably.
@@ -129,7 +189,7 @@ func (s *Shards) ReadMeeting(ctx context.Context, prefix, meetingID string) ([]E
 		var response *clientv3.TxnResponse
 		err := s.GetClient(sharding.SelectShard(meetingID, shardCount)).Retry(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
 			response, err = member.Txn(ctx).If(GuardShardCount(shardCount)...).
-				Then(clientv3.OpGet(prefix+meetingID), clientv3.OpGet(prefix+meetingID+lesson.KeySeparator, clientv3.WithPrefix())).Else(shardRecordsRead).Commit()
+				Then(clientv3.OpGet(prefix+meetingID), clientv3.OpGet(prefix+meetingID+lesson.KeySeparator, clientv3.WithPrefix())).Else(shardRecordReads...).Commit()
 			return err
 		})
 		if err != nil {
@@ -138,13 +198,26 @@ func (s *Shards) ReadMeeting(ctx context.Context, prefix, meetingID string) ([]E
 		if response.Succeeded {
 			return collectEntries(response.Responses), nil
 		}
-		if err := s.AddRecords(collectEntries(response.Responses)); err != nil {
+		records, err := parseShardRecords(response.Responses)
+		if err = cmp.Or(err, s.AddRecords(records)); err != nil {
 			return nil, err
 		}
 	}
 }
 
-var shardRecordsRead = clientv3.OpGet(ShardPrefix, clientv3.WithPrefix())
+var shardRecordReads = []clientv3.Op{clientv3.OpGet(GenerationKey), clientv3.OpGet(ShardPrefix, clientv3.WithPrefix())}
+
+// parseShardRecords returns the entries in the responses to shardRecordReads.
+func parseShardRecords(reads []*etcdserverpb.ResponseOp) (entries []Entry, _ error) {
+	generation, err := parseGeneration(reads[0].GetResponseRange().Kvs)
+	if err != nil {
+		return nil, err
+	}
+	for _, pair := range reads[1].GetResponseRange().Kvs {
+		entries = append(entries, newEntry(generation, pair))
+	}
+	return entries, nil
+}
 
 // collectEntries returns the keys and values in the responses to reads.
 func collectEntries(responses []*etcdserverpb.ResponseOp) (entries []Entry) {

@@ -1,9 +1,11 @@
 package store_test
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/storetest"
@@ -32,4 +34,28 @@ func TestCommitterWithOutdatedShardCountWritesOnlyToNewShard(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, entries, expectedCount)
 	}
+}
+
+func TestRestoreDropsShardUntilItIsAddedAgain(t *testing.T) {
+	t.Parallel()
+	member := storetest.StartMember(t)
+	storetest.AddFirstShard(t, member.GetClient())
+	global := storetest.Connect(t, member)
+	requireCountAfter := func(expectedCount int, operations ...clientv3.Op) {
+		require.NoError(t, global.Retry(t.Context(), func(ctx context.Context, etcd *clientv3.Client) error {
+			_, err := etcd.Txn(ctx).Then(operations...).Commit()
+			return err
+		}))
+		count, err := global.GetShards().ReadCount(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, count)
+	}
+	record, err := global.ReadEntry(t.Context(), store.GetShardKey(1))
+	require.NoError(t, err)
+	requireCountAfter(1)
+	requireCountAfter(0, clientv3.OpDelete(record.Key), clientv3.OpPut(store.GenerationKey, store.FormatGeneration(store.FirstGeneration+1)))
+	_, err = global.GetShards().ReadGroupCount(t.Context(), 1)
+	require.ErrorContains(t, err, "needs a restore")
+	require.Zero(t, global.GetShards().GetCount())
+	requireCountAfter(1, clientv3.OpPut(record.Key, string(record.Value)))
 }

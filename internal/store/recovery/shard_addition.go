@@ -31,7 +31,7 @@ func AddShards(ctx context.Context, environment *node.Environment, reportAdded f
 		if ctx.Err() != nil && pendingNumber != 0 {
 			return fmt.Errorf("the addition of shard %d is not complete, and continues; see galemeet status and the logs of its members", pendingNumber)
 		}
-		if err = cmp.Or(err, additionErr, compareShardRecords(ctx, global, environment.Config, records.Entries)); err != nil {
+		if err = cmp.Or(err, additionErr, compareShardRecords(ctx, global, environment.Config, records.Entries, 1)); err != nil {
 			return err
 		}
 		switch shardCount := len(records.Entries); {
@@ -65,8 +65,8 @@ func encodeShardRecord(shard config.Shard) (string, error) {
 	return store.EncodeRecord(record)
 }
 
-// compareShardRecords returns an error unless the shards of cluster start with the stored ones.
-func compareShardRecords(ctx context.Context, global *store.Client, cluster *config.Cluster, records []store.Entry) error {
+// compareShardRecords returns an error unless the shards of cluster start with the stored ones. It compares members from firstNumber on.
+func compareShardRecords(ctx context.Context, global *store.Client, cluster *config.Cluster, records []store.Entry, firstNumber int) error {
 	if len(records) > len(cluster.Shards) {
 		return fmt.Errorf("the cluster has %d shards, and the cluster file lists %d; a shard cannot be removed", len(records), len(cluster.Shards))
 	}
@@ -79,7 +79,7 @@ func compareShardRecords(ctx context.Context, global *store.Client, cluster *con
 	shards, err := store.AppendAddedShards(topology.Shards, records)
 	for index, shard := range shards[:min(len(shards), len(records))] {
 		// One common member identifies the shard, also in a file from before or after a change.
-		if len(config.MergeGlobalControllers(shard.Members, cluster.Shards[index].Members)) == len(shard.Members)+len(cluster.Shards[index].Members) {
+		if index+1 >= firstNumber && len(config.MergeGlobalControllers(shard.Members, cluster.Shards[index].Members)) == len(shard.Members)+len(cluster.Shards[index].Members) {
 			return fmt.Errorf("shards[%d] has other members than the cluster's shard %d; append new shards to the list", index, index+1)
 		}
 	}

@@ -56,7 +56,7 @@ func readSettledShardCount(ctx context.Context, cluster *config.Cluster, global 
 	if addition.Version != 0 {
 		return 0, errAdditionInProgress
 	}
-	return len(records.Entries), cmp.Or(err, additionErr, compareShardRecords(ctx, global, cluster, records.Entries))
+	return len(records.Entries), cmp.Or(err, additionErr, compareShardRecords(ctx, global, cluster, records.Entries, 1))
 }
 
 // readRestoreGeneration returns the generation of the restored global group. Only that group's

@@ -78,7 +78,8 @@ func readShardSeed(ctx context.Context, environment *node.Environment, shardNumb
 		return nil, fmt.Errorf("the global controllers do not answer, or shard %d has not been added; run galemeet shard add", shardNumber)
 	}
 	records, err := global.Read(ctx, store.ShardPrefix)
-	if err = cmp.Or(err, global.GetShards().AddRecords(records.Entries), requireCopying(ctx, global, shardNumber), compareShardRecords(ctx, global, environment.Config, records.Entries)); err != nil {
+	// The moving meetings already wait, so outdated entries of earlier shards in the cluster file must not stop the copy.
+	if err = cmp.Or(err, global.GetShards().AddRecords(records.Entries), requireCopying(ctx, global, shardNumber), compareShardRecords(ctx, global, environment.Config, records.Entries, shardNumber)); err != nil {
 		return nil, err
 	}
 	seed, origin := &shardSeed{}, &clusterpb.ShardOrigin{Number: uint32(shardNumber)}
