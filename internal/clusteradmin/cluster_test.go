@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -265,6 +266,30 @@ func TestRestoredStoreServesOnlyOnceTheUnreachableZoneIsDeclaredLost(t *testing.
 	c.requireFailover("north-forwarder-1")
 }
 
+func TestForwarderOfZoneThatWasDeclaredLostStopsWhenItReturns(t *testing.T) {
+	c := startTestCluster(t, 0, localcluster.Zone{Name: "north", ForwarderCount: 1}, localcluster.Zone{Name: "south", ForwarderCount: 1})
+	unreachable := slices.DeleteFunc(c.SelectZone("south"), func(process *localcluster.Process) bool { return process.Role == pki.RoleGlobalController })
+	for _, process := range unreachable {
+		require.NoError(t, process.Pause())
+	}
+	remaining, path := *c.Config, c.Config.ResolvePath("north.yaml")
+	remaining.Topology = *c.Config.Clone()
+	remaining.Zones = remaining.Zones[:1]
+	for index := range remaining.GlobalControllers {
+		remaining.GlobalControllers[index].Zone = "north"
+	}
+	require.NoError(t, remaining.Write(path))
+	output, err := c.runCommand("", "cluster", "apply", path, "--yes", "--lost", "south")
+	require.NoError(t, err, output)
+	for _, process := range unreachable {
+		require.NoError(t, process.Resume())
+	}
+	c.waitUntil("south-forwarder-1 has ended its incarnation", func() bool {
+		log, err := os.ReadFile(c.Find("south-forwarder-1").LogPath)
+		return err == nil && strings.Contains(string(log), "node lease fenced")
+	})
+}
+
 func TestShardKeepsItsKeysWhenAllItsMembersMove(t *testing.T) {
 	c := startTestCluster(t, 1, localcluster.Zone{Name: "north", ForwarderCount: 1})
 	_, err := c.store.GetShards().ReadCount(t.Context())
@@ -290,6 +315,8 @@ func TestShardKeepsItsKeysWhenAllItsMembersMove(t *testing.T) {
 	output, err := c.runCommand("", "backup", filepath.Join(t.TempDir(), "backup"), "--config", c.Config.ResolvePath("change-1.yaml"))
 	require.NoError(t, err, output)
 
+	output, _ = c.runCommand("", "cluster", "apply", c.Config.ResolvePath("change-1.yaml"))
+	require.Contains(t, output, "run galemeet shard add")
 	// The record of shard 1 and the cluster file of the new members have only the addresses of its first members.
 	for _, member := range c.SelectShard(2) {
 		require.NoError(t, member.Start())

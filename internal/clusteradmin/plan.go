@@ -51,6 +51,8 @@ func ReadTopology(ctx context.Context, environment *node.Environment) (topology 
 type Plan struct {
 	// Steps describes the change. It is empty if there is nothing to do.
 	Steps []string
+	// UnaddedShardCount is the number of shards that only the file has. The change omits them.
+	UnaddedShardCount int
 
 	environment *node.Environment
 	// target has the version of the stored topology.
@@ -73,6 +75,7 @@ func ComputePlan(ctx context.Context, environment *node.Environment, lostNames [
 		return nil, err
 	}
 	plan := &Plan{environment: environment, target: config.StoredTopology{Topology: *next.Target, Version: stored.Version}, lostNames: lostNames}
+	plan.UnaddedShardCount = len(environment.Config.Shards) - len(stored.Shards)
 	if stored.IsChanging() {
 		plan.Steps = append(plan.Steps, "continue from the present state of an unfinished change")
 	}

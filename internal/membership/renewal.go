@@ -33,6 +33,13 @@ func (s *session) renewLease(ctx context.Context) {
 		case <-timer.C:
 		case <-settings.outdated:
 			settings, nextRequestAt = m.updateSettings(), 0
+			if settings.isZoneRemoved {
+				// Controllers that were unreachable during the removal never learn of it, and keep granting.
+				m.expiry.Store(0)
+				s.isFenced.Store(true)
+				s.signalChange()
+				return
+			}
 			s.holder.SetDuration(settings.leaseDuration)
 		}
 		m.receiver.HandleQueuedMessages(s.handleResponse)

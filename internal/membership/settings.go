@@ -12,6 +12,7 @@ type leaseSettings struct {
 	leaseDuration   time.Duration
 	renewalInterval time.Duration
 	voterAddresses  []netip.AddrPort
+	isZoneRemoved   bool
 	// outdated is closed once the node has a newer topology.
 	outdated <-chan struct{}
 }
@@ -28,8 +29,7 @@ func (m *Membership) updateSettings() *leaseSettings {
 		settings.voterAddresses = append(settings.voterAddresses, config.ParseAddress(controller.Address))
 	}
 	if previous := m.settings.Load(); settings.voterAddresses == nil && previous != nil {
-		// The controllers of a removed zone announce the node's fence.
-		settings.voterAddresses = previous.voterAddresses
+		settings.voterAddresses, settings.isZoneRemoved = previous.voterAddresses, true
 	}
 	m.settings.Store(settings)
 	return settings
