@@ -7,6 +7,8 @@ import { createHomeNetwork, deploySite } from '../support/site.js';
 import { startStallTimer } from '../support/stalls.js';
 
 const SPEECH_AMPLITUDE = 0.15;
+// Without shifted timestamps, five mutes leave 1,400 ms in the jitter buffer. That must fail on any machine.
+const MAX_EXCLUDED_STALL_MS = 500;
 
 test('audio slots', { concurrency: true }, async (context) => {
   const homePrefix = await createHomeNetwork(context);
@@ -35,7 +37,7 @@ test('audio slots', { concurrency: true }, async (context) => {
       const growth = await getGrowth();
       const delayMs = (1000 * growth.jitterBufferDelay) / growth.jitterBufferEmittedCount;
       context.diagnostic(`jitter buffer ${Math.round(delayMs)} ms`);
-      assert.ok(delayMs - getStalledMs() < 200, `delayMs is ${delayMs}`);
+      assert.ok(delayMs - Math.min(getStalledMs(), MAX_EXCLUDED_STALL_MS) < 200, `delayMs is ${delayMs}`);
     }),
 
     context.test('a teacher and the loudest student are heard among five speakers', async () => {
