@@ -6,11 +6,13 @@ import (
 )
 
 const (
-	// pollingShare is the part of its core that a busy loop spends outside its work: on polling and in the
-	// runtime. A quiet loop spends at most pollingPerWork times its work there.
-	pollingShare   = 0.2
-	pollingPerWork = 2
-	// A sample weighs its duration times its load beyond minLoad, below which the polling hides the cost of the work.
+	// A loop's CPU time is its marginal cost plus fixedShare of the core: polling, the runtime, and what a fuller loop
+	// saves by batching. On a quiet loop, that part is at most fixedPerMarginal times the marginal cost.
+	fixedShare       = 0.25
+	fixedPerMarginal = 2
+	// saturatingWorkCores is the work that fills the reference core.
+	saturatingWorkCores = 0.8
+	// A sample weighs its duration times its load beyond minLoad, below which the fixed part hides the cost of the work.
 	// The measurement at the start has initialWeight, and maxWeight is the memory: 16 s at half load.
 	minLoad       = 0.25
 	initialWeight = 100 * time.Millisecond
@@ -49,10 +51,25 @@ type LoopSample struct {
 	MayHaveStalled bool
 }
 
-// ComputeUsedCores returns the share of a core with costFactor that the loop's work and its polling take.
+// ComputeUsedCores returns the share of a core with costFactor that the loop takes.
 func (l LoopSample) ComputeUsedCores(costFactor float64) float64 {
-	workCores := costFactor * l.WorkCores
-	return workCores + min(pollingShare, pollingPerWork*workCores)
+	marginalCores := costFactor * l.WorkCores * (1 - fixedShare) / saturatingWorkCores
+	return marginalCores + min(fixedShare, fixedPerMarginal*marginalCores)
+}
+
+// solveCostFactor returns the cost factor at which the loops' work takes UsedCores.
+func (s Sample) solveCostFactor() float64 {
+	// Each iteration removes at least a third of the error.
+	const iterationCount = 16
+	costFactor := 1.0
+	for range iterationCount {
+		var expectedCores float64
+		for _, loop := range s.Loops {
+			expectedCores += loop.ComputeUsedCores(costFactor)
+		}
+		costFactor *= s.UsedCores / expectedCores
+	}
+	return costFactor
 }
 
 // calibration is a weighted mean of the CPU time that this machine needs for one second of the reference core.
@@ -86,7 +103,7 @@ func newProcessor(options Options) processor {
 
 // computeReferenceCores returns the work per second, in seconds of the reference core, that saturates the CPU.
 func (p *processor) computeReferenceCores(calibrated calibration) float64 {
-	return p.coreCount * (1 - p.deniedShare) * (1 - pollingShare) / calibrated.costFactor
+	return p.coreCount * (1 - p.deniedShare) * saturatingWorkCores / calibrated.costFactor
 }
 
 // Calibrate corrects the capacity by the CPU time that delivered work has taken. Committed costs have no part in the limit of base costs.
@@ -101,11 +118,10 @@ func (b *Budget) Calibrate(sample Sample) {
 
 // addSample learns from a sample in which the subscribed tiles and their sources had a full cost of reservedCores.
 func (p *processor) addSample(sample Sample, reservedCores float64) {
-	var workCores, expectedCores, busyCores float64
+	var workCores, busyCores float64
 	var isShedding, isSaturated, isConfirmed bool
 	for _, loop := range sample.Loops {
 		workCores, busyCores = workCores+loop.WorkCores, busyCores+loop.Utilization
-		expectedCores += loop.ComputeUsedCores(p.base.costFactor)
 		isShedding = isShedding || loop.IsShedding
 		isConfirmed = isConfirmed || !loop.MayHaveStalled
 		isSaturated = isSaturated || loop.IsShedding && loop.Utilization > saturatedUtilization
@@ -126,7 +142,7 @@ func (p *processor) addSample(sample Sample, reservedCores float64) {
 	}
 	load := min(p.base.costFactor*workCores, usedCores) / p.coreCount
 	if weight := time.Duration((load - minLoad) * float64(sample.Duration)); weight > 0 {
-		costFactor := p.base.costFactor * usedCores / expectedCores
+		costFactor := sample.solveCostFactor()
 		p.base.addSample(costFactor, weight)
 		// With shedding, the sample is only a lower bound.
 		if fullFactor := costFactor * workCores / max(reservedCores, workCores); !isShedding || fullFactor > p.full.costFactor {
