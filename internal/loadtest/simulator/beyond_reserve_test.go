@@ -42,7 +42,7 @@ func TestSurvivorCarriesMembersBeyondTheReserve(t *testing.T) {
 			scenario: fullCoreCrash + "pass_criteria: {max_refused_session_share: 0, max_fault_freeze_ms: 3000, max_recovery_keyframes_per_publisher_p99: 8, max_recovery_uplink_drop_share: 0.01}",
 		},
 		{
-			name: "survivor-fills-its-cpu-with-base-layers",
+			name:    "survivor-fills-its-cpu-with-base-layers",
 			options: simulator.Options{CPUFactor: 12}, seedCount: 2, scenario: buildFleet(2, wideLinkFields) + `
 duration_s: 14
 meeting_groups: [{name: workshops, meeting_count: 2, size: [20, 20, 20], publisher_share: 1, layout_shares: {gallery_25: 1}, arrival_cdf: [[0, 0], [4, 1]]}]
@@ -54,10 +54,10 @@ faults: [{at_s: 7, type: kill, target: forwarder_with_most_viewers}]`,
 // The surge needs more CPU time than the survivor has. Members of the killed forwarder give way.
 func TestCameraSurgeBeyondTheReserveSparesUnaffectedViewers(t *testing.T) {
 	t.Parallel()
-	result := runPackets(t, simulator.Options{CPUFactor: 12, Seed: *seed, Scenario: parseScenario(t, buildFleet(2, wideLinkFields)+`
+	result := runPackets(t, simulator.Options{CPUFactor: 10, Seed: *seed, Scenario: parseScenario(t, buildFleet(2, wideLinkFields)+`
 name: surge-after-kill
 duration_s: 18
-meeting_groups: [{name: workshops, meeting_count: 2, size: [20, 20, 20], publisher_share: 0.01, layout_shares: {gallery_25: 1}, arrival_cdf: [[0, 0], [4, 1]]}]
+meeting_groups: [{name: workshops, meeting_count: 2, size: [26, 26, 26], publisher_share: 0.01, layout_shares: {gallery_25: 1}, arrival_cdf: [[0, 0], [4, 1]]}]
 faults: [{at_s: 7, type: kill, target: forwarder_with_most_viewers}]
 events: [{at_s: 12, type: enable_cameras, publisher_share: 1, spread_s: 1, duration_s: 7}]`)}, t.TempDir())
 	requireCorrectDelivery(t, result)
