@@ -1,6 +1,6 @@
 # rehoming-refused
 
-**Partly fixed.** Found by a model that read this journal.
+**Fixed** by [the order of degradation](full-cpu-admission.md): a member is refused only if its audio does not fit. The rest of this entry precedes that. Found by a model that read this journal.
 
 **How it showed.** After a loss beyond the failover reserve, that is one of two forwarders or two of more, a survivor refused re-homing at 30 to 70% of its CPU time. A real run of two forwarders on a starved machine also refused one offer without a fault.
 
@@ -26,4 +26,4 @@
 
 Of 500 seeds from 9200000 on `7be9ebe`, 11 break check 8, all beyond the reserve. In the four that were traced, the forwarder that refused used about 70 to 85% of its cores. In two of them it had just restarted, with an uncalibrated cost factor. Seed 9200430 has no camera surge, and was not traced.
 
-**Test.** `TestSurvivorCarriesMembersBeyondTheReserve`, `TestCameraSurgeBeyondTheReserveSparesUnaffectedViewers`, `TestReservedTilesPreemptTheNewestPreemptibleTransport`. The open part: `TestKnownBugsOfOverloadAndFailover/survivor-keeps-slack-for-keyframes`.
+**Test.** `TestSurvivorCarriesMembersBeyondTheReserve`, `TestCameraSurgeBeyondTheReserveSparesUnaffectedViewers`, `TestReservedTilesPreemptTheNewestPreemptibleTransport`. 

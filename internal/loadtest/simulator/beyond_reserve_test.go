@@ -3,6 +3,7 @@
 package simulator_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -51,10 +52,17 @@ faults: [{at_s: 7, type: kill, target: forwarder_with_most_viewers}]`,
 	})
 }
 
-// The surge needs more CPU time than the survivor has. Members of the killed forwarder give way.
+// The surge takes the survivor to its CPU limit, or beyond its egress limit. Members of the killed forwarder give way.
 func TestCameraSurgeBeyondTheReserveSparesUnaffectedViewers(t *testing.T) {
 	t.Parallel()
-	result := runPackets(t, simulator.Options{CPUFactor: 10, Seed: *seed, Scenario: parseScenario(t, buildFleet(2, wideLinkFields)+`
+	fleet := buildFleet(2, wideLinkFields)
+	runSurgeAfterKill(t, 10, fleet)
+	thumbnailFreezeShare := runSurgeAfterKill(t, 1, strings.Replace(fleet, "cluster: {", "cluster: {forwarder_egress_limit_mbps: 200, ", 1))
+	require.Positive(t, thumbnailFreezeShare, "the surge takes some members' thumbnails")
+}
+
+func runSurgeAfterKill(t *testing.T, cpuFactor float64, fleet string) (thumbnailFreezeShare float64) {
+	result := runPackets(t, simulator.Options{CPUFactor: cpuFactor, Seed: *seed, Scenario: parseScenario(t, fleet+`
 name: surge-after-kill
 duration_s: 18
 meeting_groups: [{name: workshops, meeting_count: 2, size: [26, 26, 26], publisher_share: 0.01, layout_shares: {gallery_25: 1}, arrival_cdf: [[0, 0], [4, 1]]}]
@@ -62,7 +70,7 @@ faults: [{at_s: 7, type: kill, target: forwarder_with_most_viewers}]
 events: [{at_s: 12, type: enable_cameras, publisher_share: 1, spread_s: 1, duration_s: 7}]`)}, t.TempDir())
 	requireCorrectDelivery(t, result)
 	require.Less(t, result.Metrics["fault_freeze_ms"], 1000.0, "every member has media before the surge")
-	require.Positive(t, result.Metrics["thumbnail_freeze_share"], "the surge takes some members' thumbnails")
 	require.Zero(t, result.Metrics["main_freeze_share"], "main tiles give way only after all thumbnails")
 	require.Zero(t, result.Metrics["unaffected_base_layer_freeze_count"])
+	return result.Metrics["thumbnail_freeze_share"]
 }
