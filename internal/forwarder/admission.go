@@ -60,6 +60,7 @@ func (r *registry) reserveTransport(m *meeting, added *transport, admit *cluster
 	}
 	added.isPreemptible = admit.IsPreemptible && !isRetained
 	if added.isPreemptible {
+		r.makeDisplacedPreemptible()
 		// Only its audio must fit. Its tiles then compete with those of the other preemptible transports.
 		r.setIdleTiles(added, cost, nil)
 		r.preemptTransports(addedCost, added.getPriority())

@@ -2,11 +2,15 @@ package forwarder
 
 import (
 	"slices"
+	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/budget"
 	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
 )
+
+// displacementTime is how long after one member of a failed forwarder the others may arrive.
+const displacementTime = 15 * time.Second
 
 // preemptibleTransport runs on what other transports have reserved for cameras that are off.
 type preemptibleTransport struct {
@@ -45,9 +49,18 @@ func (r *registry) isReleased(p preemptibleTransport) bool {
 	return r.meetings[p.meeting.id] != p.meeting || p.meeting.transports[p.key] != p.transport
 }
 
+// makeDisplacedPreemptible lets the first members of a failed forwarder share the shortage with the last ones.
+func (r *registry) makeDisplacedPreemptible() {
+	for _, p := range r.displaced {
+		p.transport.isPreemptible = true
+	}
+	r.preemptible, r.displaced = append(r.preemptible, r.displaced...), nil
+}
+
 // updatePreemptible follows each calibration. Once all reservations fit the capacity, no transport is preemptible.
 func (r *registry) updatePreemptible() {
 	r.expireRetainedReservations()
+	r.displaced = slices.DeleteFunc(r.displaced, func(p preemptibleTransport) bool { return r.loadTime.Sub(p.transport.admitTime) > displacementTime })
 	if r.preemptible = slices.DeleteFunc(r.preemptible, r.isReleased); !r.budget.IsOvercommitted() {
 		for _, p := range r.preemptible {
 			r.grantReservation(p)

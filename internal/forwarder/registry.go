@@ -53,7 +53,9 @@ type registry struct {
 	isStopped      bool
 	refusalCount   uint64
 	// preemptible is in the order of admission.
-	preemptible          []preemptibleTransport
+	preemptible []preemptibleTransport
+	// displaced has the transports that a recent failover has brought, with a reservation.
+	displaced            []preemptibleTransport
 	retainedReservations map[memberKey]retainedReservation
 }
 

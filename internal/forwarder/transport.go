@@ -99,6 +99,8 @@ func (r *registry) admitTransport(m *meeting, admit *clusterpb.Admit) *clusterpb
 	m.transports[key], m.pendingKeys[key] = added, struct{}{}
 	if added.isPreemptible {
 		r.preemptible = append(r.preemptible, preemptibleTransport{m, key, added})
+	} else if added.isAdopted && !admit.IsHeld {
+		r.displaced = append(r.displaced, preemptibleTransport{m, key, added})
 	}
 	if added.parameters != nil {
 		r.startSession(m, key, added, admit)
