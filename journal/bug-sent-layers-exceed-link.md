@@ -31,6 +31,8 @@ It also fails [two of three runs](school-hour-bottlenecks.md#1b3e0ba-against-1ba
 | The bound limits only upshifts | 4 | 49,426 | |
 | It also limits the tolerance above 96% (chosen) | 1 | 49,426 | Late upshifts 1.5%, before 1.4% |
 
+With the [proof by delivered bytes](capacity-bound.md), three successive versions had 3 violations in 98,750 downshifts, and one late downshift. Two were speakers whose layers left no room for another member's speech, which is now reserved. In the third, which was also the late one, the source's measured rate was 7% below the nominal rate that the check uses. The final version had 1 in 39,481 on new seeds, which was not traced.
+
 **Limit of the check.** It reads the layer from the packets that pass the link, so it cannot see a layer of which the link drops every packet.
 
 **Test.** `TestSentLayersFitDifficultLinks` is expected to fail. `TestViolationsOnDifficultLinksAreRare` and two token bucket cases bound the rate. `TestSentLayersThatExceedTheLinkAreReported` injects violations.

@@ -52,6 +52,7 @@ Wrong guesses:
 - A slow sample first reset the token count, even upwards. A bound that was 12% too low then lasted for up to 19 s.
 - A bound from the first second of a transport is often too low, because the jitter is still unknown. It now gets a margin of 30%.
 - Without the exceptions for policers in `variation`, a policer counted as a varying link, which lifted the bound again and again.
+- The limit for distant publishers first applied to an unknown round trip too. Congestion on a near uplink then cost a lone teacher 720p for 45 s, which only the browser test showed.
 - A ceiling from a download stayed for 42 s behind a policer, whose rate no trial could pass. The own queue now ends it.
 
 **Costs,** 20 seeds each. With 40 ms of jitter on a link that is 84% full, check 9 has 5 violations instead of 1. On a trace of 1,900 kbps that varies by 70% every 100 ms, thumbnails are frozen for 31 s/h instead of 20, and check 9 has 41 violations instead of 29.

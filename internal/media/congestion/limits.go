@@ -116,7 +116,7 @@ func (c *Controller) GetSafeKbps() int { return (c.estimate * baseRaiseShare).to
 // ReserveSpeech lowers the limits of a viewer who receives no audio. Speech of audioKbps can start at any time. It may
 // use the margin of the limits, but must fit the link, unless that would suspend a tile with an ample margin.
 func (c *Controller) ReserveSpeech(limits *allocation.Limits, audioKbps int) {
-	videoRate := c.estimate - rateFromKbps(audioKbps)
-	limits.KeepKbps = min(limits.KeepKbps, max(videoRate, c.estimate*baseRaiseShare).toKbps())
-	limits.RaiseKbps = min(limits.RaiseKbps, max(videoRate, c.estimate*raiseShare).toKbps())
+	audioRate, provenRate := rateFromKbps(audioKbps), min(c.estimate, c.bound.rate)
+	limits.KeepKbps = min(limits.KeepKbps, max(c.estimate-audioRate, c.estimate*baseRaiseShare).toKbps())
+	limits.RaiseKbps = min(limits.RaiseKbps, max(provenRate-audioRate, provenRate*raiseShare).toKbps())
 }
