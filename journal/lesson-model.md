@@ -46,7 +46,17 @@ Reading the code, and running the same portal against 1bae2d4, showed three more
 
 The condition is that of 1bae2d4, a start within 15 minutes of the beginning, or a start that has passed.
 
-**Still open.** A teacher who enters while only a later lesson is stored is in that lesson. A nearer schedule cannot adopt it, because tokens may name its ID. The page offers the added lesson.
+## A nearer schedule that is added after a teacher has entered
+
+A teacher who enters while only a later lesson is stored is in that lesson, and the added lesson's students waited without one. The options were compared by reading.
+
+| Option | Result |
+|---|---|
+| The added schedule adopts the lesson | Tokens may name its ID |
+| The later lesson stays open while it has a teacher | Today's attendance and policy would be tomorrow's, and links that name the added lesson still split the class |
+| A very early teacher starts an unscheduled lesson | A teacher who is just 20 minutes early is then outside the scheduled one |
+| Every member changes | A class loses its chat, bans and rooms without being asked |
+| **The page of a teacher who is alone changes, and all other members get an offer** | The timetable needs only `previous_is_open`, which the model now compares. A class that has begun still needs its clicks |
 
 ## Bans until the start
 

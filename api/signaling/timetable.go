@@ -20,4 +20,6 @@ type Timetable struct {
 	Next     Lesson `json:"next,omitzero"`
 	// NextIsOpen means that a token without a lesson now leads to Next.
 	NextIsOpen bool `json:"next_is_open,omitempty"`
+	// PreviousIsOpen means that such a token now leads to Previous.
+	PreviousIsOpen bool `json:"previous_is_open,omitempty"`
 }

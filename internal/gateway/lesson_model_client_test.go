@@ -31,12 +31,13 @@ type virtualClient struct {
 	requestCode signaling.ErrorCode
 
 	// status is "joining", "waiting", "joined", "left" or the code of a final error.
-	status   string
-	lessonID int64
-	replica  rostertest.Replica
-	lobby    signaling.Lobby
-	bans     signaling.Bans
-	chat     []string
+	status    string
+	lessonID  int64
+	timetable signaling.Timetable
+	replica   rostertest.Replica
+	lobby     signaling.Lobby
+	bans      signaling.Bans
+	chat      []string
 }
 
 type virtualConnection struct {
@@ -122,6 +123,11 @@ func (p *virtualClient) handleMessage(message *signaling.ServerMessage) {
 }
 
 func (p *virtualClient) updateView(message *signaling.ServerMessage) {
+	if message.Timetable != nil {
+		p.timetable = *message.Timetable
+	} else if message.Joined != nil {
+		p.timetable = signaling.Timetable{}
+	}
 	if message.Timetable != nil && !p.join.Resume {
 		p.join.RequestedLessonID = message.Timetable.Lesson.ID
 	}

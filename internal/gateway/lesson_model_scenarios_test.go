@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 // requireJoin joins with a link that names no lesson. Teachers' IDs start with "t".
@@ -101,15 +100,17 @@ func TestDeletionLiftsNeitherBansOfEmptyLessonNorWaitAfterEnd(t *testing.T) {
 }
 
 func TestScheduleAddedAfterTeacherEnteredLaterLessonKeepsClassTogether(t *testing.T) {
-	knownbug.ExpectFailure(t, "added-lesson-omits-early-teacher", "the student is not in the teacher's lesson", func(t *testing.T) {
-		runWithModel(t, 0, func(r *modelRun) {
-			r.addLessonAfter(24 * time.Hour)
-			teacher := r.requireJoin("t1", "joined")
-			r.addLessonAfter(0)
-			r.advanceAndCompare(time.Second)
-			student := r.startSession(modelSession{participantID: "s1"}, nil, signaling.Join{})
-			r.advanceAndCompare(4 * time.Second)
-			require.Equal(r.t, teacher.client.lessonID, student.client.lessonID, "the student is not in the teacher's lesson")
-		})
+	runWithModel(t, 0, func(r *modelRun) {
+		r.addLessonAfter(24 * time.Hour)
+		teacher := r.requireJoin("t1", "joined")
+		added := r.addLessonAfter(0)
+		r.advanceAndCompare(time.Second)
+		student := r.requireJoin("s1", "waiting")
+		require.Equal(r.t, added.label, r.getActualView(teacher).EarlierOpenLesson)
+		// These are the requests of the teacher's page, which added_lesson.test.js runs.
+		r.leaveLesson(teacher)
+		r.startSession(*teacher.modelSession, added, signaling.Join{})
+		r.advanceAndCompare(4 * time.Second)
+		require.Contains(r.t, student.client.replica.Members, "t1")
 	})
 }

@@ -122,19 +122,24 @@ func (r *modelRun) runStep() {
 
 // sessionView is what a client knows. Only a member has the fields after Status, and only a teacher the last two.
 type sessionView struct {
-	Status, Lesson      string
+	Status, Lesson string
+	// EarlierOpenLesson is the open lesson, if that starts before the own one and the link names no lesson.
+	EarlierOpenLesson   string
 	Settings            modelSettings
 	Microphones         map[string]bool
 	Chat                []string
 	LobbyIDs, BannedIDs []string
 }
 
-func (s *pairedSession) getExpectedView() sessionView {
+func (s *pairedSession) getExpectedView(open *modelLesson) sessionView {
 	if s.status != "joined" {
 		return sessionView{Status: strings.Replace(s.status, "replaced", string(signaling.CodeSessionReplaced), 1)}
 	}
 	l := s.lesson
 	view := sessionView{Status: s.status, Lesson: l.label, Settings: l.modelSettings, Microphones: map[string]bool{}, Chat: l.chat}
+	if !s.hasLessonClaim && l.schedule != nil && open.schedule != nil && open.schedule.start.Before(l.schedule.start) {
+		view.EarlierOpenLesson = open.label
+	}
 	for participantID, member := range l.members {
 		view.Microphones[participantID] = member.hasMicrophone
 	}
@@ -150,8 +155,11 @@ func (r *modelRun) getActualView(s *pairedSession) sessionView {
 		return sessionView{Status: client.status}
 	}
 	view := sessionView{
-		client.status, r.findLessonLabel(client.lessonID), modelSettings{settings.Lobby, settings.Locked, settings.MuteAll, settings.ChatDisabled},
+		client.status, r.findLessonLabel(client.lessonID), "", modelSettings{settings.Lobby, settings.Locked, settings.MuteAll, settings.ChatDisabled},
 		map[string]bool{}, client.chat, listSortedIDs(client.lobby.Participants), listSortedIDs(client.bans.Participants),
+	}
+	if client.timetable.PreviousIsOpen {
+		view.EarlierOpenLesson = r.findLessonLabel(client.timetable.Previous.ID)
 	}
 	for participantID, member := range client.replica.Members {
 		view.Microphones[participantID] = member.Microphone
@@ -190,7 +198,7 @@ func (r *modelRun) advanceAndCompare(duration time.Duration) {
 	synctest.Wait()
 	r.model.advanceTo(time.Now())
 	for _, s := range r.sessions {
-		require.Equal(r.t, s.getExpectedView(), r.getActualView(s), "%s in %s at %v", s.participantID, s.lesson.label, time.Now())
+		require.Equal(r.t, s.getExpectedView(r.model.findOpenLesson()), r.getActualView(s), "%s in %s at %v", s.participantID, s.lesson.label, time.Now())
 	}
 	r.sessions = slices.DeleteFunc(r.sessions, func(s *pairedSession) bool { return !s.isActive() })
 	r.compareAttendance()

@@ -41,7 +41,7 @@
 /** @typedef {{policy?: string, scope?: RecordingScope, lobbyVersion?: number, rooms?: RoomPlan, room?: number, durationSeconds?: number, poll?: PollDefinition}} ActionParameters */
 /** @typedef {{version?: number}} ChatPosition */
 /** @typedef {{id: number, title?: string, start_unix_ms?: number, end_unix_ms?: number, record?: RecordingScope}} Lesson */
-/** @typedef {{lesson?: Lesson, previous?: Lesson, next?: Lesson, next_is_open?: boolean}} Timetable */
+/** @typedef {{lesson?: Lesson, previous?: Lesson, next?: Lesson, next_is_open?: boolean, previous_is_open?: boolean}} Timetable */
 
 /** @typedef {{version: number, members: Member[] | null, settings?: Settings, rooms?: Rooms}} RosterSnapshot */
 /** @typedef {{from_version: number, version: number, removed?: string[], updated?: Member[], hands?: [number, number][], settings?: Settings, rooms?: Rooms}} RosterDelta */

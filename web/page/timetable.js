@@ -16,20 +16,33 @@ const REFRESH_INTERVAL_MS = 10_000;
  * @param {number} unixMs
  * @returns {{previous?: Lesson, next?: Lesson}}
  */
-export function selectOffers({ lesson, previous, next, next_is_open: isNextOpen }, { isTeacher, isWaiting }, unixMs) {
+export function selectOffers({ lesson, previous, next, next_is_open: isNextOpen, previous_is_open: isPreviousOpen }, { isTeacher, isWaiting }, unixMs) {
   const isNextImminent = unixMs >= (next?.start_unix_ms ?? Infinity) - OFFER_DURATION_MS;
   const previousEndUnixMs = previous?.end_unix_ms ?? (previous?.start_unix_ms ?? 0) + ASSUMED_DURATION_MS;
   const mayPreviousRun = !isNextOpen && unixMs < Math.min(lesson?.start_unix_ms ?? 0, previousEndUnixMs) + OFFER_DURATION_MS;
   return {
-    previous: mayPreviousRun && (isTeacher || isWaiting) ? previous : undefined,
+    previous: isPreviousOpen || (mayPreviousRun && (isTeacher || isWaiting)) ? previous : undefined,
     next: isNextOpen || (isTeacher && isNextImminent) ? next : undefined,
   };
 }
 
-/** Shows the lesson's title, and offers the adjacent lessons. */
+/**
+ * Reports whether the own lesson was open in before, and another has been scheduled ahead of it and is open in after.
+ * Postponing the own lesson or extending the previous one does not count.
+ * @param {Timetable} before
+ * @param {Timetable} after
+ */
+export function isNearerLessonAdded(before, after) {
+  const isSameLesson = before.lesson?.id === after.lesson?.id && before.lesson?.start_unix_ms === after.lesson?.start_unix_ms;
+  return isSameLesson && !before.previous_is_open && !before.next_is_open && after.previous_is_open === true && after.previous?.id !== before.previous?.id;
+}
+
+/** Shows the lesson's title, offers the adjacent lessons, and moves a teacher who is alone to a nearer one that is added. */
 export class TimetableView {
   #session;
   #meetingID;
+  #changeLesson;
+  #renderedTimetable;
 
   /**
    * @param {MeetingSession} session
@@ -39,17 +52,23 @@ export class TimetableView {
   constructor(session, meetingID, changeLesson) {
     this.#session = session;
     this.#meetingID = meetingID;
+    this.#changeLesson = changeLesson;
+    this.#renderedTimetable = session.timetable;
     handleClick('#previous-lesson button', () => changeLesson(session.timetable.previous?.id ?? 0));
     handleClick('#next-lesson button', () => changeLesson(session.timetable.next?.id ?? 0));
     setInterval(() => this.render(), REFRESH_INTERVAL_MS);
   }
 
   render() {
-    const { timetable, self, state } = this.#session;
+    const { timetable, self, state, members } = this.#session;
+    const isSuperseded = isNearerLessonAdded(this.#renderedTimetable, timetable);
+    this.#renderedTimetable = timetable;
+    if (isSuperseded && self?.role === 'teacher' && members.length === 1) this.#changeLesson(timetable.previous?.id ?? 0);
     const title = timetable.lesson?.title || this.#meetingID;
     document.title = `${title} · galemeet`;
     setText('#meeting-title', title);
     const offers = selectOffers(timetable, { isTeacher: self?.role === 'teacher', isWaiting: state === 'waiting' }, Date.now());
+    setText('#previous-lesson-label', timetable.previous_is_open ? 'New participants now join the previous lesson:' : 'Previous lesson:');
     for (const [name, lesson] of Object.entries(offers)) {
       setVisible(`#${name}-lesson`, lesson !== undefined);
       if (!lesson) continue;

@@ -96,6 +96,8 @@ func (m *Meeting) buildTimetable() signaling.Timetable {
 	}
 	if open := m.findOpenLesson(); open != nil && open.StartUnixMs > timetable.Lesson.StartUnixMs {
 		timetable.Next, timetable.NextIsOpen = describeLesson(open), true
+	} else if open != nil && open.StartUnixMs < timetable.Lesson.StartUnixMs {
+		timetable.Previous, timetable.PreviousIsOpen = describeLesson(open), true
 	}
 	timetable.Lesson.Record = m.getAnnouncedScope()
 	return timetable

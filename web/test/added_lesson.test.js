@@ -1,0 +1,40 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { isNearerLessonAdded } from '../page/timetable.js';
+import { joinMeeting, launchChromium, waitForText } from './support/browser.js';
+import { startCluster } from './support/cluster.js';
+
+test('only a newly scheduled open lesson counts as added', () => {
+  const lesson = { id: 3, start_unix_ms: 3 };
+  const after = { lesson, previous: { id: 2 }, previous_is_open: true };
+  assert.ok(isNearerLessonAdded({ lesson }, after));
+  assert.ok(isNearerLessonAdded({ lesson, previous: { id: 1 } }, after));
+  assert.ok(!isNearerLessonAdded({}, after), 'the teacher has requested the later lesson');
+  assert.ok(!isNearerLessonAdded({ ...after, previous: { id: 1 } }, after), 'the own lesson was not open');
+  assert.ok(!isNearerLessonAdded({ lesson, previous: { id: 2 } }, after), 'the previous lesson was extended');
+  assert.ok(!isNearerLessonAdded({ lesson: { id: 3, start_unix_ms: 1 } }, after), 'the own lesson was postponed');
+});
+
+test('a teacher who is alone in a later lesson follows an added one, and a class gets an offer', async (context) => {
+  const cluster = await startCluster(context);
+  const browser = await launchChromium(context);
+  const headers = { authorization: `Bearer ${cluster.runCommand('token', '--api', 'portal', '--scope', 'meetings')}` };
+  const addLesson = async (title, delayHours) => {
+    const body = JSON.stringify({ start_time: new Date(Date.now() + delayHours * 3_600_000), declared_size: 5, zone: 'local', title });
+    assert.equal((await fetch(`${cluster.gateway_urls[0]}/v1/schedules/biology`, { method: 'PUT', headers, body })).status, 200);
+  };
+  await addLesson('Genes', 24);
+  const teacher = await joinMeeting(browser, cluster.createLink({ id: 'teacher', role: 'teacher' }));
+  await waitForText(teacher, '#meeting-title', 'Genes');
+  await Promise.all([teacher.waitForNavigation(), addLesson('Cells', 5)]);
+  const student = await joinMeeting(browser, cluster.createLink({ id: 'student' }));
+  for (const page of [teacher, student]) {
+    await page.waitForFunction(() => globalThis.session?.members.length === 2 && session.timetable.lesson.title === 'Cells');
+  }
+
+  await addLesson('Plants', 0);
+  for (const page of [teacher, student]) {
+    await waitForText(page, '#previous-lesson:not([hidden])', 'now join the previous lesson: Plants');
+    assert.ok(await page.evaluate(() => !session.isLeaving && session.members.length === 2));
+  }
+});
