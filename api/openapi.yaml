@@ -29,7 +29,11 @@ paths:
           description: The token, and a link to the meeting page.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/IssuedToken"}
+              schema:
+                $ref: "#/components/schemas/IssuedToken"
+                required: [redirect_link]
+                properties:
+                  redirect_link: {type: string, format: uri, description: "It opens the meeting page with the token for 60 s. Unlike link, it leaves no lasting credential in the browser's history."}
         default: {$ref: "#/components/responses/Error"}
   /v1/meetings/{meeting_id}/tokens:
     parameters: [{$ref: "#/components/parameters/MeetingID"}]

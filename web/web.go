@@ -164,6 +164,17 @@ func loadAssets() (assets map[string]*asset, version string) {
 // GetMeetingLink returns the page that joins with token. A fragment is never sent to a server or logged.
 func GetMeetingLink(gatewayURL, token string) string { return gatewayURL + "/" + tokenFragment + token }
 
+// JoinPath and TicketParameter form the link of GetRedirectLink.
+const (
+	JoinPath        = "/" + joinPageName
+	TicketParameter = "ticket"
+)
+
+// GetRedirectLink returns the page that joins with the token of a short-lived ticket.
+func GetRedirectLink(gatewayURL, ticket string) string {
+	return gatewayURL + JoinPath + "?" + TicketParameter + "=" + ticket
+}
+
 // GetDashboardLink returns the operator's dashboard, signed in with a token for the HTTP API.
 func GetDashboardLink(gatewayURL, apiToken string) string {
 	return gatewayURL + dashboardPath + tokenFragment + apiToken

@@ -115,19 +115,21 @@ func (k *Keyring) signPayload(audience, subject string, expiresAt time.Time, con
 	return token.SignedString(keys.keysByID[keys.signingKeyID])
 }
 
+func (k *Keyring) findKey(parsed *jwt.Token, now time.Time) ([]byte, error) {
+	keyID, _ := parsed.Header["kid"].(string)
+	if key := k.getKeys(now).keysByID[keyID]; key != nil {
+		return key, nil
+	}
+	return nil, errors.New("the kid header names no current key")
+}
+
 // verifySignature checks no claim.
 func (k *Keyring) verifySignature(token string, now time.Time) (*payload, error) {
 	if len(token) > maxTokenBytes {
 		return nil, fmt.Errorf("token has %d bytes; the limit is %d", len(token), maxTokenBytes)
 	}
 	content := &payload{}
-	findKey := func(parsed *jwt.Token) (any, error) {
-		keyID, _ := parsed.Header["kid"].(string)
-		if key := k.getKeys(now).keysByID[keyID]; key != nil {
-			return key, nil
-		}
-		return nil, errors.New("the kid header names no current key")
-	}
+	findKey := func(parsed *jwt.Token) (any, error) { return k.findKey(parsed, now) }
 	_, err := jwt.ParseWithClaims(token, content, findKey, jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithoutClaimsValidation())
 	// Users read these messages, so they name the likely cause instead of the library's step that failed.
 	switch {

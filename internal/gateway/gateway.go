@@ -267,6 +267,7 @@ func (g *gateway) newHandler(providers *providerexchange.Monitor) http.Handler {
 	}
 	mux.Handle(bigbluebutton.Pattern, bigbluebutton.NewHandler(platforms))
 	mux.Handle(lti.Pattern, lti.NewHandler(platforms, g.nonces))
+	mux.HandleFunc("GET "+web.JoinPath, g.router.serveRedirectLink)
 	mux.Handle("/", web.NewHandler())
 	return mux
 }

@@ -10,9 +10,9 @@ import { expectFailure } from './support/known_bug.js';
 test('the history database of Chromium holds no token after a join', async (context) => {
   const cluster = await startCluster(context);
   const [gatewayURL] = cluster.gateway_urls;
-  const token = cluster.createToken({ id: 'viewer', role: 'viewer' });
+  let token = cluster.createToken({ id: 'viewer', role: 'viewer' });
   // The other tests use private windows, which record no history.
-  const checkHistory = async (subtest, openMeeting) => {
+  const checkHistory = async (subtest, openMeeting, useMeeting = () => {}) => {
     const profileDirectory = mkdtempSync(join(tmpdir(), 'galemeet-profile-'));
     const browser = await launchChromiumWithCapture(subtest, [], [`--user-data-dir=${profileDirectory}`]);
     subtest.after(() => rmSync(profileDirectory, { recursive: true, maxRetries: 10 }));
@@ -21,6 +21,7 @@ test('the history database of Chromium holds no token after a join', async (cont
     await openMeeting(page);
     await page.locator('#join').click();
     await page.waitForFunction(() => globalThis.session?.state === 'joined');
+    await useMeeting(page);
     await browser.close();
     const database = readFileSync(join(profileDirectory, 'Default', 'History'));
     assert.ok(database.includes(gatewayURL), 'the history database has no visit');
@@ -30,6 +31,23 @@ test('the history database of Chromium holds no token after a join', async (cont
   await context.test('from a posted form', (subtest) => checkHistory(subtest, async (page) => {
     await page.setContent(`<form method="post" action="${gatewayURL}/join"><button name="token" value="${token}">Open</button></form>`);
     await Promise.all([page.waitForNavigation(), page.click('button')]);
+  }));
+
+  await context.test('from a redirect link, with a reload and a rejoin', (subtest) => checkHistory(subtest, async (page) => {
+    const headers = { authorization: `Bearer ${cluster.runCommand('token', '--api', 'portal', '--scope', 'meetings')}` };
+    const body = JSON.stringify({ meeting_id: 'biology', participant_id: 'viewer', role: 'viewer' });
+    const issued = await (await fetch(`${gatewayURL}/v1/tokens`, { method: 'POST', headers, body })).json();
+    token = issued.token;
+    await page.goto(issued.redirect_link);
+    assert.equal((await fetch(issued.redirect_link.slice(0, -4))).status, 403);
+  }, async (page) => {
+    assert.equal(page.url(), `${gatewayURL}/`);
+    await page.reload();
+    await page.waitForFunction(() => globalThis.session?.state === 'joined');
+    await page.evaluate(() => void session.leave());
+    await Promise.all([page.waitForNavigation(), page.locator('#rejoin').click()]);
+    await page.locator('#join').click();
+    await page.waitForFunction(() => globalThis.session?.state === 'joined');
   }));
 
   await context.test('from a link', (subtest) =>

@@ -1,6 +1,12 @@
 package httpapi
 
-import "github.com/galewood-learning/galemeet/internal/gateway/admin"
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/gateway/admin"
+	"github.com/galewood-learning/galemeet/web"
+)
 
 func (h *handler) newTokenIssuer() admin.TokenIssuer {
 	return admin.TokenIssuer{Client: h.Admin, GetCluster: h.GetCluster, Keyring: h.Keyring, PublicURL: h.PublicURL}
@@ -23,7 +29,11 @@ func (h *handler) issueToken(request *apiRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tokens[0], nil
+	ticket, err := auth.IssueRedirectTicket(tokens[0].Token, time.Now())
+	return struct {
+		admin.IssuedToken
+		RedirectLink string `json:"redirect_link"`
+	}{tokens[0], web.GetRedirectLink(h.PublicURL, ticket)}, err
 }
 
 func (h *handler) issueClassTokens(request *apiRequest) (any, error) {
