@@ -50,32 +50,10 @@ func newMeetingCommand() *cobra.Command {
 					return client.ReadAudit(ctx, arguments[0], request)
 				})
 			}, writeAuditLog),
-		addLessonFlag(completeAdminCommand(flags, &cobra.Command{
-			Use:     "moderate MEETING ACTION [PARTICIPANT | POLICY | SCOPE]",
-			Short:   "Apply a teacher's action, such as mute_all, remove, lock or end",
-			Example: "  galemeet meeting moderate math-7b ban s2041\n  galemeet meeting moderate math-7b set_teacher_absence mute\n  galemeet meeting moderate math-7b start_recording",
-			Args:    cobra.RangeArgs(2, 3),
-		}, func(ctx context.Context, client *admin.Client, arguments []string) (*signaling.Acknowledgement, error) {
-			return moderateMeeting(ctx, client, lessonID, arguments)
-		}, func(output io.Writer, acknowledgement *signaling.Acknowledgement) error {
-			_, err := fmt.Fprintf(output, "Committed as roster version %d\n", acknowledgement.RosterVersion)
-			return err
-		}), &lessonID, lessonUsage),
+		addLessonFlag(newModerateCommand(flags, &lessonID), &lessonID, lessonUsage),
 	)
 	command.AddCommand(newScheduleCommands(flags)...)
 	return command
-}
-
-func moderateMeeting(ctx context.Context, client *admin.Client, lessonID int64, arguments []string) (*signaling.Acknowledgement, error) {
-	moderate := &signaling.Moderate{Action: signaling.Action(arguments[1])}
-	if parameter := strings.Join(arguments[2:], ""); moderate.Action == signaling.ActionSetTeacherAbsence {
-		moderate.Policy = signaling.AbsencePolicy(parameter)
-	} else if moderate.Action == signaling.ActionStartRecording {
-		moderate.Scope = signaling.RecordingScope(parameter)
-	} else {
-		moderate.ParticipantID = parameter
-	}
-	return client.Moderate(ctx, operatorCaller.ID, arguments[0], lessonID, moderate)
 }
 
 func writeMeetingList(output io.Writer, meetings []admin.MeetingSummary) error {

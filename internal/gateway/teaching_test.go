@@ -80,3 +80,63 @@ func TestPortalRunsRoomsChatAndPolls(t *testing.T) {
 	c.runCommand(t, "history", "erase", "student")
 	require.Equal(t, strings.Replace(expected, "'-1,1,student,'=Zoë\r\n2,\"1, or -1?\",1,0,,", "1,0,,\r\n2,\"1, or -1?\",'-1,1,,", 1), c.callAPI(t, http.StatusOK, http.MethodGet, exportPath, ""))
 }
+
+func TestRejoinsKeepRoomsVotesAndChatAudiences(t *testing.T) {
+	c, issueToken := startPlainCluster(t)
+	_, lessonID := joinWithSocket(t, c.GetGatewayURLs("")[0], issueToken(auth.Claims{MeetingID: "math", ParticipantID: "teacher", Role: signaling.RoleTeacher}))
+	joinAs := func(participantID string, role signaling.Role) *client.Client {
+		token := issueToken(auth.Claims{MeetingID: "math", ParticipantID: participantID, Role: role})
+		member, err := client.Join(t.Context(), client.Config{GatewayURLs: c.GetGatewayURLs(""), Token: token, DisableMedia: true}, nil)
+		require.NoError(t, err)
+		t.Cleanup(member.Close)
+		return member
+	}
+	runAction := func(arguments ...string) {
+		c.runCommand(t, append([]string{"meeting", "moderate", "math"}, arguments...)...)
+	}
+	// readChat returns the texts that precede a new message with markerText.
+	readChat := func(member *client.Client, markerText string) (texts []string) {
+		require.NoError(t, member.SendAddressedChat(t.Context(), signaling.Chat{Text: markerText, To: "teacher"}))
+		for event := readNextEvent[client.ChatEvent](t, member); event.Text != markerText; event = readNextEvent[client.ChatEvent](t, member) {
+			texts = append(texts, event.Text)
+		}
+		return texts
+	}
+
+	voter := joinAs("voter", signaling.RoleStudent)
+	runAction("open_rooms", "--group", "", "--group", "voter, listed", "--duration", "1h")
+	require.NotZero(t, c.describeMeeting(t, "math").Roster.Rooms.EndUnixMs)
+	runAction("open_poll", "--question", "Ready?", "--option", "Yes, now", "--option", "No", "--anonymous")
+	vote := signaling.Vote{PollID: readNextEvent[client.PollEvent](t, voter).ID}
+	require.NoError(t, voter.Vote(t.Context(), vote))
+	for _, body := range []string{`{"text": "main", "room": 0}`, `{"text": "group", "room": 2}`, `{"text": "private", "to": "voter"}`} {
+		c.callAPI(t, http.StatusOK, http.MethodPost, "/v1/meetings/math/chat", body)
+	}
+	vote.Option = 1
+	expectedTexts := []string{"group", "private"}
+	for _, role := range []signaling.Role{signaling.RoleViewer, signaling.RoleTeacher, signaling.RoleStudent} {
+		require.NoError(t, voter.Leave(t.Context()))
+		voter = joinAs("voter", role)
+		require.ErrorContains(t, voter.Vote(t.Context(), vote), "already voted")
+		require.Equal(t, expectedTexts, readChat(voter, string(role)))
+		expectedTexts = append(expectedTexts, string(role))
+	}
+	require.Equal(t, []string{"group"}, readChat(joinAs("listed", signaling.RoleStudent), "marker"))
+	require.Equal(t, []string{"main"}, readChat(joinAs("late", signaling.RoleStudent), "first"))
+	runAction("move_to_room", "late", "--room", "2")
+	c.callAPI(t, http.StatusOK, http.MethodPost, "/v1/meetings/math/chat", `{"text": "moved", "room": 2}`)
+	runAction("close_rooms")
+	require.Equal(t, []string{"main", "first", "moved"}, readChat(joinAs("late", signaling.RoleStudent), "marker"))
+	assistant := joinAs("assistant", signaling.RoleTeacher)
+	poll := readNextEvent[client.PollEvent](t, assistant)
+	require.Equal(t, 1, poll.VoteCount)
+	require.Empty(t, poll.Counts)
+	require.Empty(t, poll.Votes)
+	require.Equal(t, []string{"main"}, readChat(joinAs("assistant", signaling.RoleTeacher), "marker"))
+
+	exportPath := fmt.Sprint("/v1/meetings/math/polls.csv?lesson_id=", lessonID)
+	require.Contains(t, c.callAPI(t, http.StatusOK, http.MethodGet, exportPath, ""), "\"Yes, now\",,,\r\n1,Ready?,No,,,")
+	runAction("end")
+	require.Contains(t, c.callAPI(t, http.StatusOK, http.MethodGet, exportPath, ""), "\"Yes, now\",1,,\r\n1,Ready?,No,0,,")
+	require.NotContains(t, c.callAPI(t, http.StatusOK, http.MethodGet, "/v1/meetings/math/audit", ""), "voter")
+}
