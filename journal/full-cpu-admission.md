@@ -56,7 +56,7 @@ A measurement on the real path at the start was not built: a forwarder can only 
 
 A member that did not fit lost all media, even audio. Preemptible members now give up thumbnails, then the main tile, then the transport, teachers last. In simulated `random-overload` seed 5100025, refused re-homings fell from 267 to 0, and smooth sessions rose from 47 to 90%. The higher limits alone gave 35 and 12%. In that first version, the first re-homed members kept 25 tiles while later ones had none. They now share the shortage.
 
-Of 60 seeds from 5100000, 3 failed before and the same 3 fail now; each loses one of two forwarders. With a fixed share of 0.3, a fourth had one freeze after a throttle in a fleet of two.
+Of 60 seeds from 5100000, the same 3 fail before and after the higher limits; each loses one of two forwarders. With a fixed share of 0.3, a fourth had one freeze after a throttle in a fleet of two.
 
 ## Open
 
