@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -83,6 +84,7 @@ func (o *simulateOptions) sweepSeeds(ctx context.Context, output io.Writer) erro
 	runs, ctx := errgroup.WithContext(ctx)
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	var failedCount atomic.Int64
+	var outputMutex sync.Mutex
 	for seed := o.Seed; seed-o.Seed < o.seedCount && ctx.Err() == nil; seed++ {
 		runs.Go(func() error {
 			result, failure, err := o.runPackets(ctx, seed)
@@ -102,6 +104,8 @@ func (o *simulateOptions) sweepSeeds(ctx context.Context, output io.Writer) erro
 			if o.Scenario == nil {
 				line += "; " + result.Description
 			}
+			outputMutex.Lock()
+			defer outputMutex.Unlock()
 			_, err = fmt.Fprintln(output, line)
 			return err
 		})
