@@ -39,12 +39,12 @@ func TestSurvivorCarriesMembersBeyondTheReserve(t *testing.T) {
 			scenario: buildFleet(2, wideLinkFields) + idleGalleries,
 		},
 		{
-			name: "crash-of-a-full-core", options: simulator.Options{CPUFactor: 12.8}, seedCount: 2,
+			name: "crash-of-a-full-core", options: simulator.Options{CPUFactor: 12.8}, seedCount: 20,
 			scenario: fullCoreCrash + "pass_criteria: {max_refused_session_share: 0, max_fault_freeze_ms: 3000, max_recovery_keyframes_per_publisher_p99: 8, max_recovery_uplink_drop_share: 0.01}",
 		},
 		{
 			name:    "survivor-fills-its-cpu-with-base-layers",
-			options: simulator.Options{CPUFactor: 12}, seedCount: 2, scenario: buildFleet(2, wideLinkFields) + `
+			options: simulator.Options{CPUFactor: 12}, seedCount: 20, scenario: buildFleet(2, wideLinkFields) + `
 duration_s: 14
 meeting_groups: [{name: workshops, meeting_count: 2, size: [20, 20, 20], publisher_share: 1, layout_shares: {gallery_25: 1}, arrival_cdf: [[0, 0], [4, 1]]}]
 faults: [{at_s: 7, type: kill, target: forwarder_with_most_viewers}]`,
