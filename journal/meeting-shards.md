@@ -85,3 +85,14 @@ The rest builds the placement model. Restoring meetings on demand was not built:
 - Placement counts only meetings that the leader has read. The forwarders' reports could supply the load of the others.
 - `closure-day-twentieth.yaml` with three shards fails on one 32-vCPU VM [as it does without](roster-churn.md): the generator is 32 s late at p99, so the run is invalid. 45,008 of 72,033 sessions are admitted and 566 evicted. The checker reports 225,717 violations, which were not examined. With `media_mode: none` and seed 977, it admits all 72,033 with no violation or eviction, and joins take 1,851 ms at p99. That run is invalid too, with a generator that is 22 ms late.
 - `galemeet simulate` models one group, and ignores `shard_count`.
+
+## Independent fault test
+
+A separate client recorded joins, hands, private chat, votes, room moves, schedules, revocations and webhook deliveries of 8 to 22 meetings, and compared them with the API's answers. It ran on real processes in one network namespace. Additions with crashes and partitions, outages of a group, stale, empty and exchanged disks, concurrent `cluster apply`, an upgrade from 1bae2d4 and four kinds of restore lost no acknowledged write. Four sequences failed:
+
+| Sequence | Effect | Fix |
+|---|---|---|
+| Restore a backup with fewer shards while gateways run | They kept their higher count, and no lesson took a request | The count belongs to a generation. Restarting the gateways would have revoked all meeting tokens |
+| Replace all members of a shard, then add another | The command used the first members' addresses, and timed out | It follows the topology |
+| The same, with the earlier file on the new members | They refused to copy after the freeze, so the moving meetings waited indefinitely | They compare only their own entry |
+| Declare a partitioned zone lost, then end the partition | Its nodes kept their leases, because its controllers never learn of the removal | A node ends its incarnation when the topology omits its zone |
