@@ -12,6 +12,6 @@
 | Send no media until the answer, as RFC 7675 requires | Not built. It adds a round trip to each [change of address](address-changes.md) and each failover |
 | **Send meanwhile, but at most 1 s per 30 s to addresses that do not answer** | Chosen |
 
-A browser restarts ICE without signaling, and the forwarder then lacks its password. Chromium and Firefox answer with error 401 and the transaction ID, which counts if the client's username fragment has changed. So another ICE agent or a TURN server at the forged address can still be taken for the client. Closing that needs the new password at the forwarder, also while no gateway is reachable.
+A browser restarts ICE without signaling, and the forwarder then lacks its password. Chromium and Firefox answer with error 401 and the transaction ID, which counts if the client's username fragment has changed. A TURN server's 401 has `REALM`, and does not count. Another ICE agent at the forged address can still be taken for the client. Closing that needs the new password at the forwarder, also while no gateway is reachable.
 
 **Test.** `consent_test.go`.

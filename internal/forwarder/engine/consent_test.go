@@ -65,6 +65,7 @@ func TestNewAddressGetsMediaOnlyWithConsent(t *testing.T) {
 		"other transaction":         {"offered", append([]stun.Setter{stun.TransactionID}, success...), false},
 		"refusal":                   {"offered", refusal, false},
 		"refusal after ICE restart": {"restarted", refusal, true},
+		"TURN server's challenge":   {"restarted", []stun.Setter{stun.BindingError, stun.CodeUnauthorized, stun.NewRealm("example.org"), stun.NewNonce("nonce")}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newConsentFixture(t, testCase.response...)

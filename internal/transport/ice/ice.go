@@ -135,6 +135,7 @@ func (c *Codec) ParseResponse(datagram []byte, remotePassword string) (Transacti
 }
 
 // ParseUnauthorizedResponse decodes a binding error response with code 401, and returns its transaction ID.
+// It rejects the challenge for long-term credentials (RFC 8489 section 9.2.4), which comes from a TURN server and from no ICE agent.
 func (c *Codec) ParseUnauthorizedResponse(datagram []byte) (TransactionID, error) {
 	if err := c.decodeMessage(datagram, stun.BindingError); err != nil {
 		return TransactionID{}, err
@@ -142,6 +143,9 @@ func (c *Codec) ParseUnauthorizedResponse(datagram []byte) (TransactionID, error
 	var attribute stun.ErrorCodeAttribute
 	if attribute.GetFrom(&c.incoming) != nil || attribute.Code != stun.CodeUnauthorized {
 		return TransactionID{}, fmt.Errorf("ice: ERROR-CODE is %d, expected %d", attribute.Code, stun.CodeUnauthorized)
+	}
+	if c.incoming.Contains(stun.AttrRealm) {
+		return TransactionID{}, errors.New("ice: the error response has REALM, expected short-term credentials")
 	}
 	return c.incoming.TransactionID, nil
 }
