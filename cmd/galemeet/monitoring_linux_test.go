@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -53,6 +54,18 @@ func TestMonitorRealCluster(t *testing.T) {
 			require.NotEmpty(t, names)
 			for _, name := range names {
 				require.True(t, strings.Contains(metrics, "# TYPE "+strings.TrimSuffix(name, "_bucket")+" "), "%s names %s, which no node exports", path, name)
+			}
+		}
+	})
+
+	t.Run("CertificateMetricsHaveTheExpiryTime", func(t *testing.T) {
+		for _, name := range []string{"galemeet_certificate", "galemeet_public_certificate"} {
+			samples := regexp.MustCompile(`(?m)^`+name+`_expiry_timestamp_seconds (.+)$`).FindAllStringSubmatch(metrics, -1)
+			require.NotEmpty(t, samples, name)
+			for _, sample := range samples {
+				unixSeconds, err := strconv.ParseFloat(sample[1], 64)
+				require.NoError(t, err)
+				require.WithinDuration(t, time.Now().AddDate(2, 0, 0), time.Unix(int64(unixSeconds), 0), 48*time.Hour, name)
 			}
 		}
 	})

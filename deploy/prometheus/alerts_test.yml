@@ -19,6 +19,9 @@ tests:
       - {series: 'galemeet_gateway_join_seconds_bucket{resume="false", le="+Inf"}', values: 0+600x40}
       - {series: 'galemeet_forwarder_handshakes_total{zone="north"}', values: 0+600x40}
       - {series: 'galemeet_forwarder_failed_handshakes_total{zone="north"}', values: 0+6x40}
+      # The certificates expire in 15 and 31 days.
+      - {series: 'galemeet_public_certificate_expiry_timestamp_seconds', values: 1296000x40}
+      - {series: 'galemeet_certificate_expiry_timestamp_seconds{role="gateway"}', values: 2678400x40}
       - {series: 'galemeet_global_gateways', values: 2x40}
       - {series: 'galemeet_global_shard_available{shard="1"}', values: 1x40}
       - {series: 'galemeet_global_zone_forwarders{zone="north"}', values: 2x40}
@@ -58,8 +61,9 @@ tests:
       - {series: 'galemeet_forwarder_socket_drops_total', values: 0+6000x40}
       - {series: 'galemeet_forwarder_handshakes_total{zone="north"}', values: 0+600x40}
       - {series: 'galemeet_forwarder_failed_handshakes_total{zone="north"}', values: 0+300x40}
-      - {series: 'galemeet_public_certificate_expiry_timestamp_seconds', values: 86400x40}
-      - {series: 'galemeet_certificate_expiry_timestamp_seconds{role="gateway"}', values: 86400x40}
+      # The certificates expire in 13 and 29 days.
+      - {series: 'galemeet_public_certificate_expiry_timestamp_seconds', values: 1123200x40}
+      - {series: 'galemeet_certificate_expiry_timestamp_seconds{role="gateway"}', values: 2505600x40}
       - {series: 'galemeet_global_gateways', values: 0x40}
       - {series: 'galemeet_global_shard_available{shard="1"}', values: 0x40}
       - {series: 'galemeet_global_zone_forwarders{zone="north"}', values: 0x40}

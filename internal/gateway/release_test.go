@@ -143,6 +143,9 @@ func TestUpgradeFromRelease(t *testing.T) {
 			}
 
 			localcluster.KillAll(c.Processes)
+			tokenKeys, err := os.ReadFile(filepath.Join(c.SecretsDirectory, pki.TokenKeysFile))
+			require.NoError(t, err)
+			require.True(t, strings.HasSuffix(string(tokenKeys), "\nformat 3\n"), "no gateway has appended the format line to the token keys")
 			require.NoError(t, os.Rename(filepath.Join(releaseSecrets, pki.TokenKeysFile), filepath.Join(c.SecretsDirectory, pki.TokenKeysFile)))
 			c.requireRefusal(t, releaseBinary)
 			c.requireRollback(t, releaseBinary, isFirstRelease, expected)
