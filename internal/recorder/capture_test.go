@@ -100,6 +100,21 @@ func TestSenderReportsSynchronizeDelayedVideoAcrossWraparound(t *testing.T) {
 	require.InDelta(t, audioEventMs, c.videoTracks[1].lastPictureMs, maxAudioErrorMs)
 }
 
+func TestLateFirstPictureOfANewTransportKeepsTheSynchronization(t *testing.T) {
+	microphone, camera := signaling.MakeSourceID(1, signaling.SourceMicrophone), signaling.MakeSourceID(1, signaling.SourceCamera)
+	c := startCapture(signaling.ScopeTeachers, 1, signaling.Member{Role: signaling.RoleTeacher})
+	for timestampMs := range uint32(2) {
+		c.clocks.computeTimeMs(time.Duration(timestampMs)*time.Millisecond, microphone, 48*timestampMs)
+		c.clocks.computeTimeMs(time.Duration(timestampMs)*time.Millisecond, camera, 90*timestampMs)
+		c.clocks.observeSenderClock(client.SenderClockEvent{SourceID: microphone, SenderTime: audioEncodingDelay})
+		c.clocks.observeSenderClock(client.SenderClockEvent{SourceID: camera})
+	}
+	c.observeConnection(5 * time.Second)
+	c.clocks.computeTimeMs(5300*time.Millisecond, camera, 0)
+	pictureTimeMs := c.clocks.computeTimeMs(5400*time.Millisecond, camera, 90*400)
+	require.InDelta(t, pictureTimeMs, c.clocks.computeTimeMs(5400*time.Millisecond, microphone, 0), 1)
+}
+
 // storeSession captures the test pattern once, in 2.4 s, and stores it as a session of 4.02 s.
 func storeSession(t *testing.T, objects storage.Storage, session uint64, layerCount int, isFinal bool, kinds ...signaling.SourceKind) {
 	pictures, c := loadTestPattern(t), startCapture(signaling.ScopeTeachers, session, signaling.Member{Role: signaling.RoleTeacher})

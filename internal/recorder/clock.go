@@ -33,6 +33,9 @@ type sourceClock struct {
 	windowEndTime          time.Duration
 	// senderOffsets has the latest values of media time minus the publisher's time.
 	senderOffsets []time.Duration
+	// latency is the session time minus the publisher's time. It keeps its value from a discontinuity until the next sender report.
+	latency    time.Duration
+	hasLatency bool
 	// isDiscontinuous means that the next timestamp is unrelated to lastTimestamp.
 	isDiscontinuous bool
 }
@@ -50,10 +53,7 @@ func (c *sourceClock) observeArrival(now time.Duration, timestamp uint32) {
 	offset, delay := now-c.getMediaTime(timestamp), now-c.getSessionTime(timestamp)
 	hasJumped := c.isDiscontinuous || delay.Abs() > offsetWindow
 	if c.isDiscontinuous = false; hasJumped {
-		// The latency stays the same until further reports arrive.
-		for index := range c.senderOffsets {
-			c.senderOffsets[index] -= delay
-		}
+		c.senderOffsets = nil
 	}
 	switch {
 	case hasJumped || delay > maxJitter || now >= c.windowEndTime+offsetWindow:
@@ -65,12 +65,14 @@ func (c *sourceClock) observeArrival(now time.Duration, timestamp uint32) {
 	}
 }
 
-// getLatency returns the session time minus the publisher's time.
-func (c *sourceClock) getLatency() time.Duration {
+func (c *sourceClock) updateLatency() {
+	if len(c.senderOffsets) == 0 {
+		return
+	}
 	var buffer [latencySampleCount]time.Duration
 	sorted := append(buffer[:0], c.senderOffsets...)
 	slices.Sort(sorted)
-	return sorted[len(sorted)/2] + min(c.offset, c.previousOffset)
+	c.latency, c.hasLatency = sorted[len(sorted)/2]+min(c.offset, c.previousOffset), true
 }
 
 // sourceClocks gives each frame its time in the session. Sender reports synchronize the sources of one publisher.
@@ -87,10 +89,11 @@ func (s sourceClocks) computeTimeMs(now time.Duration, source signaling.SourceID
 		s[source] = clock
 	}
 	clock.observeArrival(now, timestamp)
+	clock.updateLatency()
 	var correction time.Duration
-	for kind := signaling.SourceMicrophone; kind <= signaling.SourceScreen && len(clock.senderOffsets) > 0; kind++ {
-		if other := s[signaling.MakeSourceID(source.GetMemberIndex(), kind)]; other != nil && len(other.senderOffsets) > 0 {
-			if difference := clock.getLatency() - other.getLatency(); difference <= maxCorrection {
+	for kind := signaling.SourceMicrophone; kind <= signaling.SourceScreen && clock.hasLatency; kind++ {
+		if other := s[signaling.MakeSourceID(source.GetMemberIndex(), kind)]; other != nil && other.hasLatency {
+			if difference := clock.latency - other.latency; difference <= maxCorrection {
 				correction = max(correction, difference)
 			}
 		}

@@ -38,11 +38,14 @@ type testCluster struct {
 	pictures [][][]byte
 }
 
-func startTestCluster(t testing.TB, forwarderCount, capacity int) *testCluster {
+func startTestCluster(t testing.TB, forwarderCount, capacity int, configurators ...func(*config.Cluster)) *testCluster {
 	cluster := clustertest.Start(t, localcluster.Options{
 		Zones: []localcluster.Zone{{Name: "north", ForwarderCount: forwarderCount, GatewayCount: 1, RecorderCount: 1}}, PlainHTTP: true,
 		Configure: func(c *config.Cluster) {
 			c.Lease.NodeDuration, c.Lease.ZoneDuration = 2*time.Second, max(c.Lease.ZoneDuration, 4*time.Second)
+			for _, configure := range configurators {
+				configure(c)
+			}
 		},
 		ExtraArguments: func(process *localcluster.Process) []string {
 			return map[pki.Role][]string{pki.RoleRecorder: {"--capacity", fmt.Sprint(capacity)}}[process.Role]
@@ -96,15 +99,19 @@ func (c *testCluster) waitForRecordings(count int, state eventdb.RecordingState)
 	return page.Recordings
 }
 
-// startTeacher publishes 30 pictures and 50 audio frames per second until the test ends.
 func (c *testCluster) startTeacher(meetingID string) {
-	token, err := c.keyring.IssueToken(auth.Claims{ParticipantID: "teacher", MeetingID: meetingID, Role: signaling.RoleTeacher, ExpiresAt: time.Now().Add(time.Hour)})
+	c.startPublisher(meetingID, signaling.RoleTeacher, signaling.SourceCamera)
+}
+
+// startPublisher publishes 30 pictures and 50 audio frames per second, each with a frame label, until the test ends. role is also the participant ID.
+func (c *testCluster) startPublisher(meetingID string, role signaling.Role, videoKind signaling.SourceKind) {
+	token, err := c.keyring.IssueToken(auth.Claims{ParticipantID: string(role), MeetingID: meetingID, Role: role, ExpiresAt: time.Now().Add(time.Hour)})
 	require.NoError(c.t, err)
-	sources := signaling.MemberState{Microphone: true, Camera: true}
-	teacher, err := client.Join(c.t.Context(), client.Config{GatewayURLs: c.GetGatewayURLs(""), Token: token, Senders: sources, State: sources}, nil)
+	sources := signaling.MemberState{Microphone: true, Camera: videoKind == signaling.SourceCamera, Screen: videoKind == signaling.SourceScreen}
+	publisher, err := client.Join(c.t.Context(), client.Config{GatewayURLs: c.GetGatewayURLs(""), Token: token, Senders: sources, State: sources}, nil)
 	require.NoError(c.t, err)
 	var publishers sync.WaitGroup
-	c.t.Cleanup(teacher.Close)
+	c.t.Cleanup(publisher.Close)
 	c.t.Cleanup(publishers.Wait)
 	startTime, pictureIndex, layerCount := time.Now(), 0, 0
 	publishPeriodically := func(interval time.Duration, publishFrame func(frameNumber uint32)) {
@@ -114,21 +121,24 @@ func (c *testCluster) startTeacher(meetingID string) {
 			}
 		})
 	}
-	audio := append(slices.Clone(speechPacket), make([]byte, 77)...)
+	audio := append(slices.Clone(speechPacket), make([]byte, 50)...)
 	publishPeriodically(20*time.Millisecond, func(frameNumber uint32) {
-		_ = teacher.PublishAudio(client.AudioFrame{Data: audio, Timestamp: 960 * frameNumber, Level: 20})
+		_ = publisher.PublishAudio(client.AudioFrame{Data: appendFrameLabel(audio, role, signaling.SourceMicrophone), Timestamp: 960 * frameNumber, Level: 20})
 	})
 	publishPeriodically(time.Second/30, func(frameNumber uint32) {
-		if target := teacher.GetEncoderTarget(signaling.SourceCamera); target.KeyframeRequired || target.KeyframeRequested || target.LayerCount != layerCount {
+		if target := publisher.GetEncoderTarget(videoKind); target.KeyframeRequired || target.KeyframeRequested || target.LayerCount != layerCount {
 			pictureIndex, layerCount = 0, target.LayerCount
 		}
-		picture := makePicture(c.pictures, signaling.SourceCamera, pictureIndex, max(layerCount, 1), 3000*frameNumber).Picture
+		picture := makePicture(c.pictures, videoKind, pictureIndex, max(layerCount, 1), 3000*frameNumber).Picture
 		picture.Width, picture.Height, pictureIndex = 1280, 720, pictureIndex+1
-		_ = teacher.PublishPicture(signaling.SourceCamera, &picture)
+		picture.Frames = slices.Clone(picture.Frames)
+		picture.Frames[0] = appendFrameLabel(picture.Frames[0], role, videoKind)
+		_ = publisher.PublishPicture(videoKind, &picture)
 	})
 }
 
 func TestAPIControlsSharesAndDeletesRecording(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t, 1, 1)
 	c.startTeacher("north.math")
 	c.startTeacher("north.art")
@@ -167,6 +177,28 @@ func TestAPIControlsSharesAndDeletesRecording(t *testing.T) {
 	token, err := c.keyring.IssueToken(auth.Claims{ParticipantID: "student", MeetingID: "north.music", Role: signaling.RoleStudent, ExpiresAt: time.Now().Add(time.Hour)})
 	require.NoError(t, err)
 	c.waitForResponse("POST", "/check-token", token, `"record":"teachers"`)
+}
+
+func TestStallOfTheRecorderProcessBecomesAGap(t *testing.T) {
+	const stallDuration = signaling.RecorderTimeout + 2*time.Second
+	t.Parallel()
+	c := startTestCluster(t, 1, 2)
+	c.startTeacher("north.math")
+	startTime := time.Now()
+	c.applyAction("north.math", signaling.ActionStartRecording, "roster_version")
+	c.waitForNewStoredFrame(signaling.SourceMicrophone)
+	process := c.SelectRole(pki.RoleRecorder)[0]
+	require.NoError(t, process.Pause())
+	time.Sleep(stallDuration)
+	require.NoError(t, process.Resume())
+	c.waitForNewStoredFrame(signaling.SourceMicrophone)
+	c.applyAction("north.math", signaling.ActionPauseRecording, "roster_version")
+	c.waitForRecordings(1, eventdb.RecordingPending)
+	maxDuration := time.Since(startTime) - stallDuration + time.Second
+	c.applyAction("north.math", signaling.ActionStopRecording, "roster_version")
+	finished := c.waitForRecordings(1, eventdb.RecordingReady)[0]
+	require.Less(t, finished.DurationMs, maxDuration.Milliseconds())
+	require.Positive(t, finished.GapCount)
 }
 
 // BenchmarkRecordings records lessons with one camera of 1.2 Mbit/s and one microphone each, on a recorder with one CPU.

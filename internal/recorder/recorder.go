@@ -162,6 +162,9 @@ func (r *recorder) pollJobs(ctx, uploadContext context.Context) {
 }
 
 func (r *recorder) recordLesson(ctx, uploadContext context.Context, job *clusterpb.RecordingJob) error {
+	if r.spool.hasWriteFailed.Load() {
+		return errors.New("a write to --data-directory has failed since the last report of the capacity")
+	}
 	const topLayer = signaling.LayerCount - 1
 	joinedClient, err := client.Join(ctx, client.Config{
 		GatewayURLs: job.GatewayUrls, Token: job.Token, JoinTimeout: joinTimeout, ReportSenderClocks: true,

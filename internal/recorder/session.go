@@ -3,6 +3,7 @@ package recorder
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -17,7 +18,10 @@ const (
 	transportTimeout = 10 * time.Second
 )
 
-var errNoTransport = errors.New("no forwarder is reachable")
+var (
+	errNoTransport = errors.New("no forwarder is reachable")
+	errStalled     = fmt.Errorf("the process or its disk has stalled for over %v", signaling.RecorderTimeout)
+)
 
 // capturedSegment is a segment with everybody whose media the session has so far.
 type capturedSegment struct {
@@ -30,6 +34,8 @@ type session struct {
 	client    *client.Client
 	capture   *capture
 	startTime time.Time
+	// now counts from startTime. It stops before a stall, so that the stall becomes a gap between two sessions.
+	now time.Duration
 	// segments blocks while the disk does. The heartbeats then stop, and the lesson gets another recorder.
 	segments chan<- capturedSegment
 	// connectedID is the newest connected transport, or zero since disconnectionTime.
@@ -42,18 +48,17 @@ func (s *session) captureMedia(ctx context.Context) (err error) {
 	for err == nil {
 		s.client.SendHeartbeat()
 		err = s.handleEvents(ctx)
-		now := time.Since(s.startTime)
-		for segment := s.capture.takeDueSegment(now); segment != nil; segment = s.capture.takeDueSegment(now) {
+		for segment := s.capture.takeDueSegment(s.now); segment != nil; segment = s.capture.takeDueSegment(s.now) {
 			s.sendSegment(segment)
 		}
-		if err == nil && s.connectedID == 0 && now-s.disconnectionTime > transportTimeout {
+		if err == nil && s.connectedID == 0 && s.now-s.disconnectionTime > transportTimeout {
 			err = errNoTransport
 		}
 	}
 	if refusal, isRefusal := errors.AsType[*signaling.Error](err); isRefusal && refusal.Code == signaling.CodeRemoved {
 		err = nil
 	}
-	s.sendSegment(s.capture.takeLastSegment(time.Since(s.startTime), err == nil))
+	s.sendSegment(s.capture.takeLastSegment(s.now, err == nil))
 	return err
 }
 
@@ -67,8 +72,12 @@ func (s *session) handleEvents(ctx context.Context) error {
 	defer cancel()
 	for {
 		event, err := s.client.ReadEvent(intervalContext)
-		if err == nil {
-			err = s.handleEvent(time.Since(s.startTime), event)
+		now := time.Since(s.startTime)
+		if now-s.now > signaling.RecorderTimeout {
+			return errStalled
+		}
+		if s.now = now; err == nil {
+			err = s.handleEvent(now, event)
 		} else if intervalContext.Err() != nil {
 			return context.Cause(ctx)
 		}

@@ -99,6 +99,7 @@ func (s *spool) resumeUpload(ctx context.Context, directoryName string) error {
 // startUpload returns an upload that runs until it is complete or ctx ends.
 func (s *spool) startUpload(ctx context.Context, description eventdb.Upload) *upload {
 	u := &upload{spool: s, directoryName: fmt.Sprintf("%s-%x%s", description.RecordingID, description.Session, uploadSuffix), changes: make(chan struct{}, 1)}
+	u.captureContext, u.endCapture = context.WithCancel(ctx)
 	u.description.Store(&description)
 	s.uploadCount.Add(1)
 	s.uploaders.Go(func() {

@@ -81,3 +81,33 @@ func TestRecordingSurvivesStorageOutageAndRestartUntilItsRetentionEnds(t *testin
 		require.NoDirExists(t, filepath.Join(string(objects), "id"))
 	})
 }
+
+type unresponsiveStorage struct {
+	storage.Storage
+	requests chan struct{}
+}
+
+func (s unresponsiveStorage) CreateObject(ctx context.Context, _, _ string, _ []byte) error {
+	s.requests <- struct{}{}
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestStoppedRecordingIsPendingWhileTheStorageIsUnresponsive(t *testing.T) {
+	databasetest.RunWithEachEngine(t, func(t *testing.T, cluster *config.Cluster) {
+		tables, objects := eventdb.New(databasetest.Open(t, cluster)), unresponsiveStorage{requests: make(chan struct{}, 8)}
+		s := newSpool(t.TempDir(), objects, tables, slog.New(slog.DiscardHandler))
+		t.Cleanup(s.uploaders.Wait)
+		output := s.startUpload(t.Context(), eventdb.Upload{RecordingID: "id", MeetingID: "north.math", LessonID: 1, StartUnixMs: 1, Session: 1})
+		c := startCapture(signaling.ScopeTeachers, 1, signaling.Member{Role: signaling.RoleTeacher})
+		require.NoError(t, output.addSegment(t.Context(), capturedSegment{c.takeLastSegment(time.Second, true), nil}))
+		<-objects.requests
+		output.endCapture()
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			recordings, err := tables.ListRecordings(t.Context(), eventdb.Filter{}, &eventdb.RecordingPosition{}, 1)
+			require.NoError(collect, err)
+			require.Len(collect, recordings, 1)
+			require.Equal(collect, eventdb.RecordingPending, recordings[0].State)
+		}, storageTimeout-time.Second, 50*time.Millisecond)
+	})
+}

@@ -33,7 +33,9 @@ type upload struct {
 	*spool
 	directoryName string
 	description   atomic.Pointer[eventdb.Upload]
-	isCaptureOver atomic.Bool
+	// endCapture follows the last call of addSegment, and ends captureContext.
+	captureContext context.Context
+	endCapture     context.CancelFunc
 	// changes wakes runUntilComplete.
 	changes chan struct{}
 
@@ -86,12 +88,6 @@ func (u *upload) storeDescription(ctx context.Context, participantIDs []string) 
 	return nil
 }
 
-// endCapture follows the last call of addSegment.
-func (u *upload) endCapture() {
-	u.isCaptureOver.Store(true)
-	u.signalChange()
-}
-
 func (u *upload) signalChange() {
 	select {
 	case u.changes <- struct{}{}:
@@ -100,24 +96,32 @@ func (u *upload) signalChange() {
 }
 
 func (u *upload) runUntilComplete(ctx context.Context) {
-	for ctx.Err() == nil {
-		isCapturing := !u.isCaptureOver.Load()
+	for {
+		isCapturing, phaseContext := u.captureContext.Err() == nil, ctx
+		// The end of ctx also ends captureContext, so ctx is checked second.
+		if ctx.Err() != nil {
+			return
+		}
+		if isCapturing {
+			// A request to an unresponsive storage must not keep the recording's state at RecordingCapturing.
+			phaseContext = u.captureContext
+		}
 		// An outage of the database must not keep segments from the storage.
-		err := errors.Join(u.registerLease(ctx, eventdb.UploadLease{ProcessID: u.processID, Duration: leaseDuration, IsCapturing: isCapturing}), u.moveObjects(ctx, isCapturing))
+		err := errors.Join(u.registerLease(ctx, eventdb.UploadLease{ProcessID: u.processID, Duration: leaseDuration, IsCapturing: isCapturing}), u.moveObjects(phaseContext, isCapturing))
 		if err == nil && !isCapturing {
 			if err = u.registerLease(ctx, eventdb.UploadLease{Duration: finalLeaseDuration}); err == nil {
 				u.logFailure(u.directory.DeleteObjects(ctx, u.directoryName))
 				return
 			}
 		}
-		if err != nil {
+		if err != nil && phaseContext.Err() == nil {
 			u.logFailure(err)
 			clock.Sleep(ctx, retryInterval)
 			continue
 		}
 		select {
 		case <-u.changes:
-		case <-ctx.Done():
+		case <-phaseContext.Done():
 		}
 	}
 }

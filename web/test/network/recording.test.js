@@ -44,14 +44,21 @@ function installSignalSources(frameRate) {
   const getUserMedia = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
   const canvas = Object.assign(document.createElement('canvas'), { width: 1280, height: 720 });
   let gainNode;
+  let videoWriter;
   let frameCount = 0;
   setInterval(() => {
     const isOn = Math.floor(frameCount++ / frameRate) % 2 === 1;
     Object.assign(canvas.getContext('2d'), { fillStyle: isOn ? 'white' : 'black' }).fillRect(0, 0, canvas.width, canvas.height);
     if (gainNode) gainNode.gain.value = isOn ? 0.5 : 0.02;
+    // After a late first frame, libwebrtc's TimestampAligner dates all frames too early. A timestamp that is off by over 300 ms resets it.
+    videoWriter?.write(new VideoFrame(canvas, { timestamp: 1e6 * frameCount, alpha: 'discard' }));
   }, 1000 / frameRate);
   navigator.mediaDevices.getUserMedia = async (constraints) => {
-    if (constraints.video) return canvas.captureStream();
+    if (constraints.video) {
+      const track = new MediaStreamTrackGenerator({ kind: 'video' });
+      videoWriter = track.writable.getWriter();
+      return new MediaStream([track]);
+    }
     // A page that captures may start an AudioContext.
     await getUserMedia(constraints);
     const audio = new AudioContext();
