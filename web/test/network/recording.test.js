@@ -53,6 +53,8 @@ function installSignalSources(frameRate) {
     // After a late first frame, libwebrtc's TimestampAligner dates all frames too early. A timestamp that is off by over 300 ms resets it.
     videoWriter?.write(new VideoFrame(canvas, { timestamp: 1e6 * frameCount, alpha: 'discard' }));
   }, 1000 / frameRate);
+  // The fake screen's audio has a beep every 500 ms, which the page would mix into the microphone's.
+  navigator.mediaDevices.getDisplayMedia = (options) => MediaDevices.prototype.getDisplayMedia.call(navigator.mediaDevices, { ...options, audio: false });
   navigator.mediaDevices.getUserMedia = async (constraints) => {
     if (constraints.video) {
       const track = new MediaStreamTrackGenerator({ kind: 'video' });
