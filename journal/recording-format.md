@@ -38,6 +38,21 @@ The browser test flashes the camera and raises a tone together, and compares the
 
 The guess that sender reports are exact was wrong. libwebrtc gives audio no capture time, so its report dates a frame by its sending.
 
+A log of each frame's arrival time and sender time, compared with the page's time of each flash, explained the rest:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The test's canvas track was dated early, presumably by the clip bias of libwebrtc's `TimestampAligner` | Sender time 38 ms before the drawing | Generated frames whose timestamps reset the aligner: 4 ms after it |
+| The page mixed the fake screen's beeps into the microphone | False onsets every 500 ms | The test shares a screen without audio |
+| The recorder carried a source's latency to a new transport through its first picture, which is late | Offsets of -266 and -279 ms after the forwarder's crash | It keeps the latency itself |
+| An onset was dated by the start of its Opus frame | 10 ms early on average, by calculation | Windows of 5 ms |
+
+With the first three changes, the medians were 26, 40 and 37 ms, audio early. One onset per run, near the forwarder's crash, was off by 87 to 203 ms.
+
+## Stalls
+
+After `SIGSTOP` for 15 s, a recorder stored that time as a still picture, and marked a gap of 427 ms. A session now ends at its last time before a stall.
+
 ## Cost
 
 `BenchmarkRecordings`, with real processes on four cores of a shared 32-vCPU AMD EPYC VM at a load average of 33 to 100. The recorder had one of them, and wrote to a directory.
@@ -48,4 +63,4 @@ The guess that sender reports are exact was wrong. libwebrtc gives audio no capt
 | 200 | 80 | 0.77 | 336, 347, 375, 317 | 1,020 | 2,058 |
 | 200 | 80 | 0.75 | 311, 311, 306, 338 | 1,247 | 5 |
 
-Which process caused the gaps was not established. At 80 recordings, system calls took 47% of the samples, and WebM encoding 7%. The next step would be `client.Engine` on one batched socket.
+On an idle 32-core VM, three runs of 200 recordings for 50 s still had 6, 118 and 9 gaps, at 0.77, 0.73 and 0.79 cores. Which process caused the gaps was not established. At 80 recordings, system calls took 47% of the samples, and WebM encoding 7%. The next step would be `client.Engine` on one batched socket.

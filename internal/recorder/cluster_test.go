@@ -38,14 +38,11 @@ type testCluster struct {
 	pictures [][][]byte
 }
 
-func startTestCluster(t testing.TB, forwarderCount, capacity int, configurators ...func(*config.Cluster)) *testCluster {
+func startTestCluster(t testing.TB, forwarderCount, capacity int) *testCluster {
 	cluster := clustertest.Start(t, localcluster.Options{
 		Zones: []localcluster.Zone{{Name: "north", ForwarderCount: forwarderCount, GatewayCount: 1, RecorderCount: 1}}, PlainHTTP: true,
 		Configure: func(c *config.Cluster) {
 			c.Lease.NodeDuration, c.Lease.ZoneDuration = 2*time.Second, max(c.Lease.ZoneDuration, 4*time.Second)
-			for _, configure := range configurators {
-				configure(c)
-			}
 		},
 		ExtraArguments: func(process *localcluster.Process) []string {
 			return map[pki.Role][]string{pki.RoleRecorder: {"--capacity", fmt.Sprint(capacity)}}[process.Role]

@@ -133,7 +133,7 @@ test('a lesson is recorded across failures, and plays in Chromium and Firefox', 
   }
   assert.equal(framesByTrack['audio-1'].reduce((sum, frame) => sum + frame.nb_samples, 0), 48 * manifest.duration_ms, 'the audio has no hole and no overlap');
   const [audio, camera, screen] = manifest.tracks;
-  const toneTimesMs = listOnsetsMs(outputDirectory, audio, { name: 'astats=metadata=1:reset=1', tag: 'lavfi.astats.Overall.RMS_level' }, -20);
+  const toneTimesMs = listOnsetsMs(outputDirectory, audio, { name: 'asetnsamples=n=240,astats=metadata=1:reset=1', tag: 'lavfi.astats.Overall.RMS_level' }, -20);
   const offsetsMs = listOnsetsMs(outputDirectory, camera, { name: 'scale=16:16,signalstats', tag: 'lavfi.signalstats.YAVG' }, 128)
     .map((flashTimeMs) => toneTimesMs.map((toneTimeMs) => Math.round(toneTimeMs - flashTimeMs)).sort((a, b) => Math.abs(a) - Math.abs(b))[0]);
   context.diagnostic(`audio offsets in ms: ${offsetsMs}`);
