@@ -49,6 +49,8 @@ A log of each frame's arrival time and sender time, compared with the page's tim
 
 With the first three changes, the medians were 26, 40 and 37 ms, audio early. One onset per run, near the forwarder's crash, was off by 87 to 203 ms.
 
+Three simultaneous runs on four cores still had medians of 54 to 64 ms, and audio up to 287 ms early. The guess was that an `AudioContext` without a device loses time while it waits for a CPU. With generated audio that follows `performance.now()`, the medians under that load were 12, 12 and 23 ms; 4 of 34 onsets were off by 109 to 124 ms.
+
 ## Stalls
 
 After `SIGSTOP` for 15 s, a recorder stored that time as a still picture, and marked a gap of 427 ms. A session now ends at its last time before a stall.

@@ -41,34 +41,31 @@ function probeFile(path, entries, inputOptions = []) {
 
 // Runs in the teacher's page. The camera turns white and the microphone loud at the same moment, in every other second.
 function installSignalSources(frameRate) {
-  const getUserMedia = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
   const canvas = Object.assign(document.createElement('canvas'), { width: 1280, height: 720 });
-  let gainNode;
-  let videoWriter;
-  let frameCount = 0;
+  const writersByKind = {};
+  let [frameCount, isOn, audioTimeMs] = [0, false, performance.now()];
+  // An AudioContext without a device loses time whenever it waits for a CPU. A microphone's clock does not.
+  const writeDueAudio = () => {
+    for (; audioTimeMs + 10 <= performance.now(); audioTimeMs += 10) {
+      const data = Float32Array.from({ length: 480 }, (_, index) => (isOn ? 0.5 : 0.02) * Math.sin((2 * Math.PI * index) / 120));
+      writersByKind.audio?.write(new AudioData({ format: 'f32-planar', sampleRate: 48000, numberOfChannels: 1, numberOfFrames: data.length, timestamp: 1000 * audioTimeMs, data }));
+    }
+  };
+  setInterval(writeDueAudio, 10);
   setInterval(() => {
-    const isOn = Math.floor(frameCount++ / frameRate) % 2 === 1;
-    Object.assign(canvas.getContext('2d'), { fillStyle: isOn ? 'white' : 'black' }).fillRect(0, 0, canvas.width, canvas.height);
-    if (gainNode) gainNode.gain.value = isOn ? 0.5 : 0.02;
+    const isWhite = Math.floor(frameCount++ / frameRate) % 2 === 1;
+    Object.assign(canvas.getContext('2d'), { fillStyle: isWhite ? 'white' : 'black' }).fillRect(0, 0, canvas.width, canvas.height);
     // After a late first frame, libwebrtc's TimestampAligner dates all frames too early. A timestamp that is off by over 300 ms resets it.
-    videoWriter?.write(new VideoFrame(canvas, { timestamp: 1e6 * frameCount, alpha: 'discard' }));
+    writersByKind.video?.write(new VideoFrame(canvas, { timestamp: 1e6 * frameCount, alpha: 'discard' }));
+    writeDueAudio();
+    isOn = isWhite;
   }, 1000 / frameRate);
   // The fake screen's audio has a beep every 500 ms, which the page would mix into the microphone's.
   navigator.mediaDevices.getDisplayMedia = (options) => MediaDevices.prototype.getDisplayMedia.call(navigator.mediaDevices, { ...options, audio: false });
   navigator.mediaDevices.getUserMedia = async (constraints) => {
-    if (constraints.video) {
-      const track = new MediaStreamTrackGenerator({ kind: 'video' });
-      videoWriter = track.writable.getWriter();
-      return new MediaStream([track]);
-    }
-    // A page that captures may start an AudioContext.
-    await getUserMedia(constraints);
-    const audio = new AudioContext();
-    const [oscillator, destination] = [audio.createOscillator(), audio.createMediaStreamDestination()];
-    gainNode = oscillator.connect(audio.createGain());
-    gainNode.connect(destination);
-    oscillator.start();
-    return destination.stream;
+    const track = new MediaStreamTrackGenerator({ kind: constraints.video ? 'video' : 'audio' });
+    writersByKind[track.kind] = track.writable.getWriter();
+    return new MediaStream([track]);
   };
 }
 
