@@ -100,7 +100,26 @@ Simulations with 75% of such links, 8 seeds, with the policy of 80% utilization:
 | **Congestion within 2 minutes, shallow queue, jitter** | **Both** | **20.7** | **33.1** | 0.937 ± 0.014 |
 | The same without shallow queues; no wait for packets that are 40 ms late on the publisher's uplink | Both | 23.3 | 32.8 | 0.910 |
 
-The rule costs the school hour 34 instead of 27 messages per viewer and second, about 5% of the CPU time.
+The rule costs the school hour 34 instead of 27 messages per viewer and second, an estimated 5% of the CPU time.
+
+## Result
+
+The comparison at the admission limit, repeated with that rule on seeds 6201 to 6203. Both versions have the budget of f306f0f7.
+
+| Workload | µs per viewer and second, before | After | Median change of the pairs | Admitted per core, median |
+|---|---|---|---|---|
+| School hour, loopback | 1,084, 1,001, 1,019 | 884, 787, 901 | -18% | 800 to 885 |
+| School hour, veth | 784, 695, 694 | 558, 489, 571 | -29% | 1,123 to 1,369 |
+| Lecture, loopback | 745, 704, 732 | 568, 506, 608 | -24% | 1,161 to 1,362 |
+| Class, loopback | 1,178, 1,103, 1,119 | 935, 884, 957 | -20% | 693 to 824 |
+
+**The goals of -25% on loopback and -45% on veth are missed**, and lectures and classes are admitted up to 51% and 39% of their rooflines.
+
+In 64 new paired seeds of `home-population.yaml --cpu-factor 5.5`, only the median delay differs significantly, by 10.1 ms. Main tiles freeze for 0.2 ± 0.4 s/h more, and 0.1 ± 0.5 s/h more audio is missing. There were 3 safety violations against 1, which were not examined.
+
+One lecture of 4,800 on 8 loops passed in one run, with 3.74 cores in use and a p99 delay of 67 ms.
+
+Next ideas, with estimated gains: 6% of the school's viewers count as unstable only for a shallow queue, probably after random loss (2%); the maintenance visits sources that are off (1%); notifications visit viewers that are already scheduled (1%).
 
 ## Media over TCP
 
