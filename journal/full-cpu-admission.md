@@ -58,6 +58,10 @@ A member that did not fit lost all media, even audio. Preemptible members now gi
 
 Of 60 seeds from 5100000, the same 3 fail before and after the higher limits; each loses one of two forwarders. With a fixed share of 0.3, a fourth had one freeze after a throttle in a fleet of two.
 
+## The base limit is back at 76.5%
+
+c32314b7 passed two fault tests only with lower bounds: a CPU that slows by 19% instead of 30%, and half the slack for re-homing. A second reviewer found that weaker. Both bounds are restored, with the earlier base limit and the whole `failover_reserve` for base costs. The figures above are from before that, and up to 18% too high for it. The simulated crash at 1,540 viewers per core passed only with the higher limit, and is an expected failure again. The next gain must come from cheaper base layers.
+
 ## Open
 
 - Three of the 11 school hours had 1 to 3 base-layer freezes. They were not traced.

@@ -16,8 +16,8 @@ const (
 	// cpuShare is the part of the CPU that is capacity. A loop with less idle time withholds enhancement layers.
 	cpuShare = 0.95
 	// Base costs may fill these parts of the CPU and of the egress limit. Nothing can be
-	// shed beyond them, so the rest must hold keyframes, repairs and handshakes.
-	baseCPUShare, baseEgressShare = 0.88, 0.85
+	// shed beyond them, so the rest must hold keyframes, repairs, handshakes and a CPU that becomes slower.
+	baseCPUShare, baseEgressShare = 0.765, 0.85
 	// surgeSlack is kept free per unit of idle CPU time. When all cameras come on at once,
 	// their first keyframes and subscriptions exceed their steady cost for some seconds.
 	surgeSlack = 0.2
@@ -37,7 +37,7 @@ type Kind int
 const (
 	// KindNewMeeting is the first member of a meeting.
 	KindNewMeeting Kind = iota
-	// KindRunningMeeting is a further member, or a member's larger layout. It may use half of
+	// KindRunningMeeting is a further member, or a member's larger layout. Its full cost may use half of
 	// Options.FailoverReserve, so that it rarely needs a relay, and Reserve.ExtraShare.
 	KindRunningMeeting
 	// KindRehoming is a member that changes its forwarder, after a failure or in a planned move.
@@ -161,7 +161,7 @@ func (b *Budget) computeLimit(kind Kind) Cost {
 	case KindPreemptible:
 		return Cost{Base: b.scaleSupply(b.base, rehomingCPUShare, baseEgressShare)}
 	}
-	baseShare, fullShare := usableShare*min(joinLevel*(1-b.reserve.GetKeptBaseShare()), 1), usableShare*joinLevel
+	baseShare, fullShare := (1-b.options.FailoverReserve)*min(joinLevel*(1-b.reserve.GetKeptBaseShare()), 1), usableShare*joinLevel
 	return Cost{
 		Base: b.scaleSupply(b.base, baseShare*baseCPUShare/b.computeSurgeFactor(), baseShare*baseEgressShare),
 		Full: b.scaleSupply(b.full, fullShare*cpuShare, fullShare),

@@ -67,7 +67,7 @@ func TestJoinsAfterAFailureLeaveSlackForRehoming(t *testing.T) {
 	b := newTestBudget(8, 0)
 	b.SetReserve(Reserve{ExtraShare: 1})
 	joinCount := fillBudget(b, KindRunningMeeting, galleryCost)
-	require.InDelta(t, joinCount/19, fillBudget(b, KindRehoming, galleryCost), 1)
+	require.InDelta(t, joinCount/9, fillBudget(b, KindRehoming, galleryCost), 1)
 }
 
 func TestBaseCostOfAnyForwarderFitsOnTheOthers(t *testing.T) {
@@ -100,7 +100,7 @@ func TestBaseCostOfAnyForwarderFitsOnTheOthers(t *testing.T) {
 }
 
 func TestReserveSurvivesACPUThatSlowsAfterTheJoins(t *testing.T) {
-	for costFactor, isKept := range map[float64]bool{1: true, 1.19: true, 2: false} {
+	for costFactor, isKept := range map[float64]bool{1: true, 1.3: true, 2: false} {
 		b := newTestBudget(4, 0)
 		b.SetReserve(Reserve{BaseShare: 1.0 / 3})
 		joinCount := fillBudget(b, KindRunningMeeting, galleryCost)
