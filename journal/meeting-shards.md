@@ -83,7 +83,7 @@ The rest builds the placement model. Restoring meetings on demand was not built:
 ## Open
 
 - Placement counts only meetings that the leader has read. The forwarders' reports could supply the load of the others.
-- `closure-day-twentieth.yaml` with three shards fails on one 32-vCPU VM [as it does without](roster-churn.md): the generator is 32 s late at p99, so the run is invalid. 45,008 of 72,033 sessions are admitted and 566 evicted. The checker reports 225,717 violations, which were not examined. With `media_mode: none` and seed 977, it admits all 72,033 with no violation or eviction, and joins take 1,851 ms at p99. That run is invalid too, with a generator that is 22 ms late.
+- `closure-day-twentieth.yaml` with three shards fails on one 32-vCPU VM [as it does without](roster-churn.md): the generator is 32 s late at p99, so the run is invalid. 45,008 of 72,033 sessions are admitted and 566 evicted. The checker reports 225,717 violations. [Two smaller reproductions](overload-violations.md#the-closure-day-on-three-shards) have only missed deadlines. With `media_mode: none` and seed 977, it admits all 72,033 with no violation or eviction, and joins take 1,851 ms at p99. That run is invalid too, with a generator that is 22 ms late.
 - `galemeet simulate` models one group, and ignores `shard_count`.
 
 ## Independent fault test

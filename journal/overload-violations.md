@@ -33,3 +33,21 @@ Real processes on four shared AMD EPYC vCPUs, one run each. All are invalid, bec
 | Acknowledgements in a gap of the store's log | The run is invalid |
 
 It still checks neither that a mute survives its target's absence, nor that the final read contains each committed chat message.
+
+## The closure day on three shards
+
+The history of the [run with 225,717 violations](meeting-shards.md#open) was not available. The reproduction is `closure-day-twentieth.yaml` with its times about halved, four forwarders per zone and an assembly of 100 to 400: real processes on four shared AMD EPYC vCPUs, one run each, all invalid.
+
+| Seed, scale | Generator's delay, p99 | Admitted | Checks 1, 2, 4 to 7, 13 | Check 3 | Check 8 |
+|---|---|---|---|---|---|
+| 41, 0.1 | 58 s | 2,284 of 7,412 | 0 | 1,822 | 26,050 |
+| 977, 0.05 | 26 s | 3,183 of 3,860 | 0 | 3,334 | 1,527 |
+
+In both runs, every violation is a missed deadline of 5 s. The store's log has each acknowledged join, change, moderation and chat message, and no member saw a wrong roster. Little media flowed and no room opened, so checks 5 to 7 and 13 prove little. In the first run:
+
+- **Check 8** counts each retry: 26,050 unanswered joins belong to at most 5,134 sessions. 4,026 of those never appear in the store's log. The joins of 1,072 were committed without a recorded answer, and 36 were admitted later.
+- **Check 3** has 1,556 outdated rosters and 266 late chat messages. For 1,545 of the rosters, the client was disconnected within 5 s of every commit that it missed. Of the other 11 clients, 7 received the version later.
+
+Three of the other four were traced: they disconnected 5 to 7 s after the commit. In the second run, 2,816 clients missed commits only around a disconnection, and 29 while connected. 14 of those never recorded the version, and were not traced.
+
+The likely cause, from the code alone: the generator queues large roster messages behind handshakes (`deferTask`), and a session's later messages wait behind them. The servers shared the CPUs, so their part of the delay is unknown. Neither run reproduced the original's 566 evictions, which count in check 2. They would follow from disconnections longer than `member_timeout`, as above.
