@@ -35,7 +35,10 @@ export function installDevices(initialOptions) {
     if (!devices.ids[kind].includes(deviceId)) throw new OverconstrainedError('deviceId');
     if (devices.busyIDs.includes(deviceId) || (devices.isExclusive && devices.listLiveIDs(kind).length > 0)) throw new DOMException('Device in use', 'NotReadableError');
     const stream = await getUserMedia({ [kind]: kind === 'video' ? { width: 320, height: 180 } : true });
-    devices.tracks.push(Object.assign(stream.getTracks()[0], { getSettings: () => ({ deviceId }) }));
+    const [track] = stream.getTracks();
+    // The client derives the camera's layers and its required uplink rate from width and height.
+    const settings = { ...track.getSettings(), deviceId };
+    devices.tracks.push(Object.assign(track, { getSettings: () => settings }));
     return stream;
   };
 }
