@@ -20,7 +20,7 @@ const (
 	baseCPUShare, baseEgressShare = 0.765, 0.85
 	// surgeSlack is kept free per unit of idle CPU time. When all cameras come on at once,
 	// their first keyframes and subscriptions exceed their steady cost for some seconds.
-	surgeSlack = 0.2
+	surgeSlack = 0.05
 	// minBaseReserve is kept from joins in a fleet of any size.
 	minBaseReserve = 0.15
 	// maxBaseReserve bounds the reserve for several failures, each of which counts as that of the largest forwarder.
