@@ -137,6 +137,29 @@ The scale fixes the viewers per core, so the cores in use are the comparison, an
 
 1bae2d4 has no [check 12](bug-sent-layers-exceed-link.md) and does not record its input, so these runs neither show nor exclude a regression there. Running its servers under the new generator would decide that.
 
+## 2c8f3f52 against 1bae2d4
+
+`galemeet bench scenarios/school-hour.yaml --scale S --seed N`: real processes on loopback, on an idle 32-vCPU AMD EPYC VM, with default settings and new seeds, in this order. Every run is valid.
+
+| Commit | Seed | Scale | Result | Smooth viewers per core | Refused | First frame p99, ms | Fault freeze p99, ms | Forwarder cores | Control cores |
+|---|---|---|---|---|---|---|---|---|---|
+| 1bae2d4 | 920901 | 4.3 | Passes | 483 | 0 | 1,345 | 655 | 4.96 | 1.21 |
+| 2c8f3f52 | 920901 | 5.3 | **Fails**: refusals, downswitch share, check 10 | 597 | 0.05% | 1,263 | 753 | 4.87 | 0.89 |
+| 2c8f3f52 | 920901 | 4.9 | Passes | 561 | 0 | 1,244 | 745 | 4.77 | 0.93 |
+| 1bae2d4 | 920902 | 4.3 | Passes | 498 | 0 | 1,288 | 680 | 4.90 | 1.16 |
+| 2c8f3f52 | 920902 | 4.9 | Passes | 566 | 0 | 1,261 | 680 | 4.61 | 0.88 |
+| 2c8f3f52 | 920902 | 5.3 | **Fails**: refusals | 605 | 0.02% | 1,293 | 1,033 | 4.97 | 0.88 |
+| 1bae2d4 | 920903 | 4.3 | Passes | 501 | 0 | 1,290 | 640 | 5.31 | 1.29 |
+| 2c8f3f52 | 920903 | 4.9 | Passes | 576 | 0 | 1,267 | 608 | 4.55 | 0.88 |
+
+The median of the passing runs rose by a factor of 1.14; the goal is 1.5. Neither limit was searched finely: 1bae2d4 ran only at 4.3, and 2c8f3f52 at no scale between 4.9 and 5.3. Refusals are the criterion that both runs at 5.3 fail, while 99.9% of their sessions are smooth.
+
+The only violation is of check 10: a link fell from 1,672 to 871 kbps during the fault, and the layers fit after 2,366 ms. No run broke check 9, and no run of 2c8f3f52 broke check 12.
+
+`silent-zone.yaml` passes on 2c8f3f52 with seed 920903: no violation or refusal, 99.83% smooth sessions and a fault freeze of 2,801 ms at p99. veth was not run.
+
+Earlier costs, not measured again: a forwarder at 78% took 1.07 ms per viewer and second on loopback (1bae2d4) and 0.83 ms on veth (9528287). The control plane of three zones took 0.45 cores, plus 3.0 ms per join and 90 µs per member and second.
+
 ## Candidates, by gain
 
 | # | Change | Gain in viewers per core | Basis |
