@@ -60,7 +60,7 @@ Of 60 seeds from 5100000, the same 3 fail before and after the higher limits; ea
 
 ## The base limit is back at 76.5%
 
-c32314b7 passed two fault tests only with lower bounds: a CPU that slows by 19% instead of 30%, and half the slack for re-homing. A second reviewer found that weaker. Both bounds are restored, with the earlier base limit and the whole `failover_reserve` for base costs. That limit already holds most of a surge, so `surgeSlack` is 0.05 instead of 0.2, which keeps idle galleries at the tested 73%. The figures above are from before that, and up to 18% too high for it. The simulated crash at 1,540 viewers per core passed only with the higher limit, and is an expected failure again. The next gain must come from cheaper base layers.
+c32314b7 passed two fault tests only with lower bounds: a CPU that slows by 19% instead of 30%, and half the slack for re-homing. A second reviewer found that weaker. Both bounds are restored, with the earlier base limit and the whole `failover_reserve` for base costs. That limit already holds most of a surge, so `surgeSlack` is 0.05 instead of 0.2, which keeps idle galleries at the tested 73%. The figures above are from before that, and up to 18% too high for it. The next gain must come from cheaper base layers.
 
 ## Open
 

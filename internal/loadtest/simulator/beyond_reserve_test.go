@@ -40,7 +40,7 @@ func TestSurvivorCarriesMembersBeyondTheReserve(t *testing.T) {
 		},
 		{
 			name: "crash-of-a-full-core", options: simulator.Options{CPUFactor: 12.8}, seedCount: 20,
-			scenario: fullCoreCrash + "pass_criteria: {max_fault_freeze_ms: 3000, max_recovery_keyframes_per_publisher_p99: 8, max_recovery_uplink_drop_share: 0.01}",
+			scenario: fullCoreCrash + "pass_criteria: {max_refused_session_share: 0, max_fault_freeze_ms: 3000, max_recovery_keyframes_per_publisher_p99: 8, max_recovery_uplink_drop_share: 0.01}",
 		},
 		{
 			name:    "survivor-fills-its-cpu-with-base-layers",

@@ -37,10 +37,6 @@ duration_s: 40
 meeting_groups: [{name: classes, meeting_count: 4, size: [6, 6, 6], publisher_share: 1, layout_shares: {speaker_with_strip: 1}, arrival_cdf: [[0, 0], [1, 1]]}]`,
 		},
 		{
-			name: "crash-at-1540-viewers-per-core", knownBug: "crash-of-20000-viewers", failurePattern: "refused_session_share.*FAIL",
-			options: simulator.Options{CPUFactor: 12.8}, seedCount: 20, scenario: fullCoreCrash + "pass_criteria: {max_refused_session_share: 0, max_fault_freeze_p99_ms: 3000}",
-		},
-		{
 			name: "tcp-retransmissions-outlast-join-deadline", knownBug: "join-unanswered-on-lossy-path", failurePattern: "neither an acceptance nor an error code",
 			seedCount: 20, scenario: buildFleet(1, "downlink_kbps: 40000, rtt_ms: 600, loss_rate: 0.08") + `
 duration_s: 10
