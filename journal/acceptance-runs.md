@@ -306,7 +306,7 @@ Real processes, one run each.
 
 | Commit | Seeds | Result |
 |---|---|---|
-| d427cf3 | 27010841 to 27010853 | `school-hour` 3.6, `node-faults`, `control-outage`, `hot-forwarder`, `assembly`, `overflow`, `overflow-exhausted`, `herding`, `small-meeting-burst`, `unstable-links`, `busy-households` and `narrow-uplink` pass. `school-hour` 9 collapsed (bug-parse-queue-sustains-overload.md) |
+| d427cf3 | 27010841 to 27010853 | `school-hour` 3.6, `node-faults`, `control-outage`, `hot-forwarder`, `assembly`, `overflow`, `overflow-exhausted`, `herding`, `small-meeting-burst`, `unstable-links`, `busy-households` and `narrow-uplink` pass. `school-hour` 9 collapsed (bugs/parse-queue-sustains-overload.md) |
 | cf3a1f2 | 27010901 to 27010908 | `school-hour` 3.6, `node-faults`, `control-outage`, `overflow`, `overflow-exhausted` and `small-meeting-burst` pass. `herding` was invalid on 8 cores and passes on 32. `school-hour` 9 has no violation and refuses 24% |
 
 Simulations at 1744f93. Late downshifts were matched to bugs by their links' parameters and times, not traced.

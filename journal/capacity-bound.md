@@ -1,12 +1,12 @@
 # The capacity bound, and what else reduces freezes
 
-**Problem.** The controller added layers on the evidence of bursts, which jitter and token buckets falsify ([check 12](bug-sent-layers-exceed-link.md)). A separate detector for token buckets delayed upshifts on every link that recovered within 1 s of an overload.
+**Problem.** The controller added layers on the evidence of bursts, which jitter and token buckets falsify ([check 12](bugs/sent-layers-exceed-link.md)). A separate detector for token buckets delayed upshifts on every link that recovered within 1 s of an overload.
 
 All figures are simulations, with standard errors over paired seeds.
 
 ## Result
 
-`home-population.yaml`, on the unused seeds 8820001 to 8820100. The baseline is 74a95be, whose controller is that of 1bae2d4, with [the emulator's fix](bug-emulated-tcp-ignores-loss.md). That fix alone lowers the main tile's frozen time from 12.6 to 7.8 s/h on seeds 8810001 to 8810100, which served for diagnosis. The new version also has the batching of services.
+`home-population.yaml`, on the unused seeds 8820001 to 8820100. The baseline is 74a95be, whose controller is that of 1bae2d4, with [the emulator's fix](bugs/emulated-tcp-ignores-loss.md). That fix alone lowers the main tile's frozen time from 12.6 to 7.8 s/h on seeds 8810001 to 8810100, which served for diagnosis. The new version also has the batching of services.
 
 | Figure | Baseline | c3a84b9 | Difference | Target |
 |---|---|---|---|---|

@@ -35,4 +35,4 @@ With nearly these costs, the loss of a zone at five times the fleet was charged 
 
 The model refused commits during an election as overloaded, which cost a client 1.5 s. A real gateway gets an unknown outcome and retries after 50 ms. This showed when flow mode began to judge `join_acknowledgement_p99_ms`.
 
-`TestDistributeJoinsWithStaleReports` is sensitive to any change of timing. With reports 10 s late, the fullest forwarder had 1.12, 1.21 and 1.28 times the mean on seed 1 with three variants of the model, against a bound of 1.25. See [expected-size-collapses](bug-expected-size-collapses.md).
+`TestDistributeJoinsWithStaleReports` is sensitive to any change of timing. With reports 10 s late, the fullest forwarder had 1.12, 1.21 and 1.28 times the mean on seed 1 with three variants of the model, against a bound of 1.25. See [expected-size-collapses](bugs/expected-size-collapses.md).

@@ -15,7 +15,7 @@ Two traced runs of 74a95be at scale 4.8, as real processes on an idle 32-vCPU AM
 | `adopt` leaves the gateway, median | 648 | 572 |
 | Freeze p50, p99 | 714, 1,064 | 681, 947 |
 
-- **6ecc812 [raised the suspicion timeout](bug-short-stall-fences-forwarder.md)** from 0.8 leases to a whole one. The fence's commit and its two rounds of confirmations had been hidden in the rest of the lease, and now followed it. The packet simulator still fences at 0.75 leases, which is why it showed no regression. This comes from the code and that entry's figures, not from a bisection.
+- **6ecc812 [raised the suspicion timeout](bugs/short-stall-fences-forwarder.md)** from 0.8 leases to a whole one. The fence's commit and its two rounds of confirmations had been hidden in the rest of the lease, and now followed it. The packet simulator still fences at 0.75 leases, which is why it showed no regression. This comes from the code and that entry's figures, not from a bisection.
 - The gateways need 135 to 160 ms from the assignment to `adopt`, on busy control cores.
 - The tail is in lectures on full successors. In one, every keyframe was followed by a gap of 150 to 200 ms, which counts as further freeze. In the other, some viewers started only at the second keyframe. A log of all cursor pauses showed none of that size at the fault, so my guess of a paused cursor was wrong.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A meeting ID had one roster, whose owner guessed from six time windows which lesson a join, a ban or an `end` was meant for. Over 40 bug notes concern those guesses. A schedule's identity was its start, so a move could not be told from another period (bug-short-period-inherits-bans.md).
+A meeting ID had one roster, whose owner guessed from six time windows which lesson a join, a ban or an `end` was meant for. Over 40 bug notes concern those guesses. A schedule's identity was its start, so a move could not be told from another period (bugs/short-period-inherits-bans.md).
 
 ## Where lessons are separated
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A schedule was identified by its meeting and start, so a move was an addition and a deletion, and looked like another period. The only write replaced the whole record ([schedule-command-erases-policy](bug-schedule-command-erases-policy.md)). A new leader decoded and sorted every schedule before it served ([schedules-slow-leader-failover](bug-schedules-slow-leader-failover.md)), and the limit of 250,000 was a fifth of a large network's week.
+A schedule was identified by its meeting and start, so a move was an addition and a deletion, and looked like another period. The only write replaced the whole record ([schedule-command-erases-policy](bugs/schedule-command-erases-policy.md)). A new leader decoded and sorted every schedule before it served ([schedules-slow-leader-failover](bugs/schedules-slow-leader-failover.md)), and the limit of 250,000 was a fifth of a large network's week.
 
 Only the chosen options below were built. The others were rejected by reasoning.
 

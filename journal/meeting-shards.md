@@ -26,7 +26,7 @@ Three assumptions of one revision sequence had to go:
 
 | Test | Result |
 |---|---|
-| `go test ./internal/simulation -run BetweenShards -seed-count 300` | No violation in 11,131 faults |
+| `go test ./internal/failover/failovertest -run BetweenShards -seed-count 300` | No violation in 11,131 faults |
 | The same with 40 seeds, without the shard's guard of the leader's writes; with a fence that accepts a lower epoch; without the comparison of the shard count | 12, 10 and 40 seeds fail |
 | `go test ./internal/gateway -run ThroughCrashes -shards.count 4`, seeds 2 to 13: the command and two thirds of all store members are killed at a random time of each addition | All 48 additions complete, and the attendance has each session once |
 | `shard-faults.yaml` on four shared vCPUs | No violation, eviction or refusal in 4,572 sessions. The additions took 1.5 s, and 2.4 and 3.3 s with their faults. The run is invalid for its generator's delay |

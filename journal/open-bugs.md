@@ -6,12 +6,12 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 
 - A saturated machine with 23,000 waiting joiners stopped committing (store-overload.md).
 - `random-overload` 991199 and 4100642 have freezes. Seeds repeat only on one binary.
-- The kernel's tbf appears to pass a segmented burst whole. At 400 kbps the estimator then takes its own queue for a download's, and its estimate is 5 to 30 times too high (bug-screen-keyframe-loop.md).
+- The kernel's tbf appears to pass a segmented burst whole. At 400 kbps the estimator then takes its own queue for a download's, and its estimate is 5 to 30 times too high (bugs/screen-keyframe-loop.md).
 - In the simulator, repeated changes of a route leave an enhancement ratio of 0.91, against 0.95 on 334e8e1.
 - In 2 of 21 soaks with a 300 ms round trip, tiles stayed suspended for over 6 s after their link had recovered.
 - Lesson model: two of 5,000 seeds fail, by their traces through limits of the model. In 3747 it keeps a member whose session expires while its second join waits. In 3785 it expects the old `lesson_id` in a join that is answered, after a store outage, once the next lesson has begun.
 - With five store members and 30 ms between zones, one recovery from a kill of all nodes took 12 s, on shared cores. The recovery of 28 s did not recur in 30 runs.
-- The evictions on a starved machine did not recur in 7 small runs (bug-unexamined-violations.md).
+- The evictions on a starved machine did not recur in 7 small runs (bugs/unexamined-violations.md).
 - With far more runnable threads than cores, `TestReadReturnsEveryPageOfOnePrefix` reached etcd's timeout, and `audio_loss.test.js`, `video_switch.test.js` and `screen.test.js` failed.
 - A store member with a stale, uncompacted database started in 16 s, against 2.6 s with an empty disk, and in 170 s at 1.9 GB on busy cores.
 - With a gateway whose clock is four days behind, some events expired before their lesson, and others late.
@@ -27,14 +27,14 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 - A bucket's previous rate never expires, and also applies to plain links. In the simulator, upshifts within 2 s fell by about 5 points.
 - The API releases a request's slot before it has written the response.
 - A relay failure within the backoff leaves a meeting without a fallback until the backoff ends. Killing the owner and the fallback together once froze video for 6.7 s.
-- `ListMeetings` reads every meeting under the leader's mutex, as lists of schedules did (bug-schedule-lists-stop-joins.md). Many parallel lists were not tried with a full fleet.
+- `ListMeetings` reads every meeting under the leader's mutex, as lists of schedules did (bugs/schedule-lists-stop-joins.md). Many parallel lists were not tried with a full fleet.
 - A beacon tries one gateway.
 - A global controller that starts with a slow clock delays expiry by that error until its restart. It logs a warning.
 - After `prune` or a rollback, keys under `events/last/` stay until their meeting ID is used again.
 - An owner of 476af7e ignores `Head.Continuation`, and would leave a very large `end` half applied. Its leader may move a class to its fallback forwarder.
 - The hold after a restore waits for fences only in zones that have a node in the backup.
 - A lost zone takes 3 of 9 witnesses, so for up to 8.5 s nobody holds a witness lease.
-- After a takeover, a member expires if every gateway that it knows refuses it for `member_timeout`, and the new owner is none of them and refuses nobody (bug-owner-omits-own-url.md).
+- After a takeover, a member expires if every gateway that it knows refuses it for `member_timeout`, and the new owner is none of them and refuses nobody (bugs/owner-omits-own-url.md).
 - Opus at 160 kbps in frames of 10 ms reaches `maxMicrophoneKbps`.
 
 ## Tests and promises to revisit
@@ -46,7 +46,7 @@ The README's "Known issues" lists every open bug that has been shown. `bug-*.md`
 - `rate_limit.test.js` times out if a starved Chromium encodes 720p at a rate that fits its link.
 - The lesson model was extended together with the rules for early starts, so it is no independent check of those.
 - Fixes have changed these statements: an absence policy's `end` spares the next class's lobby; an early start keeps the previous bans until the scheduled time, and needs a newcomer, action or chat message; a lesson that began early keeps its decisions until 10 minutes after that time.
-- A model tester found the arguments in bug-running-classes-refused.md and bug-restore-waits-for-lost-zone.md valid, but narrower than their bugs.
+- A model tester found the arguments in bugs/running-classes-refused.md and bugs/restore-waits-for-lost-zone.md valid, but narrower than their bugs.
 
 ## Not tested by an independent tester
 

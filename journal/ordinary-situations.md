@@ -30,9 +30,9 @@ Every late downshift follows the start of a download. None follows a step of the
 
 ## An assembly on several forwarders
 
-No freeze broke check 9 in 76 other runs of assemblies of 300 to 800 with stalls of at most 15 ms. They varied zones, egress and CPU limits, screens, promotions, keyframe requests, kills and restarts. They found [another bug](bug-relay-gaps-enable-redundancy.md).
+No freeze broke check 9 in 76 other runs of assemblies of 300 to 800 with stalls of at most 15 ms. They varied zones, egress and CPU limits, screens, promotions, keyframe requests, kills and restarts. They found [another bug](bugs/relay-gaps-enable-redundancy.md).
 
-Freezes of 200 to 730 ms appear when event loops stall. In the traced one, the delay of both tiles jumped, from 150 to as much as 577 ms, and then fell by 100 ms per 100 ms of capture time: everything arrived at once, without loss. The relay between the zones had already used 75 ms of the 400. That is [long-stall-freezes](bug-long-stall-freezes.md), with two hosts on the path instead of one. It is not established that real assemblies freeze for this reason. A [false report](bug-unsubscribed-tile-counts-as-freeze.md) of the checker also had 200 ms.
+Freezes of 200 to 730 ms appear when event loops stall. In the traced one, the delay of both tiles jumped, from 150 to as much as 577 ms, and then fell by 100 ms per 100 ms of capture time: everything arrived at once, without loss. The relay between the zones had already used 75 ms of the 400. That is [long-stall-freezes](bugs/long-stall-freezes.md), with two hosts on the path instead of one. It is not established that real assemblies freeze for this reason. A [false report](bugs/unsubscribed-tile-counts-as-freeze.md) of the checker also had 200 ms.
 
 ## A downshift during a failover
 

@@ -135,7 +135,7 @@ The tail is one more keyframe interval. In one run, 56 viewers of one lecture ha
 
 The scale fixes the viewers per core, so the cores in use are the comparison, and they show no change. In the second row the vCPUs waited 25 s for the host, and under 3 s in the others.
 
-1bae2d4 has no [check 12](bug-sent-layers-exceed-link.md) and does not record its input, so these runs neither show nor exclude a regression there. Running its servers under the new generator would decide that.
+1bae2d4 has no [check 12](bugs/sent-layers-exceed-link.md) and does not record its input, so these runs neither show nor exclude a regression there. Running its servers under the new generator would decide that.
 
 ## 2c8f3f52 against 1bae2d4
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-bbolt has checksums only on its meta pages. A copy was therefore compared with the other members, entry by entry, in about 600 lines. That could not check an offline backup or choose between two copies, and it trusted the database's stored log index ([the bug](bug-uncompared-entry-stays-damaged.md)). Its check of Raft snapshots ran inside a logger, on the wording of one message. A backup copied the file, with its free pages and history: all 2,400 deleted chat messages of a test were in it after 20 s.
+bbolt has checksums only on its meta pages. A copy was therefore compared with the other members, entry by entry, in about 600 lines. That could not check an offline backup or choose between two copies, and it trusted the database's stored log index ([the bug](bugs/uncompared-entry-stays-damaged.md)). Its check of Raft snapshots ran inside a logger, on the wording of one message. A backup copied the file, with its free pages and history: all 2,400 deleted chat messages of a test were in it after 20 s.
 
 ## Options
 

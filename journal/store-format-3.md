@@ -2,7 +2,7 @@
 
 ## Problem
 
-Three releases wrote format 2 with different meanings, and each could start on the others' data. Readers of old records were spread over several packages, and a [rollback hid attendance](bug-rollback-hides-archived-attendance.md). Format 3 needs one migration that preserves revisions, survives a crash, and leaves all members identical.
+Three releases wrote format 2 with different meanings, and each could start on the others' data. Readers of old records were spread over several packages, and a [rollback hid attendance](bugs/rollback-hides-archived-attendance.md). Format 3 needs one migration that preserves revisions, survives a crash, and leaves all members identical.
 
 ## Options for the migration
 

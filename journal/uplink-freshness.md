@@ -2,7 +2,7 @@
 
 ## Problem
 
-A successor has its predecessor's SRTP key, but not its replay windows, and after a crash nobody has them ([the bug](bug-uplink-replay-after-adoption.md)). The first fix assumed that a page can neither read the browser's indexes nor mark its packets. The second half was a wrong guess.
+A successor has its predecessor's SRTP key, but not its replay windows, and after a crash nobody has them ([the bug](bugs/uplink-replay-after-adoption.md)). The first fix assumed that a page can neither read the browser's indexes nor mark its packets. The second half was a wrong guess.
 
 ## Options for RTP
 

@@ -1,16 +1,0 @@
-# firefox-slow-uplink-recovery (open)
-
-**Found by** the measurements of [uplink recovery](uplink-recovery.md).
-
-**How it shows.** Firefox needs about 27 s for 720p after a limit of its uplink ends.
-
-**Cause.** It reports no estimate, and the client cannot make it probe.
-
-**Attempts.** That entry describes a trigger which missed 5 s in a third of the rounds, and degraded the video under the limit. A second attempt put it into the client, and only while the base layer alone was sent: 1.2 s at 40 kbps, then 1.25 s with all encodings. It was not kept, because a lasting limit of 300 kbps became much worse:
-
-| Client | Rounds | 720p after | Pictures per second under the limit | Frozen under the limit |
-|---|---|---|---|---|
-| In use | 3 | 24.7 to 25.3 s | 11 to 12 | 0.3 of 20 s |
-| With the trigger | 10 | 2.0 to 24.8 s, in 5 rounds over 5 s | 4 to 8 | 14.5 of 70 s |
-
-**Test.** `web/test/network/firefox_uplink.test.js`, marked as expected to fail.

@@ -1,33 +1,0 @@
-# overload-freezes
-
-**Partly fixed.** Found by a model that read this journal, and by a model tester.
-
-| Cause | Fix | Result in `random-overload` |
-|---|---|---|
-| A new thumbnail on a full loop missed keyframe after keyframe. Those of other sources made the loop over 80 ms late every 500 ms, and afterwards its own was too old | A tile takes a keyframe that only the loop's lateness has aged, unless the loop is starved | Seeds 7359 and 880102 pass. Of 47 small fleets with a surge and faults, 7 instead of 9 fail |
-| In a fleet of two, a starved forwarder's meetings could not use the other's base reserve of 15% | They can, as in a larger fleet | 40 small fleets with one throttle have 347 instead of 1,144 freezes, in 7 instead of 6 seeds |
-
-**Cost.** A second throttle hits a fuller forwarder: seed 4100014 went from 199 to 1,018 freezes.
-
-| Unused seeds | Failed within the reserve | Failed beyond it |
-|---|---|---|
-| 101 from 4100000, before these fixes and that of rehoming-refused | 0 of 58 | 21 of 43 |
-| 95 from 4400000 and 4400250, after them | 0 of 62 | 11 of 33 |
-| 500 from 9200000, on `7be9ebe`, with the failures of check 8 | 0 of 280 | 79 of 220 |
-
-**Still open, beyond the reserve.** In 2,099 of the second row's 2,249 freezes, the viewer or its source had been refused re-homing by full survivors. The other 150 were on a throttled forwarder. No viewer froze unless a fault had touched it or its source.
-
-Two kinds of case exceed the present reserves, which are a choice. The model tester `t-media` checked the products and the logic, but compared neither the factors nor the 56% with the code. This was not computed for each seed, and does not cover refusals at 60 to 89% CPU use.
-
-- In a fleet of two, joins may fill 0.9 × 0.85 × 0.85 = 65% of each egress limit with base layers. With every camera on, one survivor needs 130% of its limit. Its CPU needs 2 × 0.9 × 0.85 × 0.765 × 0.8 + 0.2 = 114%.
-- Base layers take from 56% (a speaker with thumbnails) to 100% (a gallery) of the CPU time. A throttle below that share freezes them unless another forwarder has room.
-
-Of 44 further seeds from 7100000, none of 31 fail within the reserve and 6 of 13 beyond it. Five of those lose one of two forwarders, and one loses two of four.
-
-A fleet of two cannot both meet `camera-surge.yaml` and survive a kill with every camera on, at the present limits. A survivor admits 1.0 of its base limit. Joins to 2 × 0.9 × 0.85 = 1.53 limits admit 1,259 members there, and a reserve of half, 0.9 limits, [admits 868](bug-rehoming-refused.md). The required 1,100 need about 1.27 by linear interpolation: 108% of an egress limit, or 1.27 × 0.765 × 0.8 + 0.2 = 98% of the CPU time before keyframes and handshakes. Nobody else has checked this. It does not cover a kill without a surge: in seed 7100025 the survivor still sends enhancement layers while it refuses members, and grows from 347 to 387 members in 20 s.
-
-**Seen in the traces.** [withdrawn-downshift](bug-withdrawn-downshift.md) and [unsubscribed-tile-counts-as-freeze](bug-unsubscribed-tile-counts-as-freeze.md) are fixed. Before the first fix, a newcomer in seed 7359 sent its first picture 1.7 s after its admission, which froze one new tile for 280 ms.
-
-**Failed attempt.** A throttled loop adds layers whenever it has caught up, and falls behind again. Without upshifts for 4 s after a shortage, 4 instead of 3 of 20 seeds with throttles failed, with 585 instead of 688 freezes. That was not kept.
-
-**Test.** `TestThumbnailStartsAtAKeyframeThatHasWaitedForALateLoop`, `TestOtherOfTwoForwardersUsesItsBaseReserveForAStarvedOne`. The open part: `TestKnownBugsOfOverloadAndFailover/only-survivor-is-throttled`.

@@ -1,24 +1,0 @@
-# shared-link-late-downshift
-
-**Found by** a model that read the journal.
-
-**How it showed.** Downshifts are late on a shared link that falls below its base layers, or has too few viewers for a group. `TestRFC8867/variable-capacity-two-flows` failed 15 of 16 seeds.
-
-**Causes and fixes.**
-
-| Case | Cause | Fix | Runs with a late downshift, before and on unused seeds |
-|---|---|---|---|
-| Two viewers | One raised its layer again when the queue had drained | [A backoff](bug-competing-flows-freeze.md) | 15 of 16; 0 of 100 |
-| Six viewers | Not traced separately | The same | 11 of 16 failed; 0 of 48 |
-| A step below the base layers | Repairs of 80% loss kept the queue full. One noisy measurement, less a margin, set the base layers' share | No repairs above a third of loss. Further measurements replace the margin | 2 of 12; 0 of 32 |
-| From 3,000 to 600 kbps in 12 s | The agreed share was about 1 s old | It is projected after two falls. On a steep decline, a loop cuts without the fleet | 8 of 8; 2 of 32 |
-
-**Failed attempts.** Projecting by 2 s, or from a measurement of an overflow, raised the throughput's variation. Not projecting the base layers' share left 4 of 24 steep declines late.
-
-**Still open.** The last row, by up to 0.44 s. A fall from 1,800 to 400 kbps in 6 s is late in 9 of 12 runs, by up to 0.94 s; before, in 8 by up to 1.48 s. The base layers' share must then stay between 85 and 100% of a capacity that falls by over 15% within the 500 ms that the check requires.
-
-A collapse to 1.3 times the base layers of one class is late in [2 to 11 of 24 runs](bug-few-viewers-stay-frozen.md). In the traced runs, some viewers lose every packet for up to 0.6 s and so cut late, and the spare 23% drains the queue, the repairs and the keyframes too slowly. Pausing tiles at a queue of 270 ms, or cutting when feedback is overdue, changed little.
-
-**Cost.** See [shared-link-freezes](bug-shared-link-freezes.md).
-
-**Test.** `TestRFC8867/variable-capacity-two-flows`, `TestProviderGroupFollowsDifficultSharedLinks/steep-decline-below-base-layers`, `TestSharesAreProjectedOnlyAfterTwoFalls`. The open part: `TestShareFollowsDeclineWithFewViewersPerForwarder/far-below-base-layers` and `TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers/fifteen-viewers-fit-in-time`.

@@ -1,23 +1,0 @@
-# token-bucket-oscillates
-
-**Found by** a model, in the traces of [the rate limit test](bug-rate-limit-test-within-hysteresis.md). `334e8e1` has it too.
-
-**How it showed.** Behind `tbf` with 750 or 850 kbps, a burst of 6,000 bytes and a queue of 200 ms, Chromium alternated between 720p and 180p, for up to 25 s.
-
-**Cause.** A small bucket that runs empty and refills looks like a varying path, because samples that include tokens have different rates. On a varying path a rebound set no ceiling. So the viewer got 720p at once, which emptied the bucket and renewed that state.
-
-**Fix.** A rebound sets a ceiling on a varying path too, if its overload had the rate of the previous one. In 8 simulator seeds of such links, the frozen share of the main tile fell from 1.3% to 0.65% at a round trip of 4 ms, and from 1.2% to 0.34% at 30 ms. The worst viewer's reversals per minute fell from 17 to 10, and from 16 to 7.
-
-**Still open.** In 8 steps of 15 s at 820 kbps, Chromium still returned to 720p in 3, and fell from 360p to 180p in 3 others. In the traces, the own queue is often taken for other traffic's, which sets no ceiling. The probable cause is that `tbf` delivers a GSO burst at once, so that bursts do not measure its rate. A model of such a link also changes layers.
-
-**Failed attempts.** Ignoring the falls during a ceiling's trial changed nothing. Two further rules were compared on that model, at 23 rates from 650 to 1,200 kbps for 60 s each. The model does not reproduce Chromium's returns to 720p.
-
-| Rule | Layer changes | Rates with changes | Own queue taken for other traffic's |
-|---|---|---|---|
-| Unchanged | 78 | 7 | 10% |
-| Bursts without spacing indicate the own queue | 339 | 14 | 17% |
-| A packet that arrives with its predecessor is no part of a burst | 277 | 14 | 0%, but an estimate below 500 kbps on a link of 800 |
-
-**Cost.** On varying traces, 8 seeds each, the frozen share went from 0.60% to 0.70% at a mean of 1,000 kbps, and from 0.25% to 0.23% at 1,800 kbps.
-
-**Test.** `TestSmallTokenBucketGetsACeilingDespiteApparentVariation`. `TestTokenBucketThatAggregatesBurstsKeepsItsLayer` is expected to fail.
