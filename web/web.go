@@ -20,7 +20,7 @@ import (
 	"time"
 )
 
-//go:embed *.html *.css *.svg service_worker.js client dashboard page player
+//go:embed *.html *.css *.svg service_worker.js client dashboard locales page player
 var files embed.FS
 
 // contentSecurityPolicy allows only the embedded scripts. Clients may connect to any gateway, probe it, send it a beacon and download from it.

@@ -1,5 +1,5 @@
 import { cloneTemplate, findElement, handleClick, KeyedList, setText } from './dom.js';
-import { describeFailedAction, UNCONFIRMED_ACTION_TEXT } from './errors.js';
+import { describeFailedAction, describeUnconfirmedAction } from './errors.js';
 import { readItem, writeItem } from './storage.js';
 
 /**
@@ -29,7 +29,7 @@ export class ActionTracker extends EventTarget {
     this.#owner = owner;
     const stored = readItem(STORAGE_KEY);
     this.#actions = stored?.owner === owner ? stored.actions : [];
-    this.#setActions(this.#actions.map((action) => ({ problem: UNCONFIRMED_ACTION_TEXT, ...action })));
+    this.#setActions(this.#actions.map((action) => ({ problem: describeUnconfirmedAction(), ...action })));
   }
 
   /** @param {string} keyPrefix */

@@ -6,12 +6,12 @@ import { createMessageElement } from './chat_message.js';
 import { RecipientPicker } from './chat_recipient.js';
 import { cloneTemplate, findElement, handleClick, setText, setVisible, showNotice } from './dom.js';
 import { describeError } from './errors.js';
+import { formatNumber, translate } from './localization.js';
 
 /** About what the gateway replays. */
 const MAX_SHOWN_MESSAGE_COUNT = 2000;
 /** A reader who is further than this from the end is not scrolled to a new message. */
 const FOLLOW_DISTANCE_PIXELS = 40;
-const UNKNOWN_OUTCOME_TEXT = 'This may not have been sent.';
 
 /** @typedef {{text: string, audience?: ChatAudience}} UnsentMessage */
 
@@ -59,7 +59,7 @@ export class ChatPanel {
     this.#readUnixMs = readUnixMs;
     this.#draftRoom = draftRoom;
     this.#recipientPicker = new RecipientPicker(session, () => this.render(), recipient);
-    for (const { chatID, ...message } of outbox) this.#markUnsent(this.#addOutboxRow(message), message, chatID, 'Not sent.');
+    for (const { chatID, ...message } of outbox) this.#markUnsent(this.#addOutboxRow(message), message, chatID, translate('Not sent.'));
     this.#log.addEventListener('scroll', () => this.#observeScrolling());
     handleClick('#chat-unread', () => {
       this.#log.focus();
@@ -110,7 +110,7 @@ export class ChatPanel {
     }
     const isDisabled = Boolean(settings.chat_disabled) && self?.role !== 'teacher';
     this.#input.disabled = findElement('#chat-form button', HTMLButtonElement).disabled = isDisabled;
-    this.#input.placeholder = isDisabled ? 'The chat is turned off' : 'Write a message';
+    this.#input.placeholder = isDisabled ? translate('The chat is turned off') : translate('Write a message');
     this.#recipientPicker.render();
     if (this.#newEntries.length > 0) this.#appendEntries();
     this.#renderUnreadCount();
@@ -123,7 +123,7 @@ export class ChatPanel {
       this.#unreadCount = 0;
     }
     setVisible('#chat-unread', this.#unreadCount > 0);
-    setText('#chat .badge', this.#unreadCount > 0 ? String(this.#unreadCount) : '');
+    setText('#chat .badge', this.#unreadCount > 0 ? formatNumber(this.#unreadCount) : '');
   }
 
   /** @returns {boolean} False if the draft is too long, which is shown. */
@@ -131,7 +131,7 @@ export class ChatPanel {
     const text = this.#input.value;
     const { read: fittingLength } = new TextEncoder().encodeInto(text, new Uint8Array(MAX_CHAT_BYTES));
     const excessCount = fittingLength < text.length ? countGraphemesAfter(text, fittingLength) : 0;
-    setText('#chat-problem', excessCount > 0 ? `This message is too long. Remove ${excessCount} of its characters, or send it in parts.` : '');
+    setText('#chat-problem', excessCount > 0 ? translate('This message is too long. Remove {count} of its characters, or send it in parts.', { count: excessCount }) : '');
     return excessCount === 0;
   }
 
@@ -141,7 +141,7 @@ export class ChatPanel {
     const { room } = message.audience;
     const hasMoved = room !== undefined && room !== (this.#draftRoom ?? room);
     this.#draftRoom = hasMoved ? room : undefined;
-    if (hasMoved) return setText('#chat-problem', 'You began this message in another room. Send it again if it is for this room.');
+    if (hasMoved) return setText('#chat-problem', translate('You began this message in another room. Send it again if it is for this room.'));
     this.#input.value = '';
     this.#sendRow(this.#addOutboxRow(message), message);
   }
@@ -173,7 +173,7 @@ export class ChatPanel {
       this.#removeRow(row);
     } catch (error) {
       const { room } = this.#session;
-      const refusalText = (message.audience?.room ?? room) === room ? `Not sent. ${describeError(error)}` : 'Not sent, because you are now in another room.';
+      const refusalText = (message.audience?.room ?? room) === room ? `${translate('Not sent.')} ${describeError(error)}` : translate('Not sent, because you are now in another room.');
       this.#markUnsent(row, message, error instanceof SignalingError ? error.chatID : '', refusalText);
     }
   }
@@ -187,7 +187,7 @@ export class ChatPanel {
   #markUnsent(row, message, chatID, refusalText) {
     if (!row.isConnected) return;
     this.#unsentMessages.set(row, { ...message, chatID, isSending: false });
-    renderOutboxRow(row, chatID ? UNKNOWN_OUTCOME_TEXT : refusalText);
+    renderOutboxRow(row, chatID ? translate('This may not have been sent.') : refusalText);
   }
 
   /** @param {HTMLElement} row */
@@ -203,8 +203,8 @@ export class ChatPanel {
     if (message.unix_ms > this.#readUnixMs && message.participant_id !== this.#session.self?.id) {
       this.#unreadCount++;
       // The notice omits a private message's sender and text, because the screen may be shared.
-      if (this.#panel.hidden && message.to) showNotice('You have a new private message in the chat.');
-      if (this.#panel.hidden && message.all_rooms && this.#session.rooms) showNotice(`Message to all rooms: ${message.text}`);
+      if (this.#panel.hidden && message.to) showNotice(translate('You have a new private message in the chat.'));
+      if (this.#panel.hidden && message.all_rooms && this.#session.rooms) showNotice(translate('Message to all rooms: {text}', { text: message.text }));
     }
     for (const { row, text, chatID } of this.#listOutbox()) if (chatID === message.id && text === message.text) this.#removeRow(row);
   }
@@ -255,7 +255,7 @@ function countGraphemesAfter(text, offset) {
  * @param {string} problem Empty while the message is being sent.
  */
 function renderOutboxRow(row, problem) {
-  setText('.state', problem || 'Sending…', row);
+  setText('.state', problem || translate('Sending…'), row);
   findElement('.state', HTMLElement, row).classList.toggle('problem', problem !== '');
   setVisible('.choices', problem !== '', row);
 }

@@ -2,6 +2,7 @@
 
 import { splitLinks } from './chat_links.js';
 import { cloneTemplate, findElement, handleClick, setText, setVisible } from './dom.js';
+import { formatTime, translate } from './localization.js';
 import { getDisplayName, getRoomName } from './names.js';
 
 /**
@@ -14,7 +15,7 @@ export function createMessageElement(message, selfID, onReply) {
   const sender = { id: message.participant_id, name: message.name };
   element.classList.toggle('private', Boolean(message.to));
   setText('.name', getDisplayName(sender), element);
-  setText('time', new Date(message.unix_ms).toLocaleTimeString([], { timeStyle: 'short' }), element);
+  setText('time', formatTime(message.unix_ms, { timeStyle: 'short' }), element);
   setText('.audience', describeAudience(message, selfID), element);
   const createLink = (/** @type {string} */ text, /** @type {string} */ href) =>
     Object.assign(document.createElement('a'), { href, textContent: text, target: '_blank', rel: 'noopener noreferrer', dir: 'ltr' });
@@ -29,7 +30,7 @@ export function createMessageElement(message, selfID, onReply) {
  * @param {string | undefined} selfID
  */
 function describeAudience({ to, to_name: name, all_rooms: isForAllRooms, room }, selfID) {
-  if (to) return to === selfID ? 'Privately to you' : `Privately to ${getDisplayName({ id: to, name })}`;
-  if (isForAllRooms) return 'To all rooms';
+  if (to) return to === selfID ? translate('Privately to you') : translate('Privately to {name}', { name: getDisplayName({ id: to, name }) });
+  if (isForAllRooms) return translate('To all rooms');
   return room ? getRoomName(room) : '';
 }

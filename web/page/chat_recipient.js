@@ -2,6 +2,7 @@
 /** @import { MeetingSession } from '../client/session.js' */
 
 import { findElement, KeyedList } from './dom.js';
+import { translate } from './localization.js';
 import { getDisplayName } from './names.js';
 
 /** No participant ID has these values. */
@@ -61,6 +62,6 @@ export class RecipientPicker {
  * @param {boolean} hasRooms
  */
 function describeRecipient(recipient, hasRooms) {
-  if (recipient.id === OWN_ROOM.id) return hasRooms ? 'Everyone in this room' : 'Everyone';
-  return recipient.id === ALL_ROOMS.id ? 'Everyone in all rooms' : `Privately: ${getDisplayName(recipient)}`;
+  if (recipient.id === OWN_ROOM.id) return hasRooms ? translate('Everyone in this room') : translate('Everyone');
+  return recipient.id === ALL_ROOMS.id ? translate('Everyone in all rooms') : translate('Privately: {name}', { name: getDisplayName(recipient) });
 }

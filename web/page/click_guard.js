@@ -1,6 +1,7 @@
 // Makes a click act on what the user saw. It discards one whose target has changed too recently to be noticed.
 
 import { showNotice } from './dom.js';
+import { translate } from './localization.js';
 
 /** The time in which a user notices a change and stops a click that is under way. */
 export const REACTION_TIME_MS = 800;
@@ -48,7 +49,7 @@ function checkClick(event) {
   if (isRepeated || isOutdated) {
     event.preventDefault();
     event.stopPropagation();
-    if (!isRepeated) showNotice('The page changed just before your click, so nothing was done. Check it and try again.');
+    if (!isRepeated) showNotice(translate('The page changed just before your click, so nothing was done. Check it and try again.'));
   } else if (hasPointer) {
     previousClick = { event, control };
   }

@@ -11,6 +11,7 @@ import { SOURCE_KINDS } from '../client/sources.js';
 import { recordStateChange } from './click_guard.js';
 import { openChoiceDialog } from './dialog.js';
 import { findElement, handleClick, renderToggle, setText, setVisible } from './dom.js';
+import { formatNumber, translate } from './localization.js';
 import { phoneQuery } from './stage.js';
 
 /** The buttons below the stage. */
@@ -53,8 +54,8 @@ export class Controls {
     handleClick('#leave', () => {
       // A finger easily hits the button next to the intended one.
       if (!phoneQuery.matches && !matchMedia('(pointer: coarse)').matches) return session.leave();
-      const choice = { value: 'leave', label: 'Leave', isDestructive: role !== 'teacher', onSelect: () => session.leave() };
-      openChoiceDialog('Leave the meeting?', role === 'teacher' ? [choice, teacherControls.createChoice('end')] : [choice]);
+      const choice = { value: 'leave', label: translate('Leave'), isDestructive: role !== 'teacher', onSelect: () => session.leave() };
+      openChoiceDialog(translate('Leave the meeting?'), role === 'teacher' ? [choice, teacherControls.createChoice('end')] : [choice]);
     });
     for (const selector of ['#mute-all', '#end-meeting']) setVisible(selector, role === 'teacher');
     setVisible('#hand', role !== 'teacher');
@@ -74,12 +75,12 @@ export class Controls {
     }
     setVisible('#sharing', this.#devices.tracks.screen !== null && Boolean(self?.screen));
     setVisible('#devices', self !== undefined && (self.role !== 'viewer' || self.permission === 'speak'));
-    setText('#hand span', self?.room ? 'Ask for help' : 'Raise hand');
+    setText('#hand span', self?.room ? translate('Ask for help') : translate('Raise hand'));
     renderToggle('#hand', this.#isHandShown(), this.#actions.isPending('hand'));
     if (this.#renderedSelf?.hand_order && !self?.hand_order && this.#isHandRequested) recordStateChange(findElement('#hand', Element));
     this.#renderedSelf = self;
     const requestCount = self?.role === 'teacher' ? lobby.count + members.filter((member) => member.hand_order).length : 0;
-    setText('#people .badge', requestCount > 0 ? String(requestCount) : '');
+    setText('#people .badge', requestCount > 0 ? formatNumber(requestCount) : '');
   }
 
   #isHandShown() {
@@ -88,6 +89,6 @@ export class Controls {
 
   #toggleHand() {
     const isRaised = (this.#isHandRequested = !this.#isHandShown());
-    return this.#actions.runAction({ key: 'hand', label: isRaised ? 'Raise hand' : 'Lower hand' }, () => this.#session.setHand(isRaised));
+    return this.#actions.runAction({ key: 'hand', label: isRaised ? translate('Raise hand') : translate('Lower hand') }, () => this.#session.setHand(isRaised));
   }
 }

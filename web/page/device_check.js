@@ -3,6 +3,7 @@
 
 import { DEVICE_KINDS } from './devices.js';
 import { attachTrack, findElement, handleClick, renderToggle, setText, setVisible } from './dom.js';
+import { translate } from './localization.js';
 
 /**
  * Shows the preview until the participant presses Join.
@@ -16,7 +17,7 @@ export function runDeviceCheck(devices, picker, canPublish) {
   const render = () => {
     attachTrack(video, devices.tracks.camera);
     setVisible('#preview .placeholder', !devices.tracks.camera);
-    setText('#preview .placeholder', devices.isStarting('camera') ? 'Your camera is starting…' : 'Your camera is off');
+    setText('#preview .placeholder', devices.isStarting('camera') ? translate('Your camera is starting…') : translate('Your camera is off'));
     for (const kind of DEVICE_KINDS) renderToggle(`#preview-${kind}`, devices.isRequested(kind), devices.isStarting(kind));
   };
   render();

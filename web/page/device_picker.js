@@ -2,8 +2,11 @@
 
 import { DEVICE_KINDS } from './devices.js';
 import { findElement, runAction, setText, setVisible } from './dom.js';
+import { defineMessages, translate } from './localization.js';
 
 const LEVEL_INTERVAL_MS = 80;
+const DEFAULT_LABELS = defineMessages({ microphone: 'Default microphone', camera: 'Default camera' });
+const MISSING_LABELS = defineMessages({ microphone: 'No microphone found', camera: 'No camera found' });
 
 /** The choice of microphone and camera, with their problems. The device check and the meeting's dialog share its element. */
 export class DevicePicker {
@@ -57,8 +60,8 @@ export class DevicePicker {
       const activeID = (!devices.isStarting(kind) && devices.tracks[kind]?.getSettings().deviceId) || devices.deviceIDs[kind];
       const options = available
         .filter((device) => device.kind === (kind === 'camera' ? 'videoinput' : 'audioinput'))
-        .map((device) => new Option(device.label || `Default ${kind}`, device.deviceId, false, device.deviceId === activeID));
-      findElement(`#${kind}-choice`, HTMLSelectElement).replaceChildren(...(options.length > 0 ? options : [new Option(`No ${kind} found`, '')]));
+        .map((device) => new Option(device.label || translate(DEFAULT_LABELS[kind]), device.deviceId, false, device.deviceId === activeID));
+      findElement(`#${kind}-choice`, HTMLSelectElement).replaceChildren(...(options.length > 0 ? options : [new Option(translate(MISSING_LABELS[kind]), '')]));
     }
   }
 }

@@ -1,5 +1,6 @@
 /** @import { SourceKind } from '../client/sources.js' */
 
+import { defineMessages, translate } from './localization.js';
 import { captureScreen, configureScreen } from './screen_capture.js';
 
 /** @typedef {'microphone' | 'camera'} DeviceKind */
@@ -11,13 +12,27 @@ export const DEVICE_KINDS = ['microphone', 'camera'];
 /** Firefox reports a busy camera as an AbortError. */
 const BUSY_ERROR_NAMES = ['NotReadableError', 'AbortError'];
 
-/** @type {Record<string, (kind: SourceKind) => string>} */
-const PROBLEM_TEXTS = {
-  NotAllowedError: (kind) =>
-    `This page is not allowed to use your ${kind}. Allow it in the site settings, next to the address bar, and in your system’s privacy settings. Then turn it on again.`,
-  NotFoundError: (kind) => `No ${kind} was found. Connect one, then turn it on.`,
-  NotReadableError: (kind) => `Another program is using your ${kind}. Close that program, then turn it on again.`,
-};
+/** @type {Record<DeviceKind, Record<string, string>>} By the name of the browser's error, or by another cause. */
+const PROBLEM_TEXTS = defineMessages({
+  microphone: {
+    NotAllowedError: 'This page is not allowed to use your microphone. Allow it in the site settings, next to the address bar, and in your system’s privacy settings. Then turn it on again.',
+    NotFoundError: 'No microphone was found. Connect one, then turn it on.',
+    NotReadableError: 'Another program is using your microphone. Close that program, then turn it on again.',
+    failed: 'Your microphone could not start. Reconnect it, or choose another one.',
+    switchFailed: 'That microphone could not start, so the previous one stays on. Close any other program that uses it.',
+    paused: 'Your device has paused your microphone. End any call, and close other apps that use it.',
+    disconnected: 'Your microphone was disconnected. Turn it on again to use another one.',
+  },
+  camera: {
+    NotAllowedError: 'This page is not allowed to use your camera. Allow it in the site settings, next to the address bar, and in your system’s privacy settings. Then turn it on again.',
+    NotFoundError: 'No camera was found. Connect one, then turn it on.',
+    NotReadableError: 'Another program is using your camera. Close that program, then turn it on again.',
+    failed: 'Your camera could not start. Reconnect it, or choose another one.',
+    switchFailed: 'That camera could not start, so the previous one stays on. Close any other program that uses it.',
+    paused: 'Your device has paused your camera. End any call, and close other apps that use it.',
+    disconnected: 'Your camera was disconnected. Turn it on again to use another one.',
+  },
+});
 
 /**
  * The participant's capture tracks. The last request for a source decides, in whatever order the devices start.
@@ -127,7 +142,7 @@ export class LocalDevices extends EventTarget {
       if (!isNewest()) return;
       if (kind === 'screen' || !previousID || problem) return this.#finishRequest(kind, null, describeProblem(kind, /** @type {Error} */ (error)));
       this.deviceIDs[kind] = previousID;
-      this.#start(kind, `That ${kind} could not start, so the previous one stays on. Close any other program that uses it.`);
+      this.#start(kind, translate(PROBLEM_TEXTS[kind].switchFailed));
     }
   }
 
@@ -145,7 +160,7 @@ export class LocalDevices extends EventTarget {
     if (kind === 'screen') return;
     // An iPad mutes its tracks during a call, or while another app has the device.
     track.onmute = track.onunmute = () => {
-      if (this.tracks[kind] === track) this.#setProblem(kind, track.muted ? `Your device has paused your ${kind}. End any call, and close other apps that use it.` : '');
+      if (this.tracks[kind] === track) this.#setProblem(kind, track.muted ? translate(PROBLEM_TEXTS[kind].paused) : '');
     };
   }
 
@@ -210,7 +225,7 @@ async function queryPermission(kind) {
 async function describeEndedTrack(kind, initialPermission) {
   const permission = await queryPermission(kind);
   const isRevoked = permission === 'denied' || (permission === 'prompt' && (await initialPermission) === 'granted');
-  return isRevoked ? PROBLEM_TEXTS.NotAllowedError(kind) : `Your ${kind} was disconnected. Turn it on again to use another one.`;
+  return translate(PROBLEM_TEXTS[kind][isRevoked ? 'NotAllowedError' : 'disconnected']);
 }
 
 /**
@@ -219,6 +234,6 @@ async function describeEndedTrack(kind, initialPermission) {
  */
 function describeProblem(kind, error) {
   // The browser reports a canceled choice of screen as a denied permission.
-  if (kind === 'screen') return 'No screen was shared.';
-  return PROBLEM_TEXTS[error.name]?.(kind) ?? `Your ${kind} could not start. Reconnect it, or choose another one.`;
+  if (kind === 'screen') return translate('No screen was shared.');
+  return translate(PROBLEM_TEXTS[kind][error.name] ?? PROBLEM_TEXTS[kind].failed);
 }

@@ -5,10 +5,11 @@
 import { buildHTTPURL } from '../client/gateway_probe.js';
 import { handleClick, setVisible } from './dom.js';
 import { PageError } from './errors.js';
+import { defineMessages, translate } from './localization.js';
 
 const DOWNLOAD_TIMEOUT_MS = 60_000;
 /** @type {Record<string, Record<number, string>>} By the name of the download, and by HTTP status. Status 0 stands for any other. */
-const ERROR_TEXTS = {
+const ERROR_TEXTS = defineMessages({
   attendance: {
     0: 'The attendance is not available right now. Please try again.',
     400: 'The attendance is too long to download here. Ask your school for it.',
@@ -20,7 +21,7 @@ const ERROR_TEXTS = {
     403: 'Only a teacher of this lesson can download its poll results, until one hour after leaving it.',
     404: 'A part of this lesson’s poll results may have been lost, so they were not downloaded. Ask your school for them.',
   },
-};
+});
 
 /** @param {string} name A key of ERROR_TEXTS. */
 const listButtonSelectors = (name) => [`#download-${name}`, `#download-final-${name}`];
@@ -41,7 +42,7 @@ async function fetchFile(name, token, { lessonID, gatewayURLs }) {
   }
   const content = response?.ok && (await response.blob().catch(() => null));
   const status = response?.status === 401 ? 403 : (response?.status ?? 0);
-  if (!content) throw new PageError(ERROR_TEXTS[name][status] ?? ERROR_TEXTS[name][0]);
+  if (!content) throw new PageError(translate(ERROR_TEXTS[name][status] ?? ERROR_TEXTS[name][0]));
   return content;
 }
 

@@ -1,12 +1,13 @@
 // What a participant reads about a failure. The messages of the service and of the browser are for developers.
 
 import { SignalingError } from '../client/connection.js';
+import { defineMessages, translate } from './localization.js';
 
 /** An error whose message is written for the participant. */
 export class PageError extends Error {}
 
 /** @type {Record<string, string>} */
-const TEXTS_BY_CODE = {
+const TEXTS_BY_CODE = defineMessages({
   invalid_token: 'This meeting link is not valid. Ask for a new one.',
   token_expired: 'This meeting link has expired. Ask for a new one.',
   token_not_yet_valid: 'This meeting link does not work yet. Open it again when the class starts.',
@@ -21,13 +22,20 @@ const TEXTS_BY_CODE = {
   recording_disabled: 'Recording is turned off for this lesson.',
   recording_unavailable: 'No recorder is available at the moment. Try again later.',
   forbidden: 'That is not allowed in this class at the moment.',
-};
+  invalid_request: 'The service refused that, because it is not valid or exceeds a limit.',
+  overloaded: 'The service is busy. Try again in a moment.',
+  rate_limited: 'There were too many requests. Try again in a moment.',
+  unavailable: 'The service cannot be reached. Try again in a moment.',
+});
 
-export const UNCONFIRMED_ACTION_TEXT = 'This was not confirmed and may not have taken effect. Check it, and repeat it if necessary.';
+export function describeUnconfirmedAction() {
+  return translate('This was not confirmed and may not have taken effect. Check it, and repeat it if necessary.');
+}
 
 /** @param {unknown} error */
 export function describeFailedAction(error) {
-  return error instanceof SignalingError && error.code === 'outcome_unknown' ? UNCONFIRMED_ACTION_TEXT : `This was not done. ${describeError(error, 'Please try again.')}`;
+  if (error instanceof SignalingError && error.code === 'outcome_unknown') return describeUnconfirmedAction();
+  return `${translate('This was not done.')} ${describeError(error, translate('Please try again.'))}`;
 }
 
 /**
@@ -37,8 +45,8 @@ export function describeFailedAction(error) {
  */
 export function describeEnd(error, wasWaiting) {
   const code = error instanceof SignalingError ? error.code : '';
-  if (code === 'removed' && wasWaiting) return { text: 'A teacher did not admit you to the meeting.', canRejoin: true };
-  const text = error ? describeError(error, 'The meeting could not continue in this browser.') : 'You left the meeting.';
+  if (code === 'removed' && wasWaiting) return { text: translate('A teacher did not admit you to the meeting.'), canRejoin: true };
+  const text = error ? describeError(error, translate('The meeting could not continue in this browser.')) : translate('You left the meeting.');
   return { text, canRejoin: code !== 'token_expired' && code !== 'invalid_token' };
 }
 
@@ -46,9 +54,9 @@ export function describeEnd(error, wasWaiting) {
  * @param {unknown} error
  * @param {string} [defaultText]
  */
-export function describeError(error, defaultText = 'That did not work. Please try again.') {
+export function describeError(error, defaultText = translate('That did not work. Please try again.')) {
   if (error instanceof PageError) return error.message;
   const text = error instanceof SignalingError && TEXTS_BY_CODE[error.code];
-  if (!text) console.error(error);
-  return text || defaultText;
+  if (!text || error.code === 'invalid_request') console.error(error);
+  return text ? translate(text) : defaultText;
 }

@@ -2,6 +2,7 @@
 
 import { SignalingError } from '../client/galemeet.js';
 import { describeError } from './errors.js';
+import { formatTime, translate } from './localization.js';
 
 /** @typedef {{sub: string, meeting: string, role: string, name?: string, nbf?: number}} TokenClaims */
 /** @typedef {{error?: ErrorBody, can_record?: boolean, record?: RecordingScope}} TokenCheck */
@@ -41,6 +42,6 @@ export function checkToken(token) {
 export function findLinkProblem({ error: refusal }, claims) {
   if (!refusal) return null;
   if (refusal.code !== 'token_not_yet_valid') return { text: describeError(new SignalingError(refusal)), isFinal: true };
-  const startText = new Date(Number(claims.nbf) * 1000).toLocaleString([], { dateStyle: 'full', timeStyle: Number(claims.nbf) % 60 === 0 ? 'short' : 'medium' });
-  return { text: `This meeting link works from ${startText}.`, isFinal: false };
+  const startText = formatTime(Number(claims.nbf) * 1000, { dateStyle: 'full', timeStyle: Number(claims.nbf) % 60 === 0 ? 'short' : 'medium' });
+  return { text: translate('This meeting link works from {time}.', { time: startText }), isFinal: false };
 }

@@ -18,6 +18,7 @@ import { Downloads } from './downloads.js';
 import { describeEnd } from './errors.js';
 import { getSlotOptions } from './layout.js';
 import { checkToken, decodeClaims, findLinkProblem } from './link.js';
+import { defineMessages, localizePage, translate } from './localization.js';
 import { TeacherControls } from './moderation.js';
 import { indexNames } from './names.js';
 import { Panels } from './panels.js';
@@ -31,6 +32,13 @@ import { SpeakingRequest } from './speaking_request.js';
 import { getScreenLimits, Stage } from './stage.js';
 import { renderStatus } from './status.js';
 import { TimetableView } from './timetable.js';
+
+/** @type {Record<string, string>} By role. */
+const IDENTITY_TEXTS = defineMessages({
+  teacher: 'You will join as {name} (teacher).',
+  student: 'You will join as {name} (student).',
+  viewer: 'You will join as {name} (viewer).',
+});
 
 /** @type {() => SavedState | null} Describes the current screen for the page that follows a reload. */
 let suspendPage = () => null;
@@ -118,7 +126,7 @@ async function runMeeting(token, devices, picker, saved, { meeting: meetingID, r
     for (const kind of SOURCE_KINDS) devices.stop(kind);
     for (const dialog of document.querySelectorAll('dialog')) dialog.close();
     const { text, canRejoin } = describeEnd(session.error, isWaiting);
-    showEnd(text, canRejoin ? 'Join again' : '');
+    showEnd(text, canRejoin ? translate('Join again') : '');
   };
   suspendPage = () => ({
     devices: devices.getPreferences(),
@@ -137,6 +145,7 @@ async function runPage() {
   const token = takeToken();
   // Without the signature, the claims identify the link and are no credential.
   const [, owner = ''] = token.split('.');
+  await localizePage();
   if (!findElement('#unsupported', HTMLElement).hidden) return;
   startClickGuard();
   startPlayback();
@@ -146,20 +155,20 @@ async function runPage() {
     if (state) saveState(owner, state);
   });
   const claims = decodeClaims(token);
-  if (!claims?.meeting) return showEnd('Open the complete meeting link that your school gave you. Everyone has their own.', '');
+  if (!claims?.meeting) return showEnd(translate('Open the complete meeting link that your school gave you. Everyone has their own.'), '');
   const saved = takeState(owner);
   const actions = new ActionTracker(owner);
   suspendPage = () => saved;
   // A running session outlives its token.
   const tokenCheck = saved?.meeting ? {} : await checkToken(token);
   const problem = findLinkProblem(tokenCheck, claims);
-  if (problem) return showEnd(problem.text, problem.isFinal ? '' : 'Try again');
+  if (problem) return showEnd(problem.text, problem.isFinal ? '' : translate('Try again'));
   // A browser refuses it in a private window, or without a trusted certificate.
   navigator.serviceWorker?.register('/service_worker.js').catch(() => {});
   document.title = `${claims.meeting} · galemeet`;
   setText('#join-title', claims.meeting);
   setText('#meeting-title', claims.meeting);
-  setText('#join-identity', `You will join as ${claims.name || claims.sub} (${claims.role}).`);
+  setText('#join-identity', translate(IDENTITY_TEXTS[claims.role] ?? IDENTITY_TEXTS.student, { name: claims.name || claims.sub }));
   const devices = new LocalDevices();
   const picker = new DevicePicker(devices);
   const canPublish = claims.role !== 'viewer';

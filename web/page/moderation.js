@@ -8,6 +8,7 @@ import { REACTION_TIME_MS, recordStateChange } from './click_guard.js';
 import { openChoiceDialog } from './dialog.js';
 import { cloneTemplate, findElement, handleClick, KeyedList, setText, setVisible, showNotice } from './dom.js';
 import { hasTile } from './layout.js';
+import { defineMessages, translate } from './localization.js';
 import { getDisplayName, getRoomName } from './names.js';
 
 /** Each setting, with the actions that turn it on and off. */
@@ -21,7 +22,7 @@ const SETTING_ACTIONS = /** @type {const} */ ([
 ]);
 
 /** @type {Record<string, string>} */
-const ACTION_LABELS = {
+const ACTION_LABELS = defineMessages({
   stop_audio: 'Mute',
   stop_all_audio: 'Mute all',
   mute: 'Block microphone',
@@ -59,7 +60,7 @@ const ACTION_LABELS = {
   move_to_room: 'Move to another room',
   open_poll: 'Start poll',
   close_poll: 'End poll',
-};
+});
 const DESTRUCTIVE_ACTIONS = ['remove', 'ban', 'end'];
 const KEY_PREFIX = 'moderate';
 
@@ -98,8 +99,8 @@ export class TeacherControls {
     handleClick('#admit-all', ({ timeStamp }) => this.moderate('admit_all', { lobbyVersion: this.#trimLobbyHistory(timeStamp)[0]?.version }));
     // A closed tab has no later page that could report the action.
     addEventListener('beforeunload', (event) => this.isApplying() && event.preventDefault());
-    handleClick('#end-meeting', () => openChoiceDialog('End the meeting for everyone?', [this.createChoice('end')]));
-    handleClick('#mute-all', async () => (await this.moderate('stop_all_audio')) && showNotice('All students are muted.'));
+    handleClick('#end-meeting', () => openChoiceDialog(translate('End the meeting for everyone?'), [this.createChoice('end')]));
+    handleClick('#mute-all', async () => (await this.moderate('stop_all_audio')) && showNotice(translate('All students are muted.')));
   }
 
   isApplying() {
@@ -117,12 +118,12 @@ export class TeacherControls {
       }
       this.#absenceSelect.value = settings.teacher_absence ?? 'continue';
     }
-    if (lobby.count > this.#announcedLobbyCount) showNotice(`${lobby.count} waiting in the lobby.`);
+    if (lobby.count > this.#announcedLobbyCount) showNotice(translate('{count} waiting in the lobby.', { count: lobby.count }));
     this.#announcedLobbyCount = lobby.count;
     if (self?.role === 'teacher') this.#announceRaisedHands();
     this.#lobbyHistory = lobby.count > 0 ? [...this.#trimLobbyHistory(performance.now()), { version: lobby.version, timeMs: performance.now() }] : [];
     setVisible('#lobby', lobby.count > 0);
-    setText('#lobby-title', `Lobby (${lobby.count})`);
+    setText('#lobby-title', translate('Lobby ({count})', { count: lobby.count }));
     this.#lobbyRows.render(lobby.participants ?? [], updateName);
     setVisible('#bans', bans.length > 0);
     this.#bannedRows.render(bans, updateName);
@@ -137,9 +138,9 @@ export class TeacherControls {
   #announceRaisedHands() {
     const raised = this.#session.members.filter((member) => member.hand_order);
     const added = raised.filter(({ id }) => !this.#announcedHandIDs.has(id));
-    // The name comes last, so that its direction does not affect the other words.
-    if (added.length === 1 && added[0].room) showNotice(`Help requested in room ${added[0].room}: ${getDisplayName(added[0])}`);
-    else if (added.length > 0) showNotice(added.length === 1 ? `Hand raised: ${getDisplayName(added[0])}` : `${added.length} hands raised.`);
+    if (added.length === 1 && added[0].room) showNotice(translate('Help requested in room {room}: {name}', { room: added[0].room, name: getDisplayName(added[0]) }));
+    else if (added.length === 1) showNotice(translate('Hand raised: {name}', { name: getDisplayName(added[0]) }));
+    else if (added.length > 1) showNotice(translate('{count} hands raised.', { count: added.length }));
     this.#announcedHandIDs = new Set(raised.map(({ id }) => id));
   }
 
@@ -163,7 +164,7 @@ export class TeacherControls {
     };
     const choices = Object.entries(availability).filter(([, isAvailable]) => isAvailable).map(([action]) => this.createChoice(action, member));
     if (canModerate && this.#session.rooms) choices.unshift({ ...this.createChoice('move_to_room'), onSelect: () => this.openRoomChoices(member) });
-    if (member !== this.#session.self) choices.unshift({ value: 'message', label: 'Send a private message', isDestructive: false, onSelect: () => this.#writeTo(member) });
+    if (member !== this.#session.self) choices.unshift({ value: 'message', label: translate('Send a private message'), isDestructive: false, onSelect: () => this.#writeTo(member) });
     openChoiceDialog(getDisplayName(member), choices);
   }
 
@@ -181,7 +182,7 @@ export class TeacherControls {
    * @returns {Choice}
    */
   createChoice(action, participant) {
-    return { value: action, label: ACTION_LABELS[action], isDestructive: DESTRUCTIVE_ACTIONS.includes(action), onSelect: () => this.moderate(action, { participant }) };
+    return { value: action, label: translate(ACTION_LABELS[action]), isDestructive: DESTRUCTIVE_ACTIONS.includes(action), onSelect: () => this.moderate(action, { participant }) };
   }
 
   /**
@@ -204,10 +205,10 @@ export class TeacherControls {
    */
   async moderate(action, { participant, ...parameters } = {}) {
     if (action === 'spotlight' && this.#session.members.filter((member) => member.spotlighted).length >= MAX_SPOTLIGHT_COUNT) {
-      showNotice(`The spotlight holds ${MAX_SPOTLIGHT_COUNT} people. Remove one of them first.`);
+      showNotice(translate('The spotlight holds {count} people. Remove one of them first.', { count: MAX_SPOTLIGHT_COUNT }));
       return false;
     }
-    const description = { key: `${KEY_PREFIX} ${action} ${participant?.id ?? ''}`, label: ACTION_LABELS[action], name: participant && getDisplayName(participant) };
+    const description = { key: `${KEY_PREFIX} ${action} ${participant?.id ?? ''}`, label: translate(ACTION_LABELS[action]), name: participant && getDisplayName(participant) };
     return this.#actions.runAction(description, () => this.#session.moderate(action, { participantID: participant?.id, ...parameters }));
   }
 }

@@ -1,5 +1,7 @@
 /** @import { Member } from '../client/messages.js' */
 
+import { translate } from './localization.js';
+
 const AVATAR_COLOR_COUNT = 8;
 /** @type {Record<string, string>} The letters that Unicode does not decompose, as an English keyboard types them. */
 const LETTER_FOLDINGS = { ł: 'l', ø: 'o', đ: 'd', ð: 'd', ħ: 'h', ı: 'i', ŧ: 't', ß: 'ss', æ: 'ae', œ: 'oe', þ: 'th', ς: 'σ' };
@@ -23,7 +25,7 @@ export function getDisplayName({ id, name }) {
 
 /** @param {number} room */
 export function getRoomName(room) {
-  return room === 0 ? 'Main room' : `Room ${room}`;
+  return room === 0 ? translate('Main room') : translate('Room {room}', { room });
 }
 
 /** @param {string} text Loses its case, diacritics, punctuation and white space. */

@@ -5,12 +5,13 @@
 
 import { cloneTemplate, findElement, handleClick, KeyedList, setPressed, setText, setVisible } from './dom.js';
 import { getTileKey, hasTile } from './layout.js';
-import { getDisplayName, renderAvatar, searchNames } from './names.js';
+import { defineMessages, translate } from './localization.js';
+import { getDisplayName, getRoomName, renderAvatar, searchNames } from './names.js';
 
 /** Bounds the rendering cost in an assembly. The search reaches the other members. */
 const MAX_ROW_COUNT = 100;
-const ROLE_TEXTS = { teacher: 'Teacher', student: '', viewer: 'View only' };
-const PERMISSION_TEXTS = { speak: 'May speak', muted: 'Microphone blocked' };
+const ROLE_TEXTS = defineMessages({ teacher: 'Teacher', student: '', viewer: 'View only' });
+const PERMISSION_TEXTS = defineMessages({ speak: 'May speak', muted: 'Microphone blocked' });
 
 /** The roster panel. Raised hands come first, in the order of their raising. */
 export class PeoplePanel {
@@ -41,9 +42,9 @@ export class PeoplePanel {
     const handQueue = members.filter((member) => member.hand_order).sort((first, second) => Number(first.hand_order) - Number(second.hand_order));
     const ordered = handQueue.concat(members.filter((member) => !member.hand_order));
     const matches = searchNames(ordered, this.#search.value);
-    setText('#people-title', `People (${members.length})`);
-    const overflowText = matches.length > MAX_ROW_COUNT ? `${matches.length - MAX_ROW_COUNT} more. Search to find them.` : '';
-    setText('#people-overflow', matches.length === 0 ? 'Nobody here has that name.' : overflowText);
+    setText('#people-title', translate('People ({count})', { count: members.length }));
+    const overflowText = matches.length > MAX_ROW_COUNT ? translate('{count} more. Search to find them.', { count: matches.length - MAX_ROW_COUNT }) : '';
+    setText('#people-overflow', matches.length === 0 ? translate('Nobody here has that name.') : overflowText);
     this.#rows.render(matches.slice(0, MAX_ROW_COUNT), (row, member) => this.#updateRow(row, member, handQueue.indexOf(member) + 1));
   }
 
@@ -73,8 +74,14 @@ export class PeoplePanel {
     this.#renderedByRow.set(row, { member, name, handRank, isPinned, room });
     row.dataset.memberId = member.id;
     renderAvatar(findElement('.avatar', HTMLElement, row), member);
-    setText('.name', member === this.#session.self ? `${name} (you)` : name, row);
-    const details = [ROLE_TEXTS[member.role], member.room && `Room ${member.room}`, handRank > 0 && `Hand ${handRank}`, member.spotlighted && 'In the spotlight', member.permission && PERMISSION_TEXTS[member.permission]];
+    setText('.name', member === this.#session.self ? translate('{name} (you)', { name }) : name, row);
+    const details = [
+      translate(ROLE_TEXTS[member.role]),
+      member.room && getRoomName(member.room),
+      handRank > 0 && translate('Hand {rank}', { rank: handRank }),
+      member.spotlighted && translate('In the spotlight'),
+      member.permission && translate(PERMISSION_TEXTS[member.permission]),
+    ];
     setText('.detail', details.filter(Boolean).join(' · '), row);
     const isTeacher = this.#session.self?.role === 'teacher';
     const canModerate = isTeacher && member.role !== 'teacher';
@@ -83,10 +90,10 @@ export class PeoplePanel {
     setVisible('.has-microphone', Boolean(member.microphone) && !canModerate, row);
     /** @type {(selector: string, isVisible: boolean, label: string) => unknown} */
     const renderButton = (selector, isVisible, label) => Object.assign(findElement(selector, HTMLElement, row), { hidden: !isVisible, ariaLabel: label });
-    renderButton('.call-on', canModerate && handRank > 0, `Call on ${name}`);
-    renderButton('.mute-member', canModerate && Boolean(member.microphone), `Mute ${name}`);
-    renderButton('.pin-member', hasTile(member) && (member.room ?? 0) === room, `Pin to the stage: ${name}`);
-    renderButton('.actions', isTeacher, `Actions for ${name}`);
+    renderButton('.call-on', canModerate && handRank > 0, translate('Call on {name}', { name }));
+    renderButton('.mute-member', canModerate && Boolean(member.microphone), translate('Mute {name}', { name }));
+    renderButton('.pin-member', hasTile(member) && (member.room ?? 0) === room, translate('Pin to the stage: {name}', { name }));
+    renderButton('.actions', isTeacher, translate('Actions for {name}', { name }));
     setPressed('.pin-member', isPinned, row);
   }
 }

@@ -4,6 +4,7 @@
 /** @import { TeacherControls } from './moderation.js' */
 
 import { cloneTemplate, findElement, handleClick, setText, setVisible, showNotice } from './dom.js';
+import { formatNumber, translate } from './localization.js';
 import { getDisplayName } from './names.js';
 
 /** The latest poll: its ballot or its results. */
@@ -34,7 +35,7 @@ export class PollView {
       event.preventDefault();
       const [pollID, option] = [this.#shownPoll?.id ?? 0, Number(new FormData(this.#ballot).get('option'))];
       question.focus();
-      actions.runAction({ key: 'vote', label: 'Vote' }, () => session.vote(pollID, option));
+      actions.runAction({ key: 'vote', label: translate('Vote') }, () => session.vote(pollID, option));
     });
   }
 
@@ -49,11 +50,11 @@ export class PollView {
     setVisible('#poll-banner', canVote && isHidden);
     if (!poll) return;
     if (poll.id !== this.#shownPoll?.id) this.#createRows(poll);
-    else if (poll.closed && !this.#shownPoll.closed && isHidden) showNotice('The poll has ended. Its results are under Activities.');
+    else if (poll.closed && !this.#shownPoll.closed && isHidden) showNotice(translate('The poll has ended. Its results are under Activities.'));
     if (poll !== this.#shownPoll) this.#renderResults(poll);
     this.#shownPoll = poll;
     findElement('#vote', HTMLButtonElement).disabled = this.#actions.isPending('vote');
-    setText('#poll-privacy', poll.anonymous ? 'Anonymous: nobody sees who chose an answer.' : 'Teachers see who chose each answer.');
+    setText('#poll-privacy', poll.anonymous ? translate('Anonymous: nobody sees who chose an answer.') : translate('Teachers see who chose each answer.'));
     setText('#poll-state', describeState(poll, isTeacher));
     setVisible('#close-poll', isTeacher && !poll.closed);
   }
@@ -78,7 +79,7 @@ export class PollView {
     counts?.forEach((count, index) => {
       const row = this.#results.children[index];
       const names = votes.filter(({ option }) => option === index).map(({ participant_id: id, name }) => getDisplayName({ id, name }));
-      setText('.count', String(count), row);
+      setText('.count', formatNumber(count), row);
       setText('.voters', new Intl.ListFormat(document.documentElement.lang, { style: 'narrow' }).format(names), row);
       findElement('.bar', HTMLElement, row).style.width = `${(100 * count) / Math.max(voteCount, 1)}%`;
     });
@@ -90,7 +91,8 @@ export class PollView {
  * @param {boolean} isTeacher
  */
 function describeState({ closed, voted, anonymous, vote_count: voteCount = 0 }, isTeacher) {
-  if (closed) return `The poll has ended. Votes: ${voteCount}`;
-  if (isTeacher) return anonymous ? `The results appear when you end the poll. Votes so far: ${voteCount}` : `Votes so far: ${voteCount}`;
-  return voted ? 'Your vote is counted. The results appear when the poll ends.' : 'You have one vote, and cannot change it.';
+  if (closed) return translate('The poll has ended. Votes: {count}', { count: voteCount });
+  if (isTeacher && anonymous) return translate('The results appear when you end the poll. Votes so far: {count}', { count: voteCount });
+  if (isTeacher) return translate('Votes so far: {count}', { count: voteCount });
+  return voted ? translate('Your vote is counted. The results appear when the poll ends.') : translate('You have one vote, and cannot change it.');
 }

@@ -3,6 +3,7 @@
 /** @import { TeacherControls } from './moderation.js' */
 
 import { findElement, setText } from './dom.js';
+import { translate } from './localization.js';
 
 const MAX_QUESTION_BYTES = 500;
 const MAX_OPTION_BYTES = 200;
@@ -43,10 +44,10 @@ export class PollForm {
 /** @param {PollDefinition} poll */
 function findProblem({ question, options }) {
   const countBytes = (/** @type {string} */ text) => new TextEncoder().encode(text).length;
-  if (!question) return 'Write a question.';
-  if (countBytes(question) > MAX_QUESTION_BYTES) return 'The question is too long.';
-  if (options.length < 2 || options.length > MAX_OPTION_COUNT) return `Write 2 to ${MAX_OPTION_COUNT} answers, one per line.`;
-  if (new Set(options).size < options.length) return 'Two answers are the same.';
+  if (!question) return translate('Write a question.');
+  if (countBytes(question) > MAX_QUESTION_BYTES) return translate('The question is too long.');
+  if (options.length < 2 || options.length > MAX_OPTION_COUNT) return translate('Write 2 to {count} answers, one per line.', { count: MAX_OPTION_COUNT });
+  if (new Set(options).size < options.length) return translate('Two answers are the same.');
   const longIndex = options.findIndex((option) => countBytes(option) > MAX_OPTION_BYTES);
-  return longIndex < 0 ? '' : `Answer ${longIndex + 1} is too long.`;
+  return longIndex < 0 ? '' : translate('Answer {number} is too long.', { number: longIndex + 1 });
 }

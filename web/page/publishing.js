@@ -6,6 +6,18 @@ import { SOURCE_KINDS } from '../client/sources.js';
 import { AudioMixer } from './audio_mixer.js';
 import { showNotice, withdrawNotice } from './dom.js';
 import { describeError } from './errors.js';
+import { defineMessages, translate } from './localization.js';
+
+const MODERATION_TEXTS = defineMessages({
+  microphone: 'The teacher turned off your microphone.',
+  camera: 'The teacher turned off your camera.',
+  screen: 'The teacher turned off your screen.',
+});
+const RESTORE_TEXTS = defineMessages({
+  microphone: 'Your microphone was turned off while the service was recovering.',
+  camera: 'Your camera was turned off while the service was recovering.',
+  screen: 'Your screen was turned off while the service was recovering.',
+});
 
 /**
  * Makes the session publish exactly the devices' tracks, so that a source that is shown as on is sent.
@@ -41,6 +53,6 @@ export function publishDevices(session, devices) {
     devices.stopPublishedSource(kind);
     // RoomBanner announces a move together with its effects.
     if (isAfterMove) return;
-    showNotice(isAfterRestore ? `Your ${kind} was turned off while the service was recovering.` : `The teacher turned off your ${kind}.`);
+    showNotice(translate((isAfterRestore ? RESTORE_TEXTS : MODERATION_TEXTS)[kind]));
   });
 }

@@ -8,12 +8,21 @@
 import { openChoiceDialog } from './dialog.js';
 import { findElement, handleClick, setText, setVisible } from './dom.js';
 import { checkToken } from './link.js';
+import { defineMessages, translate } from './localization.js';
 
 const NOTICE_REFRESH_INTERVAL_MS = 10_000;
-const SCOPE_TEXTS = {
-  teachers: 'only the teachers’ voices, cameras and screens',
-  everyone: 'everyone’s voice, camera and screen',
-};
+const SCOPE_TEXTS = defineMessages({
+  teachers: {
+    notice: 'This lesson is recorded: only the teachers’ voices, cameras and screens.',
+    running: 'Recording only the teachers’ voices, cameras and screens.',
+    choice: 'Record only the teachers’ voices, cameras and screens',
+  },
+  everyone: {
+    notice: 'This lesson is recorded: everyone’s voice, camera and screen.',
+    running: 'Recording everyone’s voice, camera and screen.',
+    choice: 'Record everyone’s voice, camera and screen',
+  },
+});
 
 /**
  * Keeps the notice of the device check current.
@@ -24,7 +33,7 @@ const SCOPE_TEXTS = {
 export function startRecordingNotice(token, firstCheck) {
   /** @param {TokenCheck} check */
   const renderNotice = ({ can_record: canRecord, record: scope }) => {
-    if (canRecord) setText('#recording-notice', scope ? `This lesson is recorded: ${SCOPE_TEXTS[scope]}.` : '');
+    if (canRecord) setText('#recording-notice', scope ? translate(SCOPE_TEXTS[scope].notice) : '');
   };
   renderNotice(firstCheck);
   const timer = firstCheck.can_record ? setInterval(() => checkToken(token).then(renderNotice), NOTICE_REFRESH_INTERVAL_MS) : undefined;
@@ -33,12 +42,12 @@ export function startRecordingNotice(token, firstCheck) {
 
 /** @param {MeetingSession} session */
 function describeRecording({ state, timetable, settings: { recording }, canRecord }) {
-  if (state === 'waiting') return timetable.lesson?.record ? `This lesson is recorded: ${SCOPE_TEXTS[timetable.lesson.record]}.` : '';
+  if (state === 'waiting') return timetable.lesson?.record ? translate(SCOPE_TEXTS[timetable.lesson.record].notice) : '';
   if (!recording || !canRecord) return '';
   return {
-    running: `Recording ${SCOPE_TEXTS[recording.scope]}.`,
-    paused: 'The recording is paused.',
-    waiting: 'Not recording now. The recording starts as soon as a recorder is available.',
+    running: translate(SCOPE_TEXTS[recording.scope].running),
+    paused: translate('The recording is paused.'),
+    waiting: translate('Not recording now. The recording starts as soon as a recorder is available.'),
   }[recording.status];
 }
 
@@ -54,11 +63,11 @@ export class RecordingView {
     this.#session = session;
     const choices = /** @type {RecordingScope[]} */ (Object.keys(SCOPE_TEXTS)).map((scope) => ({
       value: scope,
-      label: `Record ${SCOPE_TEXTS[scope]}`,
+      label: translate(SCOPE_TEXTS[scope].choice),
       isDestructive: false,
       onSelect: () => teacherControls.moderate('start_recording', { scope }),
     }));
-    handleClick('#start-recording', () => openChoiceDialog('Record this lesson', choices));
+    handleClick('#start-recording', () => openChoiceDialog(translate('Record this lesson'), choices));
     handleClick('#resume-recording', () => teacherControls.moderate('start_recording'));
     handleClick('#pause-recording', () => teacherControls.moderate('pause_recording'));
     handleClick('#stop-recording', () => teacherControls.moderate('stop_recording'));

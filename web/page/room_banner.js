@@ -1,6 +1,7 @@
 /** @import { MeetingSession } from '../client/session.js' */
 
 import { handleClick, setText, setVisible, showNotice } from './dom.js';
+import { formatNumber, translate } from './localization.js';
 
 const TIMER_INTERVAL_MS = 1000;
 const WARNING_MS = 60_000;
@@ -26,8 +27,8 @@ export class RoomBanner {
     const { self, room, rooms } = this.#session;
     if (!self) return;
     setVisible('#room-banner', rooms !== undefined);
-    setText('#room-name', room === 0 ? 'You are in the main room.' : `You are in room ${room}.`);
-    setText('#show-rooms', rooms?.self_select && self.role !== 'teacher' ? 'Choose a room' : 'Show rooms');
+    setText('#room-name', room === 0 ? translate('You are in the main room.') : translate('You are in room {room}.', { room }));
+    setText('#show-rooms', rooms?.self_select && self.role !== 'teacher' ? translate('Choose a room') : translate('Show rooms'));
     if (room !== (this.#announcedRoom ?? room)) showNotice(describeMove(room, Boolean(self.microphone)));
     this.#announcedRoom = room;
     this.#renderTimer();
@@ -39,8 +40,9 @@ export class RoomBanner {
     setVisible('#room-timer', remainingMs !== null);
     if (remainingMs === null || state === 'ended') return;
     const seconds = Math.ceil(remainingMs / 1000);
-    setText('#room-timer', `Time left: ${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, '0')}`);
-    if (remainingMs <= WARNING_MS && this.#lastRemainingMs > WARNING_MS) showNotice('The rooms close in less than a minute.');
+    const time = `${formatNumber(Math.floor(seconds / 60))}:${formatNumber(seconds % 60, { minimumIntegerDigits: 2 })}`;
+    setText('#room-timer', translate('Time left: {time}', { time }));
+    if (remainingMs <= WARNING_MS && this.#lastRemainingMs > WARNING_MS) showNotice(translate('The rooms close in less than a minute.'));
     this.#lastRemainingMs = remainingMs;
     this.#timer = setTimeout(() => this.#renderTimer(), remainingMs % TIMER_INTERVAL_MS || TIMER_INTERVAL_MS);
   }
@@ -51,6 +53,6 @@ export class RoomBanner {
  * @param {boolean} hasMicrophone
  */
 function describeMove(room, hasMicrophone) {
-  if (room === 0) return hasMicrophone ? 'You are back in the main room.' : 'You are back in the main room. Your microphone is off.';
-  return hasMicrophone ? `You are now in room ${room}.` : `You are now in room ${room}. Your microphone is off.`;
+  const text = room === 0 ? translate('You are back in the main room.') : translate('You are now in room {room}.', { room });
+  return hasMicrophone ? text : `${text} ${translate('Your microphone is off.')}`;
 }

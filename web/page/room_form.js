@@ -3,6 +3,7 @@
 /** @import { TeacherControls } from './moderation.js' */
 
 import { cloneTemplate, findElement, KeyedList, setText, setVisible } from './dom.js';
+import { translate } from './localization.js';
 import { getDisplayName, getRoomName } from './names.js';
 import { readItem, writeItem } from './storage.js';
 
@@ -43,7 +44,7 @@ export class RoomForm {
     if (this.#form.closest('[hidden]')) return;
     const candidates = this.#session.members.filter(({ role }) => role !== 'teacher');
     const isTooLarge = this.#mode.value === 'random' && candidates.filter(({ role }) => role === 'student').length > MAX_ROOM_PARTICIPANT_COUNT;
-    this.#mode.setCustomValidity(isTooLarge ? `The rooms hold ${MAX_ROOM_PARTICIPANT_COUNT} people in all.` : '');
+    this.#mode.setCustomValidity(isTooLarge ? translate('The rooms hold {count} people in all.', { count: MAX_ROOM_PARTICIPANT_COUNT }) : '');
     setVisible('#rooms-muted', Boolean(settings.mute_all));
     const count = this.#count.validity.valid ? this.#count.valueAsNumber : 0;
     this.#rows.render(this.#mode.value === 'assigned' ? candidates.slice(0, MAX_ROOM_PARTICIPANT_COUNT) : [], (row, member) => {

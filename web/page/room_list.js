@@ -4,6 +4,7 @@
 /** @import { TeacherControls } from './moderation.js' */
 
 import { cloneTemplate, findElement, handleClick, KeyedList, setText, setVisible } from './dom.js';
+import { formatNumber, translate } from './localization.js';
 import { getDisplayName, getRoomName } from './names.js';
 
 const ADDED_SECONDS = 300;
@@ -42,11 +43,11 @@ export class RoomList {
     const isTeacher = self?.role === 'teacher';
     setVisible('#rooms-section', isTeacher || rooms !== undefined);
     setVisible('#room-controls', isTeacher && rooms !== undefined);
-    setText('#extend-rooms', rooms?.end_unix_ms ? 'Add 5 minutes' : 'Close in 5 minutes');
+    setText('#extend-rooms', rooms?.end_unix_ms ? translate('Add 5 minutes') : translate('Close in 5 minutes'));
     const roomNumbers = rooms ? [...Array(rooms.count + 1).keys()] : [];
     this.#rooms.render(roomNumbers, (element, room) => {
       const present = members.filter((member) => (member.room ?? 0) === room);
-      setText('.count', `(${present.length})`, element);
+      setText('.count', `(${formatNumber(present.length)})`, element);
       setVisible('.help', isTeacher && room !== 0 && present.some((member) => member.hand_order), element);
       setVisible('.enter-room', room !== ownRoom && (isTeacher || Boolean(rooms?.self_select)), element);
       element.ariaCurrent = String(room === ownRoom);
@@ -54,7 +55,7 @@ export class RoomList {
         const name = getDisplayName(member);
         setText('.name', name, row);
         setVisible('.raised-hand', Boolean(member.hand_order), row);
-        Object.assign(findElement('.move', HTMLElement, row), { hidden: !isTeacher || member.role === 'teacher', ariaLabel: `Move ${name}` });
+        Object.assign(findElement('.move', HTMLElement, row), { hidden: !isTeacher || member.role === 'teacher', ariaLabel: translate('Move {name}', { name }) });
       });
     });
   }
@@ -62,7 +63,7 @@ export class RoomList {
   /** @param {number} room */
   #createRoom(room) {
     const element = cloneTemplate('#room-template');
-    const label = room === 0 ? 'Join the main room' : `Join room ${room}`;
+    const label = room === 0 ? translate('Join the main room') : translate('Join room {room}', { room });
     element.dataset.room = String(room);
     setText('.room-name', getRoomName(room), element);
     findElement('.enter-room', HTMLElement, element).ariaLabel = label;

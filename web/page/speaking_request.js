@@ -2,6 +2,7 @@
 /** @import { LocalDevices } from './devices.js' */
 
 import { findElement, handleClick, setVisible, showNotice } from './dom.js';
+import { translate } from './localization.js';
 
 /** Tells a member that a teacher has called on them or put them in the spotlight. */
 export class SpeakingRequest {
@@ -27,7 +28,7 @@ export class SpeakingRequest {
     const { asked_to_speak: isAsked = false, spotlighted: isSpotlighted = false } = this.#session.self ?? {};
     setVisible('#speaking-request', isAsked);
     setVisible('#accept-speaking', !this.#devices.isRequested('microphone'));
-    if (isSpotlighted && !this.#wasSpotlighted) showNotice('You are in the spotlight. Everyone sees you large.');
+    if (isSpotlighted && !this.#wasSpotlighted) showNotice(translate('You are in the spotlight. Everyone sees you large.'));
     this.#wasSpotlighted = isSpotlighted;
   }
 }

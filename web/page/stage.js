@@ -5,6 +5,7 @@
 import { findElement, handleClick, setBounds, setPressed, setText, setVisible, showNotice } from './dom.js';
 import { arrangeTiles } from './geometry.js';
 import { applyCPULimit, computeLayout, DEFAULT_VIEW, LAPTOP_LIMITS, MAX_FEATURED_COUNT, PHONE_LIMITS } from './layout.js';
+import { formatNumber, translate } from './localization.js';
 import { getDisplayName } from './names.js';
 import { TileList } from './tiles.js';
 
@@ -84,7 +85,7 @@ export class Stage {
     setVisible('#empty-stage', tiles.length === 0 && session.self !== undefined);
     setVisible('#paging', layout.pageCount > 1);
     setBounds(findElement('#paging', HTMLElement), geometry.paging);
-    setText('#page-number', `${layout.pageIndex + 1} / ${layout.pageCount}`);
+    setText('#page-number', `${formatNumber(layout.pageIndex + 1)} / ${formatNumber(layout.pageCount)}`);
     this.#renderHiddenSpeaker(tiles);
   }
 
@@ -99,7 +100,7 @@ export class Stage {
     const { reservedTileCount } = this.#limits;
     if (this.#session.isLayoutRefused && Number(this.#layout?.others.length) > reservedTileCount) {
       this.#isGalleryLimited = true;
-      showNotice(`The service is busy, so the gallery shows ${reservedTileCount} people per page.`);
+      showNotice(translate('The service is busy, so the gallery shows {count} people per page.', { count: reservedTileCount }));
     }
     if (phoneQuery.matches) return PHONE_LIMITS;
     return this.#isGalleryLimited ? { ...this.#limits, gallerySize: reservedTileCount } : this.#limits;

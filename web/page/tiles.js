@@ -4,6 +4,7 @@
 /** @import { Layout, StageTile, View } from './layout.js' */
 
 import { attachTrack, cloneTemplate, findElement, handleClick, KeyedList, setBounds, setPressed, setText, setVisible } from './dom.js';
+import { translate } from './localization.js';
 import { getDisplayName, renderAvatar } from './names.js';
 import { Zoom } from './zoom.js';
 
@@ -47,10 +48,10 @@ export class TileList {
       this.#zooms.get(element)?.setEnabled(tile.kind === 'screen' && main.includes(tile));
       setText('.name', label, element);
       setPressed('.pin', view.pinnedKeys.includes(tile.key), element);
-      findElement('.pin', HTMLElement, element).ariaLabel = `Pin ${label}`;
+      findElement('.pin', HTMLElement, element).ariaLabel = translate('Pin {name}', { name: label });
       setVisible('.enlarge', side.includes(tile), element);
       setPressed('.enlarge', view.isSideEnlarged, element);
-      findElement('.enlarge', HTMLElement, element).ariaLabel = `Enlarge ${label}`;
+      findElement('.enlarge', HTMLElement, element).ariaLabel = translate('Enlarge {name}', { name: label });
       this.#renderSource(element, tile);
     });
   }
@@ -72,7 +73,7 @@ export class TileList {
     renderAvatar(findElement('.avatar', HTMLElement, element), member);
     setVisible('.placeholder', !track || isSuspended, element);
     setVisible('.suspended', isSuspended, element);
-    setText('.suspended', session.isServerOverloaded ? 'Video paused while the service is busy' : 'Video paused to save bandwidth', element);
+    setText('.suspended', session.isServerOverloaded ? translate('Video paused while the service is busy') : translate('Video paused to save bandwidth'), element);
     setVisible('.muted', isCamera && !member.microphone, element);
     setVisible('.raised-hand', isCamera && Boolean(member.hand_order), element);
     setVisible('.spotlighted', isCamera && Boolean(member.spotlighted), element);
@@ -82,6 +83,6 @@ export class TileList {
 /** @param {StageTile} tile */
 function getTileLabel({ member, kind, isSelf }) {
   const name = getDisplayName(member);
-  if (kind === 'screen') return isSelf ? 'Your screen' : `${name} (screen)`;
-  return isSelf ? `${name} (you)` : name;
+  if (kind === 'screen') return isSelf ? translate('Your screen') : translate('{name} (screen)', { name });
+  return isSelf ? translate('{name} (you)', { name }) : name;
 }

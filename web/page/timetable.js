@@ -2,6 +2,7 @@
 /** @import { MeetingSession } from '../client/session.js' */
 
 import { handleClick, setText, setVisible } from './dom.js';
+import { formatTime, translate } from './localization.js';
 
 /** Another lesson is offered for this long before its start, or after its end. */
 const OFFER_DURATION_MS = 15 * 60_000;
@@ -68,12 +69,12 @@ export class TimetableView {
     document.title = `${title} · galemeet`;
     setText('#meeting-title', title);
     const offers = selectOffers(timetable, { isTeacher: self?.role === 'teacher', isWaiting: state === 'waiting' }, Date.now());
-    setText('#previous-lesson-label', timetable.previous_is_open ? 'New participants now join the previous lesson:' : 'Previous lesson:');
+    setText('#previous-lesson-label', timetable.previous_is_open ? translate('New participants now join the previous lesson:') : translate('Previous lesson:'));
     for (const [name, lesson] of Object.entries(offers)) {
       setVisible(`#${name}-lesson`, lesson !== undefined);
       if (!lesson) continue;
       setText(`#${name}-lesson bdi`, lesson.title ?? '');
-      setText(`#${name}-lesson time`, new Date(lesson.start_unix_ms ?? 0).toLocaleString([], { weekday: 'short', hour: 'numeric', minute: '2-digit' }));
+      setText(`#${name}-lesson time`, formatTime(lesson.start_unix_ms ?? 0, { weekday: 'short', hour: 'numeric', minute: '2-digit' }));
     }
   }
 }

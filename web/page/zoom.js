@@ -1,4 +1,5 @@
 import { findElement, handleClick, setText, setVisible } from './dom.js';
+import { formatNumber } from './localization.js';
 
 const ZOOM_FACTORS = [1, 1.5, 2, 3, 4];
 
@@ -36,6 +37,6 @@ export class Zoom {
     viewport.classList.toggle('zoomed', factor > 1);
     viewport.inert = factor === 1;
     viewport.scrollTo((scrollLeft + clientWidth / 2) * ratio - clientWidth / 2, (scrollTop + clientHeight / 2) * ratio - clientHeight / 2);
-    setText('.zoom output', factor.toLocaleString([], { style: 'percent' }), this.#tile);
+    setText('.zoom output', formatNumber(factor, { style: 'percent' }), this.#tile);
   }
 }

@@ -4,14 +4,23 @@
 
 import { takeToken } from '../page/credential.js';
 import { findElement, setText, setVisible } from '../page/dom.js';
+import { defineMessages, formatTime, localizePage, translate } from '../page/localization.js';
 import { Player } from './player.js';
 
 /** @typedef {{cause: keyof typeof GAP_TEXTS, time_ms: number, duration_ms: number}} Gap */
 /** @typedef {{title: string, start_time: string, duration_ms: number, tracks: Track[], gaps: Gap[]}} Manifest */
 
-const GAP_TEXTS = { pause: 'The recording was paused', recorder: 'A part was not recorded', freeze: 'The connection was interrupted' };
+const GAP_TEXTS = defineMessages({ pause: 'The recording was paused', recorder: 'A part was not recorded', freeze: 'The connection was interrupted' });
 const GAP_NOTICE_DURATION_MS = 3000;
-const LOAD_FAILURE_TEXT = 'The recording could not be loaded. Check your connection, and reload this page.';
+/** @type {Record<string, string>} By the response's Error-Code header. */
+const ERROR_TEXTS = defineMessages({
+  invalid_token: 'This link is incomplete or no longer valid. Ask your teacher for a new one.',
+  token_expired: 'This link has expired. Ask your teacher for a new one.',
+  not_found: 'This recording is not available.',
+  not_ready: 'This recording is not ready yet. Try again a minute after the lesson has ended.',
+  unavailable: 'The recording cannot be loaded now. Try again in a minute.',
+  default: 'The recording could not be loaded. Check your connection, and reload this page.',
+});
 
 /** @param {number} durationMs */
 function formatDuration(durationMs) {
@@ -20,7 +29,7 @@ function formatDuration(durationMs) {
 
 /** @param {Gap} gap */
 function describeGap({ cause, duration_ms: durationMs }) {
-  return GAP_TEXTS[cause] + (durationMs > 0 ? ` (${Math.ceil(durationMs / 1000)} s)` : '');
+  return durationMs > 0 ? translate('{cause} ({count} s)', { cause: translate(GAP_TEXTS[cause]), count: Math.ceil(durationMs / 1000) }) : translate(GAP_TEXTS[cause]);
 }
 
 /**
@@ -29,7 +38,7 @@ function describeGap({ cause, duration_ms: durationMs }) {
  */
 function renderGaps(gaps, clock) {
   setVisible('#gaps', gaps.length > 0);
-  setText('#gaps summary', `Pauses and missing parts: ${gaps.length}`);
+  setText('#gaps summary', translate('Pauses and missing parts: {count}', { count: gaps.length }));
   for (const gap of gaps) {
     const button = Object.assign(document.createElement('button'), { textContent: `${formatDuration(gap.time_ms)} ${describeGap(gap)}` });
     button.addEventListener('click', () => (clock.currentTime = gap.time_ms / 1000));
@@ -44,7 +53,7 @@ function renderGaps(gaps, clock) {
 function startPlayer({ title, start_time: startTime, tracks, gaps }, baseURL) {
   document.title = `${title} · galemeet`;
   setText('#title', title);
-  setText('#start-time', new Date(startTime).toLocaleString([], { dateStyle: 'full', timeStyle: 'short' }));
+  setText('#start-time', formatTime(startTime, { dateStyle: 'full', timeStyle: 'short' }));
   const clock = findElement('#clock', HTMLAudioElement);
   const stage = findElement('#stage', HTMLElement);
   const container = findElement('#player', HTMLElement);
@@ -54,10 +63,10 @@ function startPlayer({ title, start_time: startTime, tracks, gaps }, baseURL) {
     player.speed = Number(speedSelect.value);
     const timeMs = Math.round(1000 * clock.currentTime);
     const gap = gaps.findLast(({ time_ms: gapTimeMs }) => gapTimeMs <= timeMs && timeMs < gapTimeMs + GAP_NOTICE_DURATION_MS);
-    setText('#state', player.isBuffering ? 'Loading…' : gap ? describeGap(gap) : '');
+    setText('#state', player.isBuffering ? translate('Loading…') : gap ? describeGap(gap) : '');
   });
   stage.addEventListener('click', () => (clock.paused ? clock.play().catch(() => {}) : clock.pause()));
-  container.addEventListener('error', () => setText('#problem', LOAD_FAILURE_TEXT), { capture: true });
+  container.addEventListener('error', () => setText('#problem', translate(ERROR_TEXTS.default)), { capture: true });
   setVisible('#full-screen', document.fullscreenEnabled);
   findElement('#full-screen', HTMLElement).addEventListener('click', () => (document.fullscreenElement ? document.exitFullscreen() : container.requestFullscreen()));
   renderGaps(gaps, clock);
@@ -67,11 +76,12 @@ function startPlayer({ title, start_time: startTime, tracks, gaps }, baseURL) {
 /** @returns {Promise<string>} The reason why nothing can be played, or an empty string. */
 async function loadRecording() {
   const token = takeToken();
-  if (!token) return 'Open the complete link to the recording that your school gave you.';
-  if (!document.createElement('video').canPlayType('video/webm; codecs="vp9,opus"')) return 'This browser cannot play recordings. Use a current Chrome, Edge or Firefox.';
+  await localizePage();
+  if (!token) return translate('Open the complete link to the recording that your school gave you.');
+  if (!document.createElement('video').canPlayType('video/webm; codecs="vp9,opus"')) return translate('This browser cannot play recordings. Use a current Chrome, Edge or Firefox.');
   const baseURL = `/playback/${token}/`;
   const response = await fetch(`${baseURL}manifest.json`).catch(() => null);
-  if (!response?.ok) return response?.headers.get('Content-Type')?.startsWith('text/plain') ? response.text() : LOAD_FAILURE_TEXT;
+  if (!response?.ok) return translate(ERROR_TEXTS[response?.headers.get('Error-Code') ?? ''] ?? ERROR_TEXTS.default);
   startPlayer(await response.json(), baseURL);
   return '';
 }

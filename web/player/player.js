@@ -1,5 +1,7 @@
 // Plays the tracks of a recording in sync. The first audio track is the clock, and all other elements follow it.
 
+import { translate } from '../page/localization.js';
+
 /**
  * @typedef {object} Track
  * @property {string} name
@@ -33,7 +35,7 @@ class Follower {
     this.isVideo = !track.name.startsWith('audio');
     this.element = Object.assign(document.createElement(this.isVideo ? 'video' : 'audio'), { src: url, preload: 'auto', muted: this.isVideo, playsInline: true, hidden: true });
     this.element.dataset.track = track.name;
-    this.element.ariaLabel = track.name === 'screen' ? 'Shared screen' : this.isVideo ? 'Camera' : null;
+    this.element.ariaLabel = track.name === 'screen' ? translate('Shared screen') : this.isVideo ? translate('Camera') : null;
   }
 
   /** @param {number} time */

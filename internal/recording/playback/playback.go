@@ -52,20 +52,21 @@ type Manifest struct {
 	*recording.Index
 }
 
-// refusal is shown on the page, so its message names no server.
+// refusal reaches anybody with a link, so its message names no server. The page translates its code.
 type refusal struct {
 	statusCode int
+	code       signaling.ErrorCode
 	message    string
 }
 
 func (r *refusal) Error() string { return r.message }
 
 var (
-	errInvalidLink = &refusal{http.StatusForbidden, "This link is incomplete or no longer valid. Ask your teacher for a new one."}
-	errExpiredLink = &refusal{http.StatusForbidden, "This link has expired. Ask your teacher for a new one."}
-	errNotFound    = &refusal{http.StatusNotFound, "This recording is not available."}
-	errNotReady    = &refusal{http.StatusConflict, "This recording is not ready yet. Try again a minute after the lesson has ended."}
-	errUnavailable = &refusal{http.StatusServiceUnavailable, "The recording cannot be loaded now. Try again in a minute."}
+	errInvalidLink = &refusal{http.StatusForbidden, signaling.CodeInvalidToken, "This link is incomplete or no longer valid. Ask your teacher for a new one."}
+	errExpiredLink = &refusal{http.StatusForbidden, signaling.CodeTokenExpired, "This link has expired. Ask your teacher for a new one."}
+	errNotFound    = &refusal{http.StatusNotFound, admin.CodeNotFound, "This recording is not available."}
+	errNotReady    = &refusal{http.StatusConflict, "not_ready", "This recording is not ready yet. Try again a minute after the lesson has ended."}
+	errUnavailable = &refusal{http.StatusServiceUnavailable, signaling.CodeUnavailable, "The recording cannot be loaded now. Try again in a minute."}
 )
 
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -79,6 +80,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if !errors.As(err, &answer) {
 		h.logger.Warn("cannot serve a recording", "error", err)
 	}
+	writer.Header().Set("Error-Code", string(answer.code))
 	http.Error(writer, answer.message, answer.statusCode)
 }
 
