@@ -48,9 +48,9 @@ func (k sessionKey) listValues(others ...any) []any {
 
 type interval struct{ firstMs, lastMs int64 }
 
-// insertion collects the row changes of one transaction.
-type insertion struct {
-	cursor *Cursor
+// Batch has the row changes of one transaction. They lack the values from the cursor, so one Batch can be built while another is inserted.
+type Batch struct {
+	events []events.StoredEvent
 	// openedRows has the sessions that begin and do not end in it.
 	openedRows                           map[sessionKey][]any
 	lessons                              map[lessonKey]interval
@@ -60,60 +60,86 @@ type insertion struct {
 	webhookRows [][]any
 }
 
-func newInsertion(cursor *Cursor) *insertion {
-	return &insertion{cursor: cursor, openedRows: map[sessionKey][]any{}, endedRows: map[SessionPosition][]any{}, lessons: map[lessonKey]interval{}}
+// NewBatch returns the Batch for stored, in which the events of one roster must be in commit order. It can be inserted once.
+func NewBatch(stored []events.StoredEvent) (*Batch, error) {
+	batch := &Batch{events: stored, openedRows: map[sessionKey][]any{}, endedRows: map[SessionPosition][]any{}, lessons: map[lessonKey]interval{}}
+	for index := range stored {
+		if err := batch.addEvent(&stored[index]); err != nil {
+			return nil, err
+		}
+	}
+	return batch, nil
 }
 
-// InsertEvents commits batch and cursor together, with cursor.Inserted.UnixMs as the time from which the retention counts.
-// The events of one roster must be in commit order. Inserting events again, up to the newest, changes nothing.
-func (t *Tables) InsertEvents(ctx context.Context, cursor *Cursor, batch []events.StoredEvent) error {
+// CountEvents returns the number of events that NewBatch got.
+func (b *Batch) CountEvents() int { return len(b.events) }
+
+// InsertEvents is NewBatch followed by InsertBatch.
+func (t *Tables) InsertEvents(ctx context.Context, cursor *Cursor, stored []events.StoredEvent) error {
+	batch, err := NewBatch(stored)
+	if err != nil {
+		return err
+	}
+	return t.InsertBatch(ctx, cursor, batch)
+}
+
+// InsertBatch commits batch and cursor together, with cursor.Inserted.UnixMs as the time from which the retention counts.
+// Inserting events again, up to the newest, changes nothing.
+func (t *Tables) InsertBatch(ctx context.Context, cursor *Cursor, batch *Batch) error {
 	return t.commitWithCursor(ctx, cursor, func(transaction *database.Transaction) error {
-		batch, err := omitRepeatedLeaves(ctx, transaction, batch)
-		changes := newInsertion(cursor)
-		for index := range batch {
-			err = cmp.Or(err, changes.addEvent(&batch[index]))
+		remaining, err := omitRepeatedLeaves(ctx, transaction, batch.events)
+		if err == nil && len(remaining) < len(batch.events) {
+			batch, err = NewBatch(remaining)
 		}
 		if err != nil {
 			return err
 		}
 		// Ended sessions cost the most. They may be committed first, because ListSessions prefers them to open ones.
 		return t.database.InsertBeside(ctx, transaction, "ended_sessions", sessionKeyColumns+", discriminator, name, role, left_ms, end_reason",
-			slices.Collect(maps.Values(changes.endedRows)), func() error { return changes.writeRows(ctx, transaction) })
+			slices.Collect(maps.Values(batch.endedRows)), func() error { return batch.writeRows(ctx, transaction, cursor) })
 	})
 }
 
-func (i *insertion) addEvent(event *events.StoredEvent) error {
+// appendColumn appends value to each of rows.
+func appendColumn(rows [][]any, value any) [][]any {
+	for index := range rows {
+		rows[index] = append(rows[index], value)
+	}
+	return rows
+}
+
+func (b *Batch) addEvent(event *events.StoredEvent) error {
 	switch {
 	case event.Origin == clusterpb.EventOrigin_EVENT_ORIGIN_WEBHOOK_IMPORT:
 	case event.Kind == roster.EventJoined || event.Kind == roster.EventLeft:
-		i.addSessionEvent(event)
+		b.addSessionEvent(event)
 	default:
-		i.addAuditEvent(event)
+		b.addAuditEvent(event)
 	}
 	if event.Kind == events.KindChanged || event.Origin == clusterpb.EventOrigin_EVENT_ORIGIN_LOG_IMPORT {
 		return nil
 	}
 	described := events.DescribeEvent(event)
 	encoded, err := json.Marshal(described)
-	row := []any{nil, event.UnixMs, i.cursor.Inserted.UnixMs, int64(event.RosterVersion), described.ID, database.SanitizeText(event.ParticipantID), event.ActorID, string(encoded)}
+	row := []any{nil, event.UnixMs, int64(event.RosterVersion), described.ID, database.SanitizeText(event.ParticipantID), event.ActorID, string(encoded)}
 	if event.DeliveredCount > 0 {
 		// The webhook's cursor starts at 0.
 		row[0] = 1 - event.DeliveredCount
 	}
-	i.webhookRows = append(i.webhookRows, row)
+	b.webhookRows = append(b.webhookRows, row)
 	return err
 }
 
-func (i *insertion) addSessionEvent(event *events.StoredEvent) {
+func (b *Batch) addSessionEvent(event *events.StoredEvent) {
 	// The two times may come from the clocks of two gateways.
 	key, name, lastMs := getSessionKey(event), database.SanitizeText(event.Name), max(event.UnixMs, event.JoinUnixMs)
-	lesson, isKnown := i.lessons[key.lessonKey]
+	lesson, isKnown := b.lessons[key.lessonKey]
 	if !isKnown {
 		lesson = interval{key.joinedMs, lastMs}
 	}
-	i.lessons[key.lessonKey] = interval{min(lesson.firstMs, key.joinedMs), max(lesson.lastMs, lastMs)}
+	b.lessons[key.lessonKey] = interval{min(lesson.firstMs, key.joinedMs), max(lesson.lastMs, lastMs)}
 	if event.Kind == roster.EventJoined {
-		i.openedRows[key] = key.listValues(name, string(event.Role), int64(event.RosterVersion), i.cursor.OutboxID)
+		b.openedRows[key] = key.listValues(name, string(event.Role), int64(event.RosterVersion))
 		return
 	}
 	// A session that ends again after a restore of the store keeps its first end, because both have one key.
@@ -121,21 +147,21 @@ func (i *insertion) addSessionEvent(event *events.StoredEvent) {
 	if event.UnixMs == event.JoinUnixMs {
 		discriminator = math.MinInt64 + store.GetRevision(event.RosterVersion)<<20 + int64(event.Index)
 	}
-	delete(i.openedRows, key)
-	i.closedKeys = append(i.closedKeys, key.listValues())
-	if position := (SessionPosition{key.meetingID, key.joinedMs, key.participantID, key.lessonID, discriminator}); i.endedRows[position] == nil {
-		i.endedRows[position] = key.listValues(discriminator, name, string(event.Role), lastMs, event.Detail)
+	delete(b.openedRows, key)
+	b.closedKeys = append(b.closedKeys, key.listValues())
+	if position := (SessionPosition{key.meetingID, key.joinedMs, key.participantID, key.lessonID, discriminator}); b.endedRows[position] == nil {
+		b.endedRows[position] = key.listValues(discriminator, name, string(event.Role), lastMs, event.Detail)
 	}
 }
 
-func (i *insertion) addAuditEvent(event *events.StoredEvent) {
+func (b *Batch) addAuditEvent(event *events.StoredEvent) {
 	commitOrder := int64(event.RosterVersion)
 	if event.Origin == clusterpb.EventOrigin_EVENT_ORIGIN_LOG_IMPORT {
 		// Some have no generation. All are from one line of revisions, and precede every other event.
 		commitOrder = store.GetRevision(event.RosterVersion)
 	}
 	key := []any{event.GetMeetingID(), commitOrder, event.RosterKey, int64(event.Index)}
-	row := append(key, int64(event.RosterVersion), event.LessonID, event.UnixMs, i.cursor.Inserted.UnixMs,
+	row := append(key, int64(event.RosterVersion), event.LessonID, event.UnixMs,
 		string(event.Kind), event.Detail, event.ParticipantID, event.Name, string(event.Role), event.ActorID, event.TokenID)
 	// A change is recorded before all of its validation.
 	for index, value := range row {
@@ -144,36 +170,36 @@ func (i *insertion) addAuditEvent(event *events.StoredEvent) {
 		}
 	}
 	if event.Origin == clusterpb.EventOrigin_EVENT_ORIGIN_RETRACTION {
-		i.retractedKeys = append(i.retractedKeys, row[:len(key)])
+		b.retractedKeys = append(b.retractedKeys, row[:len(key)])
 	} else {
-		i.auditRows = append(i.auditRows, row)
+		b.auditRows = append(b.auditRows, row)
 	}
 }
 
-func (i *insertion) writeRows(ctx context.Context, transaction *database.Transaction) error {
+func (b *Batch) writeRows(ctx context.Context, transaction *database.Transaction, cursor *Cursor) error {
 	var lessonRows [][]any
 	// Rounding it up keeps most updates of a lesson from changing an indexed column.
-	recordedMs := time.UnixMilli(i.cursor.Inserted.UnixMs - 1).Truncate(time.Minute).Add(time.Minute).UnixMilli()
-	for key, lesson := range i.lessons {
+	recordedMs := time.UnixMilli(cursor.Inserted.UnixMs - 1).Truncate(time.Minute).Add(time.Minute).UnixMilli()
+	for key, lesson := range b.lessons {
 		lessonRows = append(lessonRows, []any{key.meetingID, key.lessonID, lesson.firstMs, lesson.lastMs, recordedMs})
 	}
 	// The first error causes the later ones.
 	return cmp.Or(
-		transaction.DeleteRows(ctx, "open_sessions", sessionKeyColumns, i.closedKeys),
-		transaction.InsertRows(ctx, "open_sessions", sessionKeyColumns+", name, role, roster_version, outbox_id", slices.Collect(maps.Values(i.openedRows))),
+		transaction.DeleteRows(ctx, "open_sessions", sessionKeyColumns, b.closedKeys),
+		transaction.InsertRows(ctx, "open_sessions", sessionKeyColumns+", name, role, roster_version, outbox_id", appendColumn(slices.Collect(maps.Values(b.openedRows)), cursor.OutboxID)),
 		transaction.ExecuteForRows(ctx, "meeting_id, lesson_id, first_ms, last_ms, recorded_ms", lessonRows, upsertLesson),
 		transaction.InsertRows(ctx, "audit_events", auditKeyColumns+
-			", roster_version, lesson_id, event_ms, recorded_ms, kind, action, participant_id, name, role, actor_id, token_id", i.auditRows),
-		transaction.DeleteRows(ctx, "audit_events", auditKeyColumns, i.retractedKeys),
-		i.writeWebhookRows(ctx, transaction),
+			", roster_version, lesson_id, event_ms, kind, action, participant_id, name, role, actor_id, token_id, recorded_ms", appendColumn(b.auditRows, cursor.Inserted.UnixMs)),
+		transaction.DeleteRows(ctx, "audit_events", auditKeyColumns, b.retractedKeys),
+		b.writeWebhookRows(ctx, transaction, cursor.Inserted.UnixMs),
 	)
 }
 
-func (i *insertion) writeWebhookRows(ctx context.Context, transaction *database.Transaction) error {
-	if len(i.webhookRows) == 0 {
+func (b *Batch) writeWebhookRows(ctx context.Context, transaction *database.Transaction, recordedMs int64) error {
+	if len(b.webhookRows) == 0 {
 		return nil
 	}
-	newRows := slices.DeleteFunc(slices.Clone(i.webhookRows), func(row []any) bool { return row[0] != nil })
+	newRows := slices.DeleteFunc(slices.Clone(b.webhookRows), func(row []any) bool { return row[0] != nil })
 	lastNumber, err := database.QueryValue[int64](ctx, transaction, "UPDATE webhook_state SET last_sequence_number = last_sequence_number + $1 RETURNING last_sequence_number", len(newRows))
 	if err != nil {
 		return err
@@ -181,5 +207,6 @@ func (i *insertion) writeWebhookRows(ctx context.Context, transaction *database.
 	for index, row := range newRows {
 		row[0] = lastNumber - int64(len(newRows)-1-index)
 	}
-	return transaction.InsertRows(ctx, "webhook_events", "sequence_number, event_ms, recorded_ms, roster_version, event_id, participant_id, actor_id, event_json", i.webhookRows)
+	return transaction.InsertRows(ctx, "webhook_events", "sequence_number, event_ms, roster_version, event_id, participant_id, actor_id, event_json, recorded_ms",
+		appendColumn(b.webhookRows, recordedMs))
 }

@@ -114,6 +114,6 @@ func queueRecordingEvent(ctx context.Context, transaction *database.Transaction,
 	if err != nil {
 		return err
 	}
-	queued := insertion{webhookRows: [][]any{{nil, event.Time.UnixMilli(), clusterTime.UnixMilli(), int64(0), event.ID, "", "", string(encoded)}}}
-	return queued.writeWebhookRows(ctx, transaction)
+	queued := Batch{webhookRows: [][]any{{nil, event.Time.UnixMilli(), int64(0), event.ID, "", "", string(encoded)}}}
+	return queued.writeWebhookRows(ctx, transaction, clusterTime.UnixMilli())
 }

@@ -66,7 +66,7 @@ func (c *copier) reportGap(ctx context.Context, version uint64) error {
 		target = target.ExtendTo(store.NewVersion(generation, revision))
 	}
 	c.cursor.Scan, c.cursor.ReconciledGeneration = &eventdb.Scan{Target: target, Lost: deleted.Position}, 0
-	return c.insertBatch(ctx, nil)
+	return c.insertEvents(ctx, nil)
 }
 
 func formatTime(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format(time.RFC3339) }
@@ -92,16 +92,24 @@ func (c *copier) reconcileSessions(ctx context.Context) error {
 		return err
 	}
 	for batch := range slices.Chunk(corrections, maxBatchEventCount) {
-		if err := c.insertBatch(ctx, batch); err != nil {
+		if err := c.insertEvents(ctx, batch); err != nil {
 			return err
 		}
 	}
 	c.cursor.ReconciledGeneration = store.GetGeneration(version)
-	return c.insertBatch(ctx, nil)
+	return c.insertEvents(ctx, nil)
+}
+
+func (c *copier) insertEvents(ctx context.Context, stored []events.StoredEvent) error {
+	batch, err := eventdb.NewBatch(stored)
+	if err != nil {
+		return err
+	}
+	return c.insertBatch(ctx, batch)
 }
 
 // insertBatch commits batch with the cursor.
-func (c *copier) insertBatch(ctx context.Context, batch []events.StoredEvent) error {
+func (c *copier) insertBatch(ctx context.Context, batch *eventdb.Batch) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	if time.Since(c.clockReadTime) > time.Second {
@@ -111,9 +119,9 @@ func (c *copier) insertBatch(ctx context.Context, batch []events.StoredEvent) er
 		}
 		c.cursor.Inserted.UnixMs, c.clockReadTime = clusterTime.UnixMilli(), time.Now()
 	}
-	if err := c.tables.InsertEvents(ctx, &c.cursor, batch); err != nil {
+	if err := c.tables.InsertBatch(ctx, &c.cursor, batch); err != nil {
 		return err
 	}
-	c.insertedCount.Add(float64(len(batch)))
+	c.insertedCount.Add(float64(batch.CountEvents()))
 	return nil
 }

@@ -3,10 +3,12 @@ package ingest
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 )
 
 const (
@@ -16,30 +18,48 @@ const (
 	maxQueuedUpdateCount = 4096
 )
 
+// versionedBatch has the events of whole store transactions up to version, since the cursor cannot point into one.
+type versionedBatch struct {
+	batch   *eventdb.Batch
+	version uint64
+}
+
 // followRecords inserts the records after version in commit order. It returns nil if the store no longer has those changes.
+// Receiving records, building a batch and inserting the previous one run concurrently.
 func (c *copier) followRecords(ctx context.Context, version uint64) error {
-	var follower sync.WaitGroup
-	defer follower.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	updates := make(chan []events.Record, maxQueuedUpdateCount)
-	var followErr error
-	follower.Go(func() {
+	stages, ctx := errgroup.WithContext(ctx)
+	updates, batches := make(chan []events.Record, maxQueuedUpdateCount), make(chan versionedBatch)
+	stages.Go(func() error {
 		defer close(updates)
-		followErr = c.outbox.FollowRecords(ctx, version, func(records []events.Record) error {
-			select {
-			case updates <- records:
-			case <-ctx.Done():
-			}
-			return ctx.Err()
-		})
+		return c.outbox.FollowRecords(ctx, version, func(records []events.Record) error { return sendValue(ctx, updates, records) })
 	})
-	for records := range updates {
-		if err := c.insertRecords(ctx, collectRecords(records, updates)); err != nil {
-			return err
+	stages.Go(func() error {
+		defer close(batches)
+		for records := range updates {
+			if err := buildBatches(ctx, collectRecords(records, updates), batches); err != nil {
+				return err
+			}
 		}
+		return nil
+	})
+	stages.Go(func() error {
+		for next := range batches {
+			c.cursor.Inserted.Position = c.cursor.Inserted.Position.ExtendTo(next.version)
+			if err := c.insertBatch(ctx, next.batch); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return stages.Wait()
+}
+
+func sendValue[Value any](ctx context.Context, channel chan<- Value, value Value) error {
+	select {
+	case channel <- value:
+	case <-ctx.Done():
 	}
-	return followErr
+	return ctx.Err()
 }
 
 // collectRecords appends the updates of up to batchInterval to records.
@@ -56,15 +76,20 @@ func collectRecords(records []events.Record, updates <-chan []events.Record) []e
 	return records
 }
 
-// insertRecords ends each batch at the end of a store transaction, since the cursor cannot point into one.
-func (c *copier) insertRecords(ctx context.Context, records []events.Record) error {
-	var batch []events.StoredEvent
+func buildBatches(ctx context.Context, records []events.Record, batches chan<- versionedBatch) error {
+	var stored []events.StoredEvent
 	for index, record := range records {
 		decoded, err := record.DecodeEvents()
-		batch = append(batch, decoded...)
-		if err == nil && (index == len(records)-1 || len(batch) >= maxBatchEventCount && records[index+1].Version != record.Version) {
-			c.cursor.Inserted.Position = c.cursor.Inserted.Position.ExtendTo(record.Version)
-			err, batch = c.insertBatch(ctx, batch), nil
+		if err != nil {
+			return err
+		}
+		stored = append(stored, decoded...)
+		if index < len(records)-1 && (len(stored) < maxBatchEventCount || records[index+1].Version == record.Version) {
+			continue
+		}
+		batch, err := eventdb.NewBatch(stored)
+		if err == nil {
+			err, stored = sendValue(ctx, batches, versionedBatch{batch, record.Version}), nil
 		}
 		if err != nil {
 			return err

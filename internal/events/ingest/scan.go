@@ -39,7 +39,7 @@ func (c *copier) completeScan(ctx context.Context, scan *eventdb.Scan) error {
 		}
 		if len(records) == 0 {
 			c.cursor.Inserted.Position, c.cursor.Scan = scan.Target, nil
-			return c.insertBatch(ctx, batch)
+			return c.insertEvents(ctx, batch)
 		}
 		for _, record := range records {
 			scan.LastKey = record.Key
@@ -50,7 +50,7 @@ func (c *copier) completeScan(ctx context.Context, scan *eventdb.Scan) error {
 			decoded, err := record.DecodeEvents()
 			scan.Target, batch = scan.Target.ExtendTo(record.Version), append(batch, decoded...)
 			if err == nil && len(batch) >= maxBatchEventCount {
-				err, batch = c.insertBatch(ctx, batch), nil
+				err, batch = c.insertEvents(ctx, batch), nil
 			}
 			if err != nil {
 				return err
