@@ -118,6 +118,9 @@ type Picture struct {
 	// KSVC means that the published layers refer to each other only in keyframes, as in L3T1_KEY.
 	// Between keyframes, a viewer then receives only the frame of its layer. It is false on receive.
 	KSVC bool
+	// TemporalLayer is above zero if no picture of layer 0 refers to this one. ReferenceDistance is the number of pictures
+	// back to its reference; zero means 1. Both are zero on receive.
+	TemporalLayer, ReferenceDistance uint8
 	// Width and Height are the size of the top layer of signaling.LayerCount in pixels; each
 	// lower layer halves them. A published keyframe needs them. They are zero on receive.
 	Width, Height uint16

@@ -71,8 +71,10 @@ func (v *videoStream) enqueuePicture(now time.Duration, picture *Picture, maxPay
 	for layer, frame := range picture.Frames {
 		isTopLayer, isIndependent := layer == len(picture.Frames)-1, picture.KSVC && !picture.Keyframe
 		descriptor := vp9.Descriptor{
-			PictureID:    v.pictureID,
-			SpatialLayer: uint8(layer),
+			PictureID:         v.pictureID,
+			SpatialLayer:      uint8(layer),
+			TemporalLayer:     picture.TemporalLayer,
+			ReferenceDistance: picture.ReferenceDistance,
 			// A layer that the previous picture lacked refers only to the layer below it.
 			InterPicturePredicted:     !picture.Keyframe && layer < v.layerCount,
 			InterLayerPredicted:       layer > 0 && !isIndependent,

@@ -50,7 +50,7 @@ func (e *Engine) sampleQuality(now time.Duration, isDue bool) {
 	}
 	sample := newPeriod(r.sampleTime, now)
 	sample.DownlinkLossPermille = uint32(1000 * uint64(r.lostCount) / uint64(max(r.packetCount+r.lostCount, 1)))
-	if len(e.media.viewerStatus.Suspended) > 0 {
+	if len(e.media.viewerStatus.Suspended)+len(e.media.viewerStatus.ReducedFrameRate) > 0 {
 		sample.DownlinkDeficitPermille = 1000
 	}
 	periods := []signaling.QualityPeriod{newPeriod(r.unsentStartTime, now)}

@@ -1937,7 +1937,7 @@ func (x *TransportState) GetIsPreempted() bool {
 	return false
 }
 
-// ViewerStatus is sent when suspended_source_ids changes, and at a low rate when
+// ViewerStatus is sent when suspended_source_ids or reduced_source_ids changes, and at a low rate when
 // the estimate, the round trip or the layers change.
 type ViewerStatus struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1948,9 +1948,11 @@ type ViewerStatus struct {
 	// The forwarded tiles. max_layer is the selected layer.
 	Tiles []*Tile `protobuf:"bytes,4,rep,name=tiles,proto3" json:"tiles,omitempty"`
 	// The round trip to the viewer without its own queue, or zero before the first feedback.
-	RoundTripMs   uint32 `protobuf:"varint,5,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RoundTripMs uint32 `protobuf:"varint,5,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
+	// Subscribed sources of which only the lowest temporal layer fits the link.
+	ReducedSourceIds []uint32 `protobuf:"varint,6,rep,packed,name=reduced_source_ids,json=reducedSourceIds,proto3" json:"reduced_source_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ViewerStatus) Reset() {
@@ -2016,6 +2018,13 @@ func (x *ViewerStatus) GetRoundTripMs() uint32 {
 		return x.RoundTripMs
 	}
 	return 0
+}
+
+func (x *ViewerStatus) GetReducedSourceIds() []uint32 {
+	if x != nil {
+		return x.ReducedSourceIds
+	}
+	return nil
 }
 
 // LayoutState answers tiles that exceed the viewer's reservation, if the forwarder has no capacity for
@@ -2370,13 +2379,14 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12\x1c\n" +
 	"\tconnected\x18\x02 \x01(\bR\tconnected\x12B\n" +
 	"\vassociation\x18\x03 \x01(\v2 .galemeet.cluster.v1.AssociationR\vassociation\x12!\n" +
-	"\fis_preempted\x18\x04 \x01(\bR\visPreempted\"\xfb\x01\n" +
+	"\fis_preempted\x18\x04 \x01(\bR\visPreempted\"\xa9\x02\n" +
 	"\fViewerStatus\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12#\n" +
 	"\restimate_kbps\x18\x02 \x01(\rR\festimateKbps\x120\n" +
 	"\x14suspended_source_ids\x18\x03 \x03(\rR\x12suspendedSourceIds\x12/\n" +
 	"\x05tiles\x18\x04 \x03(\v2\x19.galemeet.cluster.v1.TileR\x05tiles\x12\"\n" +
-	"\rround_trip_ms\x18\x05 \x01(\rR\vroundTripMs\"\x9d\x01\n" +
+	"\rround_trip_ms\x18\x05 \x01(\rR\vroundTripMs\x12,\n" +
+	"\x12reduced_source_ids\x18\x06 \x03(\rR\x10reducedSourceIds\"\x9d\x01\n" +
 	"\vLayoutState\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12\x1d\n" +
 	"\n" +

@@ -278,6 +278,8 @@ type ViewerStatus struct {
 	EstimateKbps uint32 `json:"estimate_kbps"`
 	// Suspended lists the subscribed sources that are paused for lack of bandwidth, or because of Overloaded.
 	Suspended []SourceID `json:"suspended,omitempty"`
+	// ReducedFrameRate lists the subscribed sources of which the link carries only the lowest temporal layer.
+	ReducedFrameRate []SourceID `json:"reduced_frame_rate,omitempty"`
 	// Overloaded means that the forwarder withholds tiles, because failures have exceeded the failover reserve.
 	Overloaded bool `json:"overloaded,omitempty"`
 	// LayoutRefused means that the tiles exceed Join.SlotLayers and the forwarder is full. It

@@ -51,6 +51,8 @@ export class MediaConnection {
   voiceActivity = new VoiceActivity();
   /** @type {Set<number>} */
   suspendedSourceIDs = new Set();
+  /** @type {Set<number>} */
+  reducedSourceIDs = new Set();
   /** @type {Tile[]} */
   tiles = [];
   /** @type {Transport | null} The newest transport. */
@@ -144,7 +146,7 @@ export class MediaConnection {
     const transport = this.#getTransports().find((candidate) => candidate.isConnected());
     if (!transport || transport.isFenced || this.#pathMonitor.isUnresponsive() || this.#isIdleAndLost(transport)) return { uplink: 'none', downlink: 'none' };
     const { uplink, downlink } = this.#qualityMonitor.quality;
-    return { uplink, downlink: !this.isServerOverloaded && this.tiles.some((tile) => this.suspendedSourceIDs.has(tile.source_id)) ? 'poor' : downlink };
+    return { uplink, downlink: !this.isServerOverloaded && this.tiles.some((tile) => this.suspendedSourceIDs.has(tile.source_id) || this.reducedSourceIDs.has(tile.source_id)) ? 'poor' : downlink };
   }
 
   /** @param {Transport} transport */
@@ -191,6 +193,7 @@ export class MediaConnection {
       this.isLayoutRefused = status.layout_refused ?? false;
       this.isServerOverloaded = status.overloaded ?? false;
       this.suspendedSourceIDs = new Set(status.suspended);
+      this.reducedSourceIDs = new Set(status.reduced_frame_rate);
     }
     if (demand && getSourceKind(demand.source_id) === 'camera') this.transport?.setCameraLayerCount(demand.layer_count);
   }

@@ -68,7 +68,7 @@
  * @property {{transport_id: number, planned?: boolean}} [rehome]
  * @property {Adopt} [adopt]
  * @property {{current: number, previous?: number}} [speaker]
- * @property {{transport_id: number, estimate_kbps: number, suspended?: number[], layout_refused?: boolean, overloaded?: boolean}} [viewer_status]
+ * @property {{transport_id: number, estimate_kbps: number, suspended?: number[], reduced_frame_rate?: number[], layout_refused?: boolean, overloaded?: boolean}} [viewer_status]
  * @property {{source_id: number, layer_count: number}} [layer_demand]
  * @property {number} [heartbeat_interval_ms]
  * @property {GatewayList} [waiting]

@@ -368,6 +368,14 @@ export class MeetingSession extends EventTarget {
     return this.#media.suspendedSourceIDs.has(sourceID);
   }
 
+  /**
+   * @param {number} sourceID
+   * @returns {boolean} True while the link carries only the source's lowest temporal layer.
+   */
+  hasReducedFrameRate(sourceID) {
+    return this.#media.reducedSourceIDs.has(sourceID);
+  }
+
   /** @returns {Promise<RTCStatsReport | undefined>} The statistics of the newest transport. */
   async getStats() {
     return this.#media.transport?.peerConnection.getStats();

@@ -107,7 +107,7 @@ func (s *session) allocateLayers() {
 	for index, slot := range s.viewing.tileSlots {
 		sentLayers[index] = int8(slot.cursor.GetLayer())
 		// A layer counts as held until its downshift takes effect, so a brief fall of the estimate costs no keyframe.
-		tiles[index] = allocation.Tile{Rates: slot.source.rates, Layer: int8(max(slot.cursor.GetTargetLayer(), slot.cursor.GetLayer()))}
+		tiles[index] = allocation.Tile{Rates: slot.source.rates, Layer: int8(max(slot.cursor.GetTargetLayer(), slot.cursor.GetLayer())), IsReduced: slot.cursor.IsTargetReduced()}
 	}
 	s.limitTiles(tiles)
 	s.loop.advanceProviderGroups()
@@ -140,6 +140,7 @@ func (s *session) allocateLayers() {
 	s.mainSlot, s.isCatchingUp = nil, false
 	for index, slot := range s.viewing.tileSlots {
 		slot.cursor.SetTargetLayer(int(tiles[index].Layer))
+		slot.cursor.SetReducedFrameRate(tiles[index].IsReduced && tiles[index].Layer == 0)
 		if layer := tiles[index].Layer; layer == allocation.Suspended {
 			slot.cursor.Pause()
 		} else if layer > 0 {

@@ -24,6 +24,7 @@ const (
 // reportedStatus is what the gateway knows of a viewer.
 type reportedStatus struct {
 	suspendedSourceIDs []uint32
+	reducedSourceIDs   []uint32
 	estimateKbps       int
 	layerSum           int
 	roundTripTime      time.Duration
@@ -48,11 +49,13 @@ func (s *slot) getTileStatus() tileStatus {
 
 // reportStatus runs after each allocation, and emits a ViewerStatus if one is due.
 func (s *session) reportStatus(estimateKbps, allocatedKbps int) {
-	suspended, layerSum := make([]uint32, 0, 8), 0
+	suspended, reduced, layerSum := make([]uint32, 0, 8), make([]uint32, 0, 2), 0
 	for _, slot := range s.viewing.tileSlots {
 		layerSum += slot.cursor.GetTargetLayer() + 1
 		if slot.cursor.GetTargetLayer() == packetlog.NoLayer {
 			suspended = append(suspended, slot.source.id)
+		} else if slot.cursor.HasReducedFrameRate() {
+			reduced = append(reduced, slot.source.id)
 		}
 	}
 	last, roundTripTime := &s.viewing.status, s.bandwidth.controller.GetPathRoundTripTime()
@@ -61,11 +64,11 @@ func (s *session) reportStatus(estimateKbps, allocatedKbps int) {
 	// The next transport starts from the reported estimate, so a fall that costs layers, or soon may, is urgent.
 	hasFallen := s.bandwidth.controller.IsRecovering(s.loop.now) && float64(estimateKbps) < statusFallRatio*float64(last.estimateKbps) ||
 		estimateKbps < statusHeadroom*allocatedKbps && statusEstimateRatio*float64(estimateKbps) < float64(last.estimateKbps)
-	isUrgent := last.isStale || last.reportTime == 0 || hasFallen || !slices.Equal(suspended, last.suspendedSourceIDs)
+	isUrgent := last.isStale || last.reportTime == 0 || hasFallen || !slices.Equal(suspended, last.suspendedSourceIDs) || !slices.Equal(reduced, last.reducedSourceIDs)
 	if !isUrgent && (!hasChanged || s.loop.now-last.reportTime < statusInterval) {
 		return
 	}
-	*last = reportedStatus{append([]uint32(nil), suspended...), estimateKbps, layerSum, roundTripTime, s.loop.now, false, true, last.tiles, last.tileReportTime}
+	*last = reportedStatus{append([]uint32(nil), suspended...), append([]uint32(nil), reduced...), estimateKbps, layerSum, roundTripTime, s.loop.now, false, true, last.tiles, last.tileReportTime}
 	if isUrgent {
 		s.emitStatus()
 	}
@@ -89,6 +92,7 @@ func (s *session) emitStatus() {
 		EstimateKbps:       uint32(last.estimateKbps),
 		RoundTripMs:        uint32(last.roundTripTime.Milliseconds()),
 		SuspendedSourceIds: last.suspendedSourceIDs,
+		ReducedSourceIds:   last.reducedSourceIDs,
 	}
 	for _, slot := range s.viewing.tileSlots {
 		last.tiles = append(last.tiles, slot.getTileStatus())

@@ -130,6 +130,9 @@ func (s *stream) ingestPacket(packet *packetlog.Packet) bool {
 func (s *stream) observeVideo(entry *packetlog.Packet) {
 	now, ipBytes := s.getLoop().now, len(entry.Payload)+rtpOverheadBytes+ipOverheadBytes
 	s.meter.AddPacket(entry.ArrivalTime, int(entry.Layer), ipBytes)
+	if entry.IsUpperTemporal && entry.Layer == 0 {
+		s.meter.ObserveUpperTemporalPacket(ipBytes)
+	}
 	if s.policer.AddPacket(now, int(entry.Layer), ipBytes) {
 		s.source.refreshRates()
 	}

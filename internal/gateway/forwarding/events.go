@@ -82,7 +82,7 @@ func (c *Coordinator) handleAnswer(now time.Duration, f *forwarder, event *clust
 // handleViewerStatus sends no message for a change of only the tiles, which a client is not told.
 func (c *Coordinator) handleViewerStatus(t *transport, status *clusterpb.ViewerStatus) {
 	if last := t.viewerStatus; last != nil && last.EstimateKbps == status.EstimateKbps && last.RoundTripMs == status.RoundTripMs &&
-		slices.Equal(last.SuspendedSourceIds, status.SuspendedSourceIds) {
+		slices.Equal(last.SuspendedSourceIds, status.SuspendedSourceIds) && slices.Equal(last.ReducedSourceIds, status.ReducedSourceIds) {
 		t.viewerStatus = status
 		return
 	}
@@ -96,6 +96,9 @@ func (c *Coordinator) relayViewerStatus(t *transport, status *clusterpb.ViewerSt
 	relayed := &signaling.ViewerStatus{TransportID: t.id, EstimateKbps: status.EstimateKbps, LayoutRefused: t.layoutState.GetIsRefused(), Overloaded: len(withheldSourceIDs) > 0}
 	for _, sourceID := range slices.Concat(status.SuspendedSourceIds, withheldSourceIDs) {
 		relayed.Suspended = append(relayed.Suspended, signaling.SourceID(sourceID))
+	}
+	for _, sourceID := range status.ReducedSourceIds {
+		relayed.ReducedFrameRate = append(relayed.ReducedFrameRate, signaling.SourceID(sourceID))
 	}
 	c.notifyMember(t.member, &signaling.ServerMessage{ViewerStatus: relayed})
 }

@@ -17,16 +17,20 @@ type statusHold struct {
 	releaseTime time.Duration
 	// message is the newest status if it is unsent, or nil.
 	message *signaling.ServerMessage
-	// hasSuspension is true if the last status that was sent suspends a tile.
-	hasSuspension bool
+	// hasLimitedTile is that function's result for the last status that was sent.
+	hasLimitedTile bool
 	// knownKbps is the estimate of the last status that was sent. It is zero if that status or the one
 	// before it had a restriction, because a client ignores a status of a transport that it is replacing.
 	knownKbps      uint32
 	hadRestriction bool
 }
 
+func hasLimitedTile(status *signaling.ViewerStatus) bool {
+	return len(status.Suspended)+len(status.ReducedFrameRate) > 0
+}
+
 func hasRestriction(status *signaling.ViewerStatus) bool {
-	return len(status.Suspended) > 0 || status.LayoutRefused
+	return hasLimitedTile(status) || status.LayoutRefused
 }
 
 // isKnown reports whether status tells the client nothing new. A forwarder also reports changes of layers, and each new transport.
@@ -34,7 +38,7 @@ func (h *statusHold) isKnown(status *signaling.ViewerStatus) bool {
 	return !hasRestriction(status) && status.EstimateKbps >= h.knownKbps && float64(status.EstimateKbps) < minEstimateRise*float64(h.knownKbps)
 }
 
-// sendNotification sends a message of the forwarding coordinator. A change of the suspended tiles is never held.
+// sendNotification sends a message of the forwarding coordinator. A change of the suspended or reduced tiles is never held.
 func (m *Meeting) sendNotification(client *Client, message *signaling.ServerMessage) {
 	hold, status := &client.status, message.ViewerStatus
 	switch {
@@ -42,7 +46,7 @@ func (m *Meeting) sendNotification(client *Client, message *signaling.ServerMess
 		client.send(message)
 	case hold.isKnown(status):
 		hold.message = nil
-	case m.now >= hold.releaseTime || hold.hasSuspension || len(status.Suspended) > 0:
+	case m.now >= hold.releaseTime || hold.hasLimitedTile || hasLimitedTile(status):
 		hold.message = message
 		client.sendHeldStatus()
 	default:
@@ -63,5 +67,5 @@ func (c *Client) sendHeldStatus() {
 		hold.knownKbps = 0
 	}
 	c.send(hold.message)
-	hold.message, hold.hasSuspension, hold.hadRestriction = nil, len(status.Suspended) > 0, hasRestriction(status)
+	hold.message, hold.hasLimitedTile, hold.hadRestriction = nil, hasLimitedTile(status), hasRestriction(status)
 }

@@ -347,6 +347,30 @@ func TestSwitchWithoutKeyframeIsReported(t *testing.T) {
 	})
 }
 
+func TestChangeOfFrameRateWithoutKeyframeIsReported(t *testing.T) {
+	reduceFrameRate := func(period scenario.Interval) func(*fixture) {
+		return func(f *fixture) {
+			sent, patternIndex := f.GetSession(0).SentPictures, 0
+			for index := range sent {
+				sent[index].IsKeyframe = sent[index].IsKeyframe && sent[index].CapturedAt.Round(100*time.Millisecond)%(5*time.Second) == 0
+				if patternIndex++; sent[index].IsKeyframe {
+					patternIndex = 0
+				}
+				sent[index].ReferenceDistance = []uint8{4, 1, 2, 1}[patternIndex%scenario.TemporalPeriod]
+			}
+			pictures := f.GetSession(viewer).Pictures
+			pictures[0] = slices.DeleteFunc(pictures[0], func(picture history.ReceivedPicture) bool {
+				return period.Contains(sent[picture.Number].CapturedAt) && sent[picture.Number].ReferenceDistance != scenario.TemporalPeriod
+			})
+		}
+	}
+	runInjections(t, []injection{
+		{name: "both changes are at keyframes", edit: reduceFrameRate(makePeriod(10, 20))},
+		{name: "reduction", check: CheckKeyframeSwitch, message: "changed its frame rate", edit: reduceFrameRate(makePeriod(10.2, 20))},
+		{name: "restoration", check: CheckKeyframeSwitch, message: "changed its frame rate", edit: reduceFrameRate(makePeriod(10, 20.7))},
+	})
+}
+
 func TestEvictionIsReported(t *testing.T) {
 	const outage = "link_changes: [{type: step, at_s: 10, hold_s: 20, downlink_kbps: 0}]"
 	evict := func(code signaling.ErrorCode) func(*fixture) {

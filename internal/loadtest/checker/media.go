@@ -76,6 +76,7 @@ func (c *Checker) checkSwitches(meeting *history.Meeting, session *history.Sessi
 	for id, pictures := range session.Pictures {
 		c.countObservations(CheckKeyframeSwitch, len(pictures))
 		source, previousIndex, previousLayer := meeting.FindSession(id), -1, uint8(0)
+		var frameRate frameRateEvidence
 		for _, picture := range pictures {
 			if picture.IsCorrupt {
 				continue
@@ -93,9 +94,40 @@ func (c *Checker) checkSwitches(meeting *history.Meeting, session *history.Sessi
 			case previousIndex >= 0 && picture.TopLayer != previousLayer && !slices.ContainsFunc(source.SentPictures[previousIndex+1:index+1], isKeyframe):
 				c.reportViolation(CheckKeyframeSwitch, picture.CompletedAt, describeSession(session.ID), "session %d switched from layer %d to %d at picture %d, which is not a keyframe", id, previousLayer, picture.TopLayer, picture.Number)
 			}
+			if index > previousIndex && frameRate.addPicture(source.SentPictures[previousIndex+1:index+1]) {
+				c.reportViolation(CheckKeyframeSwitch, picture.CompletedAt, describeSession(session.ID), "session %d changed its frame rate before picture %d, without a keyframe", id, picture.Number)
+			}
 			previousIndex, previousLayer = index, picture.TopLayer
 		}
 	}
+}
+
+// minReducedPeriodCount consecutive periods without a picture above the lowest temporal layer are not the link's loss.
+const minReducedPeriodCount = 3
+
+// frameRateEvidence describes the received pictures of one source since its latest keyframe.
+type frameRateEvidence struct {
+	reducedPeriodCount          int
+	hasFullRate, hasReducedRate bool
+}
+
+// addPicture takes the sent pictures from after the previous received one up to the next. It reports whether both frame rates have
+// now occurred since the keyframe.
+func (e *frameRateEvidence) addPicture(sent []history.SentPicture) (hasSwitched bool) {
+	isTemporalBase := sent[len(sent)-1].ReferenceDistance == scenario.TemporalPeriod
+	switch {
+	case slices.ContainsFunc(sent, isKeyframe):
+		*e = frameRateEvidence{}
+	case isTemporalBase && len(sent) == scenario.TemporalPeriod:
+		e.reducedPeriodCount++
+	default:
+		e.reducedPeriodCount = 0
+	}
+	e.hasFullRate, e.hasReducedRate = e.hasFullRate || !isTemporalBase, e.hasReducedRate || e.reducedPeriodCount >= minReducedPeriodCount
+	if hasSwitched = e.hasFullRate && e.hasReducedRate; hasSwitched {
+		*e = frameRateEvidence{}
+	}
+	return hasSwitched
 }
 
 func isKeyframe(picture history.SentPicture) bool { return picture.IsKeyframe }

@@ -19,6 +19,8 @@ type observations struct {
 	assignment *signaling.Assignment
 	// isMovePlanned means that the next transport answers a planned re-homing.
 	isMovePlanned bool
+	// hasReducedFrameRate means that the latest viewer status has listed such a source.
+	hasReducedFrameRate bool
 	// reservation is the forwarder incarnation of a session without media.
 	reservation uint64
 	// forwarder and ownerGateway are the node names under which Status.Candidates counts the session.
@@ -109,13 +111,20 @@ func (s *session) findForwarderName(incarnation uint64) string {
 }
 
 func (s *session) observeViewerStatus(now time.Duration, status *signaling.ViewerStatus) {
-	record := history.Suspension{At: now, EstimateKbps: int(status.EstimateKbps)}
-	for _, sourceID := range status.Suspended {
+	s.writeRecord(&history.Suspension{At: now, Sources: s.listSourceSessions(status.Suspended), EstimateKbps: int(status.EstimateKbps)})
+	if s.hasReducedFrameRate || len(status.ReducedFrameRate) > 0 {
+		s.writeRecord(&history.FrameRateReduction{At: now, Sources: s.listSourceSessions(status.ReducedFrameRate)})
+	}
+	s.hasReducedFrameRate = len(status.ReducedFrameRate) > 0
+}
+
+func (s *session) listSourceSessions(sourceIDs []signaling.SourceID) (sessionIDs []history.SessionID) {
+	for _, sourceID := range sourceIDs {
 		if source := s.sourceSessions[sourceID.GetMemberIndex()]; source != nil {
-			record.Sources = append(record.Sources, source.ID)
+			sessionIDs = append(sessionIDs, source.ID)
 		}
 	}
-	s.writeRecord(&record)
+	return sessionIDs
 }
 
 func (s *session) observeTransport(now time.Duration, transport client.TransportEvent) {

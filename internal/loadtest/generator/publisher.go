@@ -29,7 +29,7 @@ func NewEncoderConfig(media *scenario.Media) synthetic.Config {
 		CumulativeLayerKbps: media.CumulativeLayerKbps, FrameRate: media.FrameRate, MaxPayloadBytes: media.MaxPayloadBytes,
 		FrameSizeVariation: media.FrameSizeVariation, KeyframeSizeRatio: media.KeyframeSizeRatio,
 		PeriodicKeyframeInterval: media.PeriodicKeyframeInterval, MinKeyframeInterval: media.MinKeyframeInterval,
-		AudioKbps: media.AudioKbps, IsKSVC: media.KSVC,
+		AudioKbps: media.AudioKbps, IsKSVC: media.KSVC, HasTemporalLayers: media.TemporalLayers,
 	}
 }
 
@@ -98,7 +98,7 @@ func (s *session) capturePicture(now time.Duration) {
 	if picture, isEncoded := s.encoder.PublishPicture(now, s.engine); isEncoded {
 		s.writeRecord(&history.SentPicture{
 			Number: picture.Number, CapturedAt: picture.CaptureTime, IsKeyframe: picture.Keyframe, LayerCount: uint8(picture.LayerCount),
-			BaseBytes: uint32(picture.LayerBytes[0]),
+			BaseBytes: uint32(picture.LayerBytes[0]), ReferenceDistance: picture.ReferenceDistance,
 		})
 	}
 	s.nextCaptureTime += s.loop.plan.Scenario.Media.GetFrameInterval()

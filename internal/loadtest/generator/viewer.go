@@ -181,6 +181,9 @@ func (s *session) recordSentLayer(sendTime time.Duration, packet *client.Packet)
 	if !isSynthetic || packet.Retransmission || packet.SourceID.GetKind() != signaling.SourceCamera {
 		return
 	}
+	if stamp.Layer == 0 && stamp.ReferenceDistance == scenario.TemporalPeriod {
+		stamp.Layer = history.ReducedLayer
+	}
 	if stream := s.findStream(packet); stream != nil {
 		stream.RecordSentLayer(sendTime, stamp.Layer)
 	}

@@ -15,6 +15,7 @@ type Session struct {
 	ClosedTransports    []TransportClosed
 	Subscriptions       []Subscription
 	Suspensions         []Suspension
+	FrameRateReductions []FrameRateReduction
 	SentPictures        []SentPicture
 	DeliveredRuns       []DeliveredRun
 	WireRuns            []WireRun

@@ -54,6 +54,7 @@ const (
 	kindChatView
 	kindStoredChat
 	kindSentLayer
+	kindFrameRateReduction
 	kindCount
 )
 
@@ -93,6 +94,7 @@ var recordConstructors = [kindCount]func() record{
 	kindSentLayer:          func() record { return new(SentLayer) },
 	kindUplinkTransmission: func() record { return new(UplinkTransmission) },
 	kindChatView:           func() record { return new(ChatView) },
+	kindFrameRateReduction: func() record { return new(FrameRateReduction) },
 	kindStoredChat:         func() record { return new(StoredChat) },
 }
 
@@ -199,7 +201,10 @@ func (r *Suspension) codeFields(c *codec) {
 func (r *SentPicture) codeFields(c *codec) {
 	codeInteger(c, &r.Number)
 	c.codeTime(&r.CapturedAt)
-	c.codeFlags(&r.IsKeyframe)
+	hasTemporalLayers := r.ReferenceDistance > 0
+	if c.codeFlags(&r.IsKeyframe, &hasTemporalLayers); hasTemporalLayers {
+		codeInteger(c, &r.ReferenceDistance)
+	}
 	codeInteger(c, &r.LayerCount)
 	if !c.isFormat1 {
 		codeInteger(c, &r.BaseBytes)

@@ -203,6 +203,9 @@ type SentPicture struct {
 	LayerCount uint8
 	// BaseBytes is the payload size of layer 0.
 	BaseBytes uint32
+	// ReferenceDistance is 0 without temporal layers. Otherwise it is the number of pictures back to the reference,
+	// and scenario.TemporalPeriod in the lowest temporal layer.
+	ReferenceDistance uint8
 }
 
 // ReceivedPicture is one picture of which the viewer received a complete set of packets: all of

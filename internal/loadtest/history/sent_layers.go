@@ -9,6 +9,9 @@ import (
 // maxSentLayerGap is the longest time between two packets of one SentLayer. It exceeds the picture interval at 5 fps.
 const maxSentLayerGap = 250 * time.Millisecond
 
+// ReducedLayer is the Layer of the base layer's lowest temporal layer. Layer 0 then stands for its other pictures.
+const ReducedLayer = 255
+
 // SentLayer records that a forwarder sent first transmissions of one layer of a camera. Start and End are when the first
 // and the last of them entered the viewer's link. A packet that the link drops cannot be decrypted, so it has no part in this.
 type SentLayer struct {

@@ -14,6 +14,9 @@ const (
 	AudioPacketsPerSecond = 50
 	// AudioFrameInterval is the duration of one audio packet.
 	AudioFrameInterval = time.Second / AudioPacketsPerSecond
+	// With temporal layers, one of TemporalPeriod pictures is in the lowest one, which has TemporalBaseShare of the payload, as in Chromium.
+	TemporalPeriod    = 4
+	TemporalBaseShare = 0.54
 )
 
 // GetFrameInterval returns the time between two captured pictures.
@@ -40,9 +43,16 @@ func (m Media) GetUplinkIPKbps(topLayer int) float64 {
 	return lowerKbps + packetsPerPicture*m.FrameRate*PacketOverheadBytes*8/1000
 }
 
+// GetReducedIPKbps returns the nominal IP-level rate of the base layer's lowest temporal layer.
+func (m Media) GetReducedIPKbps() float64 {
+	m.CumulativeLayerKbps, m.FrameRate = []float64{m.CumulativeLayerKbps[0] * TemporalBaseShare}, m.FrameRate/TemporalPeriod
+	return m.GetUplinkIPKbps(0)
+}
+
 // GetScreen returns the shared screen's stream in the form of a camera's.
 func (m Media) GetScreen() Media {
 	m.CumulativeLayerKbps, m.FrameRate, m.PeriodicKeyframeInterval = []float64{m.ScreenKbps}, m.ScreenFrameRate, m.SlideInterval
+	m.TemporalLayers = false
 	m.KeyframeSizeRatio = float64(m.SlideBytes) / (m.ScreenKbps * 1000 / 8 / m.ScreenFrameRate)
 	return m
 }

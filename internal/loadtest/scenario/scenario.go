@@ -118,6 +118,8 @@ type Media struct {
 	// KSVC makes the cameras send L3T1_KEY instead of L3T1. With OmitCameraSSRCs, their offers have only RIDs.
 	KSVC            bool `key:"ksvc"`
 	OmitCameraSSRCs bool `key:"omit_camera_ssrcs"`
+	// TemporalLayers makes the cameras send three temporal layers, as in L3T3.
+	TemporalLayers bool `key:"temporal_layers"`
 	// AudioKbps is the payload rate of the current speaker's audio; 0 means no audio.
 	AudioKbps float64 `key:"audio_kbps"`
 	// A shared screen has one layer. ScreenKbps is its mean payload rate, and includes a keyframe of

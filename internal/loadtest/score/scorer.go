@@ -67,8 +67,10 @@ type Scorer struct {
 	// videoKbps is the nominal IP rate up to each layer, and audioKbps that of the speaker's audio.
 	// uplinkKbps is videoKbps on a publisher's link.
 	videoKbps, uplinkKbps []float64
-	audioKbps             float64
-	screenKbps            float64
+	// reducedKbps is the nominal IP rate of the base layer at a reduced frame rate.
+	reducedKbps float64
+	audioKbps   float64
+	screenKbps  float64
 	// sharedLinks has one entry for each provider; it is nil where there is no shared link.
 	sharedLinks     []*sharedLink
 	generatorStalls map[string]intervals
@@ -96,6 +98,7 @@ func NewScorer(manifest history.Manifest, plan *scenario.Plan, run *history.Run)
 	media := plan.Scenario.Media
 	s := &Scorer{Manifest: manifest, Plan: plan, Run: run, audioKbps: media.GetAudioIPKbps(), generatorStalls: listGeneratorStalls(run)}
 	s.screenKbps, s.browserMicrophones = media.GetScreen().GetVideoIPKbps(0), listBrowserMicrophones(plan, run)
+	s.reducedKbps = media.GetReducedIPKbps()
 	for layer := range media.CumulativeLayerKbps {
 		s.videoKbps = append(s.videoKbps, media.GetVideoIPKbps(layer))
 		s.uplinkKbps = append(s.uplinkKbps, media.GetUplinkIPKbps(layer))

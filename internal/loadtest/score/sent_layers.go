@@ -31,7 +31,11 @@ func (v *viewer) visitSentRates(period interval, visit func(part interval, video
 	for _, part := range splitInterval(period, times) {
 		videoKbps, sourceKbps := 0.0, map[history.SessionID]float64{}
 		for _, run := range runs {
-			if kbps := v.meeting.videoKbps[min(int(run.Layer), len(v.meeting.videoKbps)-1)]; run.Contains(part.Start) && kbps > sourceKbps[run.Source] {
+			kbps := v.meeting.videoKbps[min(int(run.Layer), len(v.meeting.videoKbps)-1)]
+			if run.Layer == history.ReducedLayer {
+				kbps = v.meeting.reducedKbps
+			}
+			if run.Contains(part.Start) && kbps > sourceKbps[run.Source] {
 				videoKbps += kbps - sourceKbps[run.Source]
 				sourceKbps[run.Source] = kbps
 			}

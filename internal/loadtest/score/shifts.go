@@ -176,17 +176,22 @@ func (s *span) isStarting(at time.Duration) bool { return at < s.getChangeTime()
 func (v *viewer) fitsCapacity(at time.Duration, capacityKbps float64) bool {
 	videoKbps := 0.0
 	for _, s := range v.findSpans(at) {
-		layer := 0
+		layer, pictureCount, reducedCount := 0, 0, 0
 		if v.isSuspended(s.source.ID, at) || s.isStarting(at) {
 			layer = noLayer
 		}
 		for _, current := range v.pictures[s.source.ID].selectCompleted(makeInterval(at, at+fitWindow)) {
 			// Pictures that were queued before a suspension do not show what is selected now.
 			if !v.isSuspended(s.source.ID, at) || current.capturedAt > at {
-				layer = max(layer, int(current.layer))
+				layer, pictureCount = max(layer, int(current.layer)), pictureCount+1
+				if current.isReduced {
+					reducedCount++
+				}
 			}
 		}
-		if layer != noLayer {
+		if layer == 0 && reducedCount == pictureCount && v.isReduced(s.source.ID, at) {
+			videoKbps += v.meeting.reducedKbps
+		} else if layer != noLayer {
 			videoKbps += v.meeting.videoKbps[layer]
 		}
 	}
@@ -260,10 +265,10 @@ func (v *viewer) reachesReference(at time.Duration) bool {
 	return true
 }
 
-// getRenderedLayer returns the layer that the tile last rendered, or noLayer if it is frozen.
+// getRenderedLayer returns the layer that the tile last rendered, or noLayer if it is frozen or has a reduced frame rate.
 func (v *viewer) getRenderedLayer(s *span, at time.Duration) int {
 	for _, current := range slices.Backward(v.pictures[s.source.ID].selectCompleted(makeInterval(at-freezeThreshold, at+1))) {
-		if current.isRendered {
+		if current.isRendered && !current.isReduced {
 			return int(current.layer)
 		}
 	}

@@ -59,6 +59,8 @@ type picture struct {
 	packetCount                    uint16
 	layer                          uint8
 	isRendered                     bool
+	// isReduced means that the picture is in the lowest temporal layer, and so was the one that arrived before it.
+	isReduced bool
 }
 
 type pictureList []picture
@@ -157,28 +159,34 @@ func (v *viewer) analyzeSession() {
 // release frees what analyzeSession built; a large meeting could not hold it for all its viewers.
 func (v *viewer) release() { v.phases, v.spans, v.pictures, v.mainPictures = nil, nil, nil, nil }
 
-// decodePictures follows the reference chain: a delta picture needs its predecessor at the same
+// decodePictures follows the reference chain: a delta picture needs its reference at the same
 // layer or a higher one.
 func (v *viewer) decodePictures(source *viewer, received []history.ReceivedPicture) pictureList {
 	pictures := make(pictureList, 0, len(received))
-	previousIndex, decodableLayer := -1, -1
+	previousIndex, followsTemporalBase := -1, true
+	// decoded has the latest pictures that can be a reference, by their index modulo its length.
+	var decoded [scenario.TemporalPeriod]struct{ index, layerCount int }
 	for _, current := range received {
 		index, isSent := source.FindSentPicture(current.Number)
 		if !isSent || index <= previousIndex {
 			continue
 		}
 		sent, layer := source.SentPictures[index], min(int(current.TopLayer), len(v.meeting.videoKbps)-1)
-		isChainIntact := sent.IsKeyframe || index == previousIndex+1 && decodableLayer >= layer
-		if previousIndex, decodableLayer = index, -1; isChainIntact && !current.IsCorrupt {
-			decodableLayer = layer
+		referenceIndex := index - int(max(sent.ReferenceDistance, 1))
+		reference := decoded[max(referenceIndex, 0)%len(decoded)]
+		isDecodable := !current.IsCorrupt && (sent.IsKeyframe || reference.index == referenceIndex && reference.layerCount > layer)
+		if previousIndex = index; isDecodable {
+			decoded[index%len(decoded)].index, decoded[index%len(decoded)].layerCount = index, layer+1
 		}
+		isTemporalBase := sent.ReferenceDistance == scenario.TemporalPeriod
 		propagation := v.getPropagation(source, sent.CapturedAt)
 		pictures = append(pictures, picture{
 			capturedAt: sent.CapturedAt, completedAt: current.CompletedAt, propagation: propagation, source: source.ID,
 			payloadBytes: current.PayloadBytes, enhancementBytes: v.getEnhancementBytes(sent, current),
-			packetCount: current.PacketCount, layer: uint8(layer),
-			isRendered: decodableLayer >= 0 && current.CompletedAt <= sent.CapturedAt+renderDeadline+propagation,
+			packetCount: current.PacketCount, layer: uint8(layer), isReduced: isTemporalBase && followsTemporalBase && layer == 0,
+			isRendered: isDecodable && current.CompletedAt <= sent.CapturedAt+renderDeadline+propagation,
 		})
+		followsTemporalBase = isTemporalBase
 	}
 	return pictures
 }
@@ -277,5 +285,11 @@ func (v *viewer) isServedByTarget(fault Fault, period interval) bool {
 // isSuspended reports whether the last viewer status before at lists source as suspended.
 func (v *viewer) isSuspended(source history.SessionID, at time.Duration) bool {
 	status := findLatest(v.Suspensions, at, func(status *history.Suspension) time.Duration { return status.At })
+	return status != nil && slices.Contains(status.Sources, source)
+}
+
+// isReduced reports whether the last viewer status before at announces a reduced frame rate for source.
+func (v *viewer) isReduced(source history.SessionID, at time.Duration) bool {
+	status := findLatest(v.FrameRateReductions, at, func(status *history.FrameRateReduction) time.Duration { return status.At })
 	return status != nil && slices.Contains(status.Sources, source)
 }

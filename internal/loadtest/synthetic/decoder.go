@@ -42,9 +42,9 @@ type slotDecoder struct {
 	nextPacketIndex       uint16
 	firstLayer, nextLayer uint8
 	isAssembling          bool
-	// The last decodable picture is the only one that the next picture can refer to.
+	// The next picture can refer only to the last decodable one, or to the last of the lowest temporal layer.
 	referenceSource                          signaling.SourceID
-	referenceNumber                          uint32
+	referenceNumber, temporalBaseNumber      uint32
 	referenceFirstLayer, referenceLayerCount uint8
 }
 
@@ -94,6 +94,9 @@ func (s *slotDecoder) decodePacket(packet *client.Packet) *Picture {
 	if picture.Decodable {
 		s.referenceFirstLayer = s.firstLayer
 		s.referenceSource, s.referenceNumber, s.referenceLayerCount = picture.SourceID, picture.Number, picture.Layer+1
+		if picture.Keyframe || int(stamp.ReferenceDistance) == len(temporalPattern) {
+			s.temporalBaseNumber = picture.Number
+		}
 	}
 	return picture
 }
@@ -124,7 +127,8 @@ func (s *slotDecoder) continuePicture(stamp *Stamp, packet *client.Packet) bool 
 	if packet.EndOfFrame {
 		s.nextLayer, s.nextPacketIndex = s.nextLayer+1, 0
 	}
-	hasReference := s.referenceSource == picture.SourceID && s.referenceNumber+1 == picture.Number && stamp.Layer < s.referenceLayerCount
+	number := picture.Number - uint32(max(stamp.ReferenceDistance, 1))
+	hasReference := s.referenceSource == picture.SourceID && (number == s.referenceNumber || number == s.temporalBaseNumber) && stamp.Layer < s.referenceLayerCount
 	if !stamp.Keyframe && !hasReference {
 		picture.Decodable = false
 	}

@@ -38,6 +38,12 @@ const (
 	pictureWidth, pictureHeight = 1280, 720
 )
 
+// temporalPattern is the period of Chromium's three temporal layers, from a keyframe on. sizeRatio is relative to a mean picture.
+var temporalPattern = [...]struct {
+	layer, referenceDistance uint8
+	sizeRatio                float64
+}{{0, 4, 2.16}, {2, 1, 0.58}, {1, 2, 0.68}, {2, 1, 0.58}}
+
 // Config is the media section of a scenario.
 type Config struct {
 	// CumulativeLayerKbps has the payload rates of up to signaling.LayerCount layers.
@@ -60,6 +66,8 @@ type Config struct {
 	IsScreen bool
 	// IsKSVC makes the layers refer to each other only in keyframes.
 	IsKSVC bool
+	// HasTemporalLayers makes the pictures follow temporalPattern.
+	HasTemporalLayers bool
 }
 
 // Session is the part of client.Engine that an Encoder uses.
@@ -77,6 +85,9 @@ type PictureInfo struct {
 	Number      uint32
 	Keyframe    bool
 	LayerCount  int
+	// ReferenceDistance is that of the Stamp.
+	ReferenceDistance uint8
+	patternIndex      int
 	// LayerBytes has the payload size of each layer, without descriptors.
 	LayerBytes [signaling.LayerCount]int
 }
@@ -131,6 +142,12 @@ func (e *Encoder) PublishPicture(now time.Duration, session Session) (PictureInf
 	if layerCount := e.selectLayerCount(target); e.isKeyframeDue(now, target, layerCount) {
 		info.Keyframe, info.LayerCount = true, layerCount
 	}
+	if e.config.HasTemporalLayers {
+		if !info.Keyframe {
+			info.patternIndex = (e.previous.patternIndex + 1) % len(temporalPattern)
+		}
+		info.ReferenceDistance = temporalPattern[info.patternIndex].referenceDistance
+	}
 	e.drawPicture(&info, target.MaxKeyframeBytes)
 	scratch := scratchPictures.Get().(*scratchPicture)
 	defer scratchPictures.Put(scratch)
@@ -158,15 +175,18 @@ func (e *Encoder) selectLayerCount(target client.EncoderTarget) int {
 // drawPicture sets the size of each layer. A keyframe loses the upper layers that exceed maxKeyframeBytes. A
 // browser's encoder would quantize it more coarsely, but the scenario fixes the sizes.
 func (e *Encoder) drawPicture(info *PictureInfo, maxKeyframeBytes int) {
-	pictureBytes := 0
+	pictureBytes, sizeRatio := 0, 1.0
+	if e.config.HasTemporalLayers {
+		sizeRatio = temporalPattern[info.patternIndex].sizeRatio
+	}
 	for layer := range info.LayerCount {
-		frameBytes, meanBytes := e.drawFrameBytes(layer, info.Keyframe), e.meanBytes[layer]
+		frameBytes, meanBytes := e.drawFrameBytes(layer, info.Keyframe, sizeRatio), e.meanBytes[layer]
 		if pictureBytes += frameBytes; info.Keyframe && layer > 0 && pictureBytes > maxKeyframeBytes {
 			info.LayerCount, e.oversizedKeyframeEnd = layer, info.CaptureTime+oversizedKeyframeInterval
 			return
 		}
 		// An encoder's buffer is finite: it forgets an excess of more than one second.
-		info.LayerBytes[layer], e.excessBytes[layer] = frameBytes, min(e.excessBytes[layer]+float64(frameBytes)-meanBytes, meanBytes*e.config.FrameRate)
+		info.LayerBytes[layer], e.excessBytes[layer] = frameBytes, min(e.excessBytes[layer]+float64(frameBytes)-meanBytes*sizeRatio, meanBytes*e.config.FrameRate)
 	}
 }
 
@@ -187,12 +207,12 @@ func (e *Encoder) isKeyframeDue(now time.Duration, target client.EncoderTarget, 
 }
 
 // drawFrameBytes returns a log-normal frame size. Delta frames repay the excess of earlier frames.
-func (e *Encoder) drawFrameBytes(layer int, isKeyframe bool) int {
+func (e *Encoder) drawFrameBytes(layer int, isKeyframe bool, sizeRatio float64) int {
 	meanBytes := e.meanBytes[layer]
 	expectedBytes := meanBytes * e.config.KeyframeSizeRatio
 	if !isKeyframe {
 		repaymentBytes := e.excessBytes[layer] / max(repaymentDuration.Seconds()*e.config.FrameRate, 1)
-		expectedBytes = max(meanBytes-repaymentBytes, meanBytes*minDeltaShare)
+		expectedBytes = max(meanBytes-repaymentBytes, meanBytes*minDeltaShare) * sizeRatio
 	}
 	variance := math.Log1p(e.config.FrameSizeVariation * e.config.FrameSizeVariation)
 	return max(int(expectedBytes*math.Exp(e.random.NormFloat64()*math.Sqrt(variance)-variance/2)+0.5), StampBytes)
@@ -222,6 +242,7 @@ func (e *Encoder) encodePicture(scratch *scratchPicture, info *PictureInfo, memb
 		stamp := Stamp{
 			CaptureTime: info.CaptureTime, Number: info.Number, MemberIndex: memberIndex, PacketCount: uint16(split.PacketCount),
 			Layer: uint8(layer), SentLayerCount: uint8(info.LayerCount), Keyframe: info.Keyframe, Independent: e.config.IsKSVC && !info.Keyframe,
+			ReferenceDistance: info.ReferenceDistance,
 		}
 		for index := range split.PacketCount {
 			start, end := split.GetRange(index)
@@ -230,12 +251,14 @@ func (e *Encoder) encodePicture(scratch *scratchPicture, info *PictureInfo, memb
 		}
 	}
 	scratch.picture = client.Picture{
-		Frames:    scratch.buffers[:info.LayerCount],
-		Timestamp: uint32(info.CaptureTime.Microseconds() * 9 / 100),
-		Keyframe:  info.Keyframe,
-		KSVC:      e.config.IsKSVC,
-		Width:     pictureWidth,
-		Height:    pictureHeight,
+		Frames:            scratch.buffers[:info.LayerCount],
+		Timestamp:         uint32(info.CaptureTime.Microseconds() * 9 / 100),
+		Keyframe:          info.Keyframe,
+		KSVC:              e.config.IsKSVC,
+		TemporalLayer:     temporalPattern[info.patternIndex].layer,
+		ReferenceDistance: info.ReferenceDistance,
+		Width:             pictureWidth,
+		Height:            pictureHeight,
 	}
 	return &scratch.picture
 }

@@ -1,5 +1,5 @@
 // Package synthetic produces and checks test media. Its pictures have the sizes and
-// the reference structure of VP9 L3T1 or L3T1_KEY but no image. Every packet starts with a Stamp,
+// the reference structure of VP9 L3T1, L3T3 or their _KEY modes, but no image. Every packet starts with a Stamp,
 // so a receiver can judge it without trusting any header that a forwarder writes.
 package synthetic
 
@@ -19,6 +19,8 @@ const (
 	checksumBytes   = 4
 	flagKeyframe    = 1 << 0
 	flagIndependent = 1 << 1
+	// The flags hold ReferenceDistance from bit distanceShift on.
+	distanceShift = 2
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -39,11 +41,13 @@ type Stamp struct {
 	Keyframe bool
 	// Independent means that the frame does not refer to the layer below.
 	Independent bool
+	// ReferenceDistance is 0 without temporal layers, and otherwise the number of pictures back to the reference.
+	ReferenceDistance uint8
 }
 
 // writeTo writes the stamp to the start of data, with a checksum of all of data.
 func (s *Stamp) writeTo(data []byte) {
-	var flags byte
+	flags := s.ReferenceDistance << distanceShift
 	if s.Keyframe {
 		flags |= flagKeyframe
 	}
@@ -65,15 +69,16 @@ func ParseStamp(data []byte) (Stamp, bool) {
 		return Stamp{}, false
 	}
 	return Stamp{
-		CaptureTime:    time.Duration(binary.BigEndian.Uint64(data[4:])),
-		Number:         binary.BigEndian.Uint32(data[12:]),
-		PacketIndex:    binary.BigEndian.Uint16(data[16:]),
-		PacketCount:    binary.BigEndian.Uint16(data[18:]),
-		MemberIndex:    binary.BigEndian.Uint32(data[20:]) >> 8,
-		Keyframe:       data[23]&flagKeyframe != 0,
-		Independent:    data[23]&flagIndependent != 0,
-		Layer:          data[24],
-		SentLayerCount: data[25],
+		CaptureTime:       time.Duration(binary.BigEndian.Uint64(data[4:])),
+		Number:            binary.BigEndian.Uint32(data[12:]),
+		PacketIndex:       binary.BigEndian.Uint16(data[16:]),
+		PacketCount:       binary.BigEndian.Uint16(data[18:]),
+		MemberIndex:       binary.BigEndian.Uint32(data[20:]) >> 8,
+		Keyframe:          data[23]&flagKeyframe != 0,
+		Independent:       data[23]&flagIndependent != 0,
+		ReferenceDistance: data[23] >> distanceShift,
+		Layer:             data[24],
+		SentLayerCount:    data[25],
 	}, true
 }
 

@@ -29,6 +29,8 @@ type Rates struct {
 	KeyframeKbps [LayerCount]uint16
 	// TopLayer is the highest layer that the source currently sends, or Suspended if it is silent.
 	TopLayer int8
+	// UpperTemporalPercent is the part of the base layer that a reduced frame rate omits, or 0 without temporal layers.
+	UpperTemporalPercent uint8
 }
 
 // Tile is one video subscription of a viewer.
@@ -41,6 +43,8 @@ type Tile struct {
 	// or Suspended on output. A new tile starts at Suspended; keep the value when a slot changes its
 	// source. A tile whose source is silent gets layer 0 if that would fit, and uses no bandwidth.
 	Layer int8
+	// IsReduced means that the tile gets layer 0 at a reduced frame rate, in place of a suspension. Like Layer, it is input and output.
+	IsReduced bool
 }
 
 // Limits bounds the total rate of a viewer, audio included.
@@ -100,7 +104,9 @@ func Allocate(tiles []Tile, audioKbps int, limits Limits) Result {
 	// A base layer's hysteresis belongs to its rank, so that a tile that moves up replaces another.
 	heldBaseCount, baseKeepKbps := 0, limits.KeepKbps
 	for index := range tiles {
-		if tiles[index].Layer != Suspended && !tiles[index].isSilent() {
+		if tile := &tiles[index]; tile.IsReduced {
+			tile.Layer = Suspended
+		} else if tile.Layer != Suspended && !tile.isSilent() {
 			heldBaseCount++
 		}
 	}
@@ -113,6 +119,7 @@ func Allocate(tiles []Tile, audioKbps int, limits Limits) Result {
 		}
 		if layer == 0 {
 			result.BaseKbps, result.BaseDemandKbps = result.AllocatedKbps, result.DemandKbps
+			result.allocateReducedTiles(tiles, &limits)
 			limits.KeepKbps = min(limits.KeepKbps, limits.EnhancementKeepKbps)
 			limits.RaiseKbps = min(limits.RaiseKbps, limits.EnhancementRaiseKbps)
 		}
@@ -133,6 +140,23 @@ func (r *Result) allocateSilentTiles(tiles []Tile, keepKbps int) {
 				layer = Suspended
 			}
 			tile.Layer, r.IsChanged = layer, r.IsChanged || layer != tile.Layer
+		}
+	}
+}
+
+// allocateReducedTiles gives the rate that the base layers leave to suspended tiles, at a reduced frame rate.
+// Their Rates become the reduced ones. A fair share leaves no rate, because its dither already divides the last step.
+func (r *Result) allocateReducedTiles(tiles []Tile, limits *Limits) {
+	for index := range tiles {
+		tile := &tiles[index]
+		wasReduced, rates := tile.IsReduced, &tile.Rates
+		if tile.IsReduced = false; tile.Layer != Suspended || tile.MaxLayer == Suspended || tile.isSilent() || rates.UpperTemporalPercent == 0 {
+			continue
+		}
+		kbps := int(rates.CumulativeKbps[0]) * (100 - int(rates.UpperTemporalPercent)) / 100
+		if limits.fitsLink(r.AllocatedKbps+kbps, wasReduced) && limits.FairShareKbps <= 0 {
+			tile.Layer, tile.IsReduced, rates.CumulativeKbps[0] = 0, true, int32(kbps)
+			r.AllocatedKbps += kbps
 		}
 	}
 }

@@ -162,3 +162,27 @@ func TestMeterTakesNoKeyframeForAChangeOfTheRate(t *testing.T) {
 		require.InDelta(t, 170, meter.GetRates(now).CumulativeKbps[0], 10, "at %v", now)
 	}
 }
+
+func TestReducedFrameRateUsesOnlyTheRateThatBaseLayersLeave(t *testing.T) {
+	tiles := newTiles(2, 0, 0)
+	for _, step := range []struct {
+		keepKbps, raiseKbps, allocatedKbps int
+		expectedLayers                     []int8
+		isSecondReduced                    bool
+	}{
+		{399, 399, 315, []int8{0, 0, Suspended}, true},
+		{315, 300, 315, []int8{0, 0, Suspended}, true},
+		{314, 300, 230, []int8{0, Suspended, Suspended}, false},
+		{399, 314, 230, []int8{0, Suspended, Suspended}, false},
+		{399, 315, 315, []int8{0, 0, Suspended}, true},
+		{420, 399, 315, []int8{0, 0, Suspended}, true},
+		{420, 400, 400, []int8{0, 0, Suspended}, false},
+	} {
+		tiles[1].Rates = testRates
+		tiles[1].Rates.UpperTemporalPercent = 50
+		result := Allocate(tiles, testAudioKbps, NewLimits(step.keepKbps, step.raiseKbps))
+		require.Equal(t, step.expectedLayers, []int8{tiles[0].Layer, tiles[1].Layer, tiles[2].Layer}, "%+v", step)
+		require.Equal(t, step.isSecondReduced, tiles[1].IsReduced, "%+v", step)
+		require.Equal(t, step.allocatedKbps, result.AllocatedKbps, "%+v", step)
+	}
+}

@@ -45,6 +45,9 @@ type Meter struct {
 	// isCompensating means that the current interval compensates for a keyframe of the previous one.
 	isCompensating bool
 	isStarted      bool
+	// upperTemporalBytes is the part of the base layer's intervalBytes above its lowest temporal layer, and upperTemporalShare its mean share.
+	upperTemporalBytes int32
+	upperTemporalShare float32
 }
 
 type layerMeter struct {
@@ -86,6 +89,9 @@ func (m *Meter) AddPacket(arrivalTime time.Duration, layer, ipBytes int) {
 	m.layers[layer].intervalBytes += int32(ipBytes)
 }
 
+// ObserveUpperTemporalPacket follows the AddPacket of a base-layer packet above the lowest temporal layer.
+func (m *Meter) ObserveUpperTemporalPacket(ipBytes int) { m.upperTemporalBytes += int32(ipBytes) }
+
 // ObserveKeyframe follows the AddPacket of a keyframe's first packet.
 func (m *Meter) ObserveKeyframe() { m.compensationEnd = m.lastPacket + compensationDuration }
 
@@ -99,7 +105,7 @@ func (m *Meter) EndLayers(firstLayer int) {
 // GetRates returns the source's rates at time now. Before the first packet, and for layerTimeout after
 // it, every layer counts as present at its nominal rate.
 func (m *Meter) GetRates(now time.Duration) Rates {
-	rates := Rates{TopLayer: Suspended}
+	rates := Rates{TopLayer: Suspended, UpperTemporalPercent: uint8(100 * m.upperTemporalShare)}
 	var totalKbps float32
 	for index := range m.layers {
 		totalKbps += float32(NominalRates.getStepKbps(int8(index))) + m.layers[index].deviationKbps
@@ -116,6 +122,11 @@ func (m *Meter) GetRates(now time.Duration) Rates {
 
 func (m *Meter) finishInterval(now time.Duration) {
 	milliseconds := float32(now-m.intervalStart) / float32(time.Millisecond)
+	if share := float32(m.upperTemporalBytes) / float32(max(m.layers[0].intervalBytes, 1)); share == 0 || m.upperTemporalShare == 0 {
+		m.upperTemporalShare = share
+	} else {
+		m.upperTemporalShare += meterGain * (share - m.upperTemporalShare)
+	}
 	for index := range m.layers {
 		meter := &m.layers[index]
 		if meter.wasAbsent {
@@ -133,7 +144,7 @@ func (m *Meter) finishInterval(now time.Duration) {
 }
 
 func (m *Meter) startInterval(now time.Duration) {
-	m.intervalStart, m.isCompensating = now, now < m.compensationEnd
+	m.intervalStart, m.isCompensating, m.upperTemporalBytes = now, now < m.compensationEnd, 0
 	for index := range m.layers {
 		m.layers[index].intervalBytes, m.layers[index].wasAbsent = 0, false
 	}

@@ -49,6 +49,8 @@ type Cursor struct {
 	lowestLayer uint8
 	// insidePicture is true from the first packet of a picture until its marker.
 	insidePicture bool
+	// isReduced means that only the lowest temporal layer is forwarded. It becomes isTargetReduced at a keyframe.
+	isReduced, isTargetReduced bool
 	// keepsBacklog is the argument of SetKeepsBacklog.
 	keepsBacklog bool
 	// viewerPriority is that of the viewer's own request, until a keyframe is sent.
@@ -97,6 +99,20 @@ func (c *Cursor) GetLog() *Log { return c.log }
 // SetTargetLayer selects the layer for the next keyframe. NoLayer pauses at the next picture boundary.
 func (c *Cursor) SetTargetLayer(layer int) { c.target = int8(layer) }
 
+// SetReducedFrameRate selects whether only the lowest temporal layer follows the next keyframe. The link does not carry
+// the full frame rate until then, so a reduction pauses.
+func (c *Cursor) SetReducedFrameRate(isReduced bool) {
+	if c.isTargetReduced = isReduced; isReduced && !c.isReduced {
+		c.Pause()
+	}
+}
+
+// HasReducedFrameRate reports whether the cursor forwards only the lowest temporal layer, or will from the next keyframe.
+func (c *Cursor) HasReducedFrameRate() bool { return c.isTargetReduced || c.isReduced && c.log != nil }
+
+// IsTargetReduced returns the value of SetReducedFrameRate.
+func (c *Cursor) IsTargetReduced() bool { return c.isTargetReduced }
+
 // SetLinkKbps sets the rate that the viewer's other slots leave to this one. Zero is unlimited.
 func (c *Cursor) SetLinkKbps(linkKbps int) { c.linkKbps = int32(linkKbps) }
 
@@ -141,7 +157,7 @@ func (c *Cursor) GetKeyframePriority(newest *Log, activeLayerCount int) keyframe
 	switch {
 	case c.target == NoLayer || c.handOverTime != 0 || (c.log == newest && newest.keyframe >= c.next):
 		return keyframe.PriorityNone
-	case c.log != newest || min(int8(c.layer), activeLayer) > c.target:
+	case c.log != newest || min(int8(c.layer), activeLayer) > c.target || c.isReduced != c.isTargetReduced:
 		return keyframe.PriorityUrgent
 	case activeLayer >= 0 && (int8(c.lowestLayer) > activeLayer || newest.isIndependent && int8(c.layer) > activeLayer):
 		// The layer has stopped, and the cursor forwards no lower one.
@@ -212,7 +228,7 @@ func (c *Cursor) startAt(now time.Duration, log *Log, start *Packet, layer uint8
 		c.startTime = now
 	}
 	c.log, c.next, c.insidePicture = log, int64(start.Sequence), false
-	c.layer, c.lowestLayer, c.stalledLog = min(layer, start.CarriedLayer), 0, nil
+	c.layer, c.lowestLayer, c.stalledLog, c.isReduced = min(layer, start.CarriedLayer), 0, nil, c.isTargetReduced
 	c.startMapping(log, start)
 }
 
@@ -280,6 +296,9 @@ func (c *Cursor) SumBacklogBytes(overheadBytes int) (totalBytes int) {
 }
 
 func (c *Cursor) selectsPacket(packet *Packet) bool {
+	if c.isReduced && packet.IsUpperTemporal {
+		return false
+	}
 	return packet.Layer == c.layer || packet.Layer < c.layer && !packet.IsIndependent && (packet.Layer >= c.lowestLayer || !packet.isUnreferenced)
 }
 
@@ -357,7 +376,7 @@ func (c *Cursor) beginPicture(now time.Duration, packet *Packet) bool {
 	}
 	if packet.IsKeyframeStart() {
 		c.viewerPriority, c.keyframeIndex, c.keyframeTime = keyframe.PriorityNone, c.nextIndex, now
-		c.lowestLayer = 0
+		c.lowestLayer, c.isReduced = 0, c.isTargetReduced
 		// The keyframe that the cursor started at keeps the layer that SeekKeyframe chose.
 		if c.hasSentInMapping() {
 			c.layer = min(uint8(c.target), packet.CarriedLayer)

@@ -45,6 +45,8 @@ type Packet struct {
 	Intra bool
 	// IsIndependent marks a layer of simulcast, which needs no lower one. Its payload does not name the layer.
 	IsIndependent bool
+	// IsUpperTemporal marks a picture above the lowest temporal layer. No picture of the lowest one refers to it.
+	IsUpperTemporal bool
 
 	// isUnreferenced means that the packet's frame is predicted, and that no higher layer refers to it.
 	isUnreferenced bool
@@ -59,6 +61,7 @@ func (p *Packet) ParseVideoPayload() error {
 		return err
 	}
 	p.PictureID, p.TemporalBaseIndex = descriptor.PictureID, descriptor.TemporalBaseIndex
+	p.IsUpperTemporal = descriptor.TemporalLayer > 0
 	p.StartOfFrame, p.EndOfFrame, p.Intra = descriptor.StartOfFrame, descriptor.EndOfFrame, !descriptor.InterPicturePredicted
 	if !p.IsIndependent {
 		p.Layer, p.ActiveLayerCount = descriptor.SpatialLayer, min(descriptor.SpatialLayerCount, LayerCount)
