@@ -15,6 +15,7 @@ cluster:
   - {name: zone_6, role: home, forwarder_count: 400, gateway_count: 12, origin_share: 0.1}
   - {name: overflow_1, role: overflow, forwarder_count: 400, gateway_count: 12, origin_share: 0}
   - {name: overflow_2, role: overflow, forwarder_count: 400, gateway_count: 12, origin_share: 0}
+  shard_count: 8
   forwarder_egress_limit_mbps: 800
   overflow_startup_delay_s: 45
 media: {audio_kbps: 0}

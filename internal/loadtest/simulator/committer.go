@@ -18,10 +18,18 @@ const (
 // transaction applies a write to the store's model. isSubmitted is false if the queue has refused it.
 type transaction func(isSubmitted bool)
 
-// committer models one process's store.Committer around the production queue.
+// committer models one process's store.Committer.
 type committer struct {
+	store *store
+	// shards is indexed by shard number.
+	shards []*shardCommitter
+}
+
+// shardCommitter is the part of a committer that serves one etcd group, around the production queue.
+type shardCommitter struct {
 	process       *virtual.Process
 	store         *store
+	shardNumber   int
 	queue         *commitqueue.Queue[transaction]
 	groupInterval time.Duration
 	// isPacing is true for groupInterval after a group that is not full.
@@ -29,11 +37,22 @@ type committer struct {
 }
 
 func (s *store) newCommitter(process *virtual.Process, groupInterval, timeout time.Duration) *committer {
-	return &committer{process: process, store: s, groupInterval: groupInterval, queue: commitqueue.New[transaction](productionstore.DefaultMaxQueueLength, timeout)}
+	created := &committer{store: s}
+	for shardNumber := range s.threads {
+		created.shards = append(created.shards, &shardCommitter{
+			process: process, store: s, shardNumber: shardNumber, groupInterval: groupInterval,
+			queue: commitqueue.New[transaction](productionstore.DefaultMaxQueueLength, timeout),
+		})
+	}
+	return created
+}
+
+func (c *committer) selectShard(meetingID string) *shardCommitter {
+	return c.shards[c.store.selectShard(meetingID)]
 }
 
 // submitTransaction calls apply once. Packet mode has too few members to load the store, and needs no queue.
-func (c *committer) submitTransaction(conflictKey string, priority commitqueue.Priority, operationCount int, apply transaction) {
+func (c *shardCommitter) submitTransaction(conflictKey string, priority commitqueue.Priority, operationCount int, apply transaction) {
 	switch {
 	case c.store.cluster.hasMedia:
 		c.process.Schedule(c.store.getCommitLatency(), func() { apply(true) })
@@ -44,7 +63,7 @@ func (c *committer) submitTransaction(conflictKey string, priority commitqueue.P
 	}
 }
 
-func (c *committer) dispatchGroups() {
+func (c *shardCommitter) dispatchGroups() {
 	for !c.isPacing {
 		group, expired := c.queue.TakeGroup(c.process.ReadClock())
 		if group == nil {
@@ -57,14 +76,14 @@ func (c *committer) dispatchGroups() {
 			})
 		}
 		// The store applies a group even if its sender has ended.
-		c.process.Schedule(c.store.chargeGroup(group.OperationCount), func() { c.applyGroup(group) })
+		c.process.Schedule(c.store.chargeGroup(c.shardNumber, group.OperationCount), func() { c.applyGroup(group) })
 		for _, apply := range expired {
 			apply(false)
 		}
 	}
 }
 
-func (c *committer) applyGroup(group *commitqueue.Group[transaction]) {
+func (c *shardCommitter) applyGroup(group *commitqueue.Group[transaction]) {
 	for _, apply := range group.Values {
 		apply(true)
 	}
@@ -72,15 +91,15 @@ func (c *committer) applyGroup(group *commitqueue.Group[transaction]) {
 	c.process.Post(0, c.dispatchGroups)
 }
 
-// chargeGroup queues a group behind the store's other work, and returns the time until its answer.
-func (s *store) chargeGroup(operationCount int) time.Duration {
+// chargeGroup queues a group behind its shard's other work, and returns the time until its answer.
+func (s *store) chargeGroup(shardNumber, operationCount int) time.Duration {
 	cost := storeGroupCost + time.Duration(operationCount)*storeOperationCost
-	return s.getCommitLatency() + s.thread.addWork(s.cluster.GetTime(), time.Duration(float64(cost)*s.cluster.options.ControlFactor))
+	return s.getCommitLatency() + s.threads[shardNumber].addWork(s.cluster.GetTime(), time.Duration(float64(cost)*s.cluster.options.ControlFactor))
 }
 
 // Load implements meeting.RosterStore.
 func (c *committer) Load(meetingID string, ownerEpoch uint64, handleResult func(roster.State, error)) {
-	c.submitTransaction(meetingID, commitqueue.PriorityControl, 2, func(isSubmitted bool) {
+	c.selectShard(meetingID).submitTransaction(meetingID, commitqueue.PriorityControl, 2, func(isSubmitted bool) {
 		if !isSubmitted || !c.store.isAvailable() {
 			handleResult(roster.State{}, errStoreUnavailable)
 			return
@@ -91,7 +110,7 @@ func (c *committer) Load(meetingID string, ownerEpoch uint64, handleResult func(
 
 // Commit implements meeting.RosterStore.
 func (c *committer) Commit(meetingID string, ownerEpoch uint64, commit *roster.Commit, handleResult func(roster.CommitStatus, uint64)) {
-	c.submitTransaction(meetingID, commit.Priority, countOperations(commit), func(isSubmitted bool) {
+	c.selectShard(meetingID).submitTransaction(meetingID, commit.Priority, countOperations(commit), func(isSubmitted bool) {
 		switch {
 		case !isSubmitted:
 			handleResult(roster.StatusNotSubmitted, 0)
@@ -105,7 +124,7 @@ func (c *committer) Commit(meetingID string, ownerEpoch uint64, commit *roster.C
 
 // RaisePriority implements meeting.RosterStore.
 func (c *committer) RaisePriority(meetingID string, priority commitqueue.Priority) {
-	c.queue.RaisePriority(meetingID, priority)
+	c.selectShard(meetingID).queue.RaisePriority(meetingID, priority)
 }
 
 // countOperations returns the size of commit in a store.Committer: its keys, and at least its three guards.

@@ -14,6 +14,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
 	"github.com/galewood-learning/galemeet/internal/ordered"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 	"github.com/galewood-learning/galemeet/internal/store/commitqueue"
 )
 
@@ -57,17 +58,15 @@ func newControlPlane(c *cluster) *controlPlane {
 }
 
 func (p *controlPlane) electLeader() {
-	// The store returns them in key order.
-	var assignments []*clusterpb.Assignment
-	for _, assignment := range ordered.Entries(p.store.assignments) {
-		assignments = append(assignments, assignment)
-	}
-	startTime := time.Now()
+	shards, startTime := p.store.readShards(), time.Now()
 	p.electionTime = p.GetTime()
 	p.leader = core.NewLeader(p.ReadClock(), p.config, rand.New(rand.NewPCG(p.Uint64(), 0)), core.State{
-		Nodes: slices.Collect(maps.Values(p.store.nodes)), Assignments: assignments,
+		Nodes: slices.Collect(maps.Values(p.store.nodes)), Assignments: shards[sharding.GlobalGroup].Assignments, ShardCount: p.store.getShardCount(),
 		LeaderEpoch: p.store.version, Attendance: p.store.attendance, Overflow: maps.Clone(p.store.overflow),
 	})
+	for index, state := range shards[1:] {
+		p.leader.LoadShard(p.ReadClock(), index+1, state)
+	}
 	p.realTakeover, p.committer = max(p.realTakeover, time.Since(startTime)), p.store.newCommitter(p.Process, leaderGroupInterval, leaderWriteTimeout)
 	p.chargeLeader(time.Duration(len(p.store.assignments))*restoredMeetingCost, p.leader.TakeWork())
 	p.updateLeader(func(now time.Duration, leader *core.Leader) {
@@ -93,7 +92,20 @@ func (p *controlPlane) endTerm(downtime time.Duration) {
 	for _, reply := range ordered.Entries(p.openCalls) {
 		reply(nil, errNoLeader)
 	}
-	p.Schedule(downtime, p.electLeader)
+	p.Schedule(downtime, p.fenceShards)
+}
+
+// fenceShards starts a term once every shard has stored its epoch.
+func (p *controlPlane) fenceShards() {
+	if p.store.getShardCount() == 0 {
+		p.electLeader()
+		return
+	}
+	var delay time.Duration
+	for _, shardNumber := range sharding.ListShards(p.store.getShardCount()) {
+		delay = max(delay, p.store.chargeGroup(shardNumber, operationsPerWrite))
+	}
+	p.Schedule(delay, p.electLeader)
 }
 
 // updateLeader calls change if there is a leader, and performs the effects.
@@ -107,7 +119,7 @@ func (p *controlPlane) updateLeader(change func(now time.Duration, leader *core.
 	effects := leader.TakeEffects()
 	p.realTiming.addCall(p.GetTime(), time.Since(startTime))
 	p.chargeLeader(leaderCallCost+time.Duration(len(effects.Writes))*leaderWriteCost, leader.TakeWork())
-	for writes := range slices.Chunk(effects.Writes, commitqueue.MaxGroupOperationCount/operationsPerWrite) {
+	for _, writes := range batchWrites(effects.Writes) {
 		p.runAfterLeaderWork(func() { p.submitWrites(leader, writes) })
 	}
 	for _, notification := range effects.Notifications {
@@ -125,6 +137,18 @@ func (p *controlPlane) updateLeader(change func(now time.Duration, leader *core.
 		p.counters.moveCounts[move.MeetingID]++
 		p.traceEvent("%s leaves %v: %s", move.MeetingID, move.LeavingNames, move.Reason)
 	}
+}
+
+// batchWrites divides writes into transactions that each fit a group of one shard.
+func batchWrites(writes []core.Write) (batches [][]core.Write) {
+	slices.SortStableFunc(writes, func(a, b core.Write) int { return a.ShardNumber - b.ShardNumber })
+	for index, write := range writes {
+		if index == 0 || write.ShardNumber != writes[index-1].ShardNumber || len(batches[len(batches)-1]) == commitqueue.MaxGroupOperationCount/operationsPerWrite {
+			batches = append(batches, nil)
+		}
+		batches[len(batches)-1] = append(batches[len(batches)-1], write)
+	}
+	return batches
 }
 
 // continueTerm calls updateLeader after delay, unless the current term has ended by then.
@@ -149,7 +173,7 @@ func (p *controlPlane) runAfterLeaderWork(run func()) {
 // submitWrites commits writes unless the term of leader ends first. A refusal ends it.
 func (p *controlPlane) submitWrites(leader *core.Leader, writes []core.Write) {
 	p.lastBatchID++
-	p.committer.submitTransaction(strconv.Itoa(p.lastBatchID), commitqueue.PriorityControl, operationsPerWrite*len(writes), func(isSubmitted bool) {
+	p.committer.shards[writes[0].ShardNumber].submitTransaction(strconv.Itoa(p.lastBatchID), commitqueue.PriorityControl, operationsPerWrite*len(writes), func(isSubmitted bool) {
 		switch {
 		case p.leader != leader:
 		case isSubmitted:

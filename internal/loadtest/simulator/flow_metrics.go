@@ -24,9 +24,11 @@ func (r *flowRun) computeMetrics() map[string]float64 {
 		"first_overflow_start_s": counted.firstOverflowStartTime.Seconds(), "leader_takeover_ms": score.ConvertToMilliseconds(r.control.realTakeover),
 		"leader_busiest_second_ms": score.ConvertToMilliseconds(timing.busiestSecond), "leader_longest_call_ms": score.ConvertToMilliseconds(timing.longestCall),
 	}
-	for name, thread := range map[string]*serialThread{"leader": &r.control.thread, "store": &r.store.thread} {
-		metrics["charged_"+name+"_busiest_second_ms"] = score.ConvertToMilliseconds(thread.timing.busiestSecond)
-		metrics["charged_"+name+"_delay_ms"] = score.ConvertToMilliseconds(thread.longestDelay)
+	for prefix, threads := range map[string][]serialThread{"charged_leader_": {r.control.thread}, "charged_store_": r.store.threads} {
+		for _, thread := range threads {
+			metrics[prefix+"busiest_second_ms"] = max(metrics[prefix+"busiest_second_ms"], score.ConvertToMilliseconds(thread.timing.busiestSecond))
+			metrics[prefix+"delay_ms"] = max(metrics[prefix+"delay_ms"], score.ConvertToMilliseconds(thread.longestDelay))
+		}
 	}
 	for _, sample := range r.samples {
 		metrics["peak_forwarder_utilization"] = max(metrics["peak_forwarder_utilization"], sample.PeakUtilization)

@@ -17,6 +17,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
 	"github.com/galewood-learning/galemeet/internal/roster/rostertest"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 )
 
 // commitLatency is the time from a write's request to its answer, without the store's own work.
@@ -24,11 +25,13 @@ const commitLatency = 25 * time.Millisecond
 
 var errStoreUnavailable = errors.New("the store has no leader")
 
-// store is a linearizable model of the store. It is unavailable while the global leader is.
+// store is a linearizable model of the store. Without shards, it is unavailable while the global leader is.
+// All groups share one sequence of versions.
 type store struct {
-	cluster     *cluster
-	version     uint64
-	thread      serialThread
+	cluster *cluster
+	version uint64
+	// threads is indexed by shard number.
+	threads     []serialThread
 	nodes       map[uint64]*clusterpb.Node
 	assignments map[string]*clusterpb.Assignment
 	rosters     map[string]*rostertest.Store
@@ -42,7 +45,8 @@ type store struct {
 
 func newStore(c *cluster) *store {
 	return &store{
-		cluster: c, nodes: map[uint64]*clusterpb.Node{}, assignments: map[string]*clusterpb.Assignment{}, rosters: map[string]*rostertest.Store{},
+		cluster: c, threads: make([]serialThread, c.options.Scenario.Cluster.ShardCount+1),
+		nodes: map[uint64]*clusterpb.Node{}, assignments: map[string]*clusterpb.Assignment{}, rosters: map[string]*rostertest.Store{},
 		attendance: map[string]placement.Attendance{}, overflow: map[string]provision.State{}, recordedMeetings: map[string]*scenario.Meeting{},
 	}
 }
@@ -125,7 +129,24 @@ func hasForwarder(assignment *clusterpb.Assignment, incarnation uint64) bool {
 	return false
 }
 
-func (s *store) isAvailable() bool { return s.cluster.control.leader != nil }
+func (s *store) getShardCount() int { return len(s.threads) - 1 }
+
+func (s *store) selectShard(meetingID string) int {
+	return sharding.SelectShard(meetingID, s.getShardCount())
+}
+
+// isAvailable reports whether the groups that have meetings take commits.
+func (s *store) isAvailable() bool { return s.getShardCount() > 0 || s.cluster.control.leader != nil }
+
+// readShards returns the state of each group, by shard number.
+func (s *store) readShards() []core.ShardState {
+	states := make([]core.ShardState, len(s.threads))
+	for meetingID, assignment := range ordered.Entries(s.assignments) {
+		state := &states[s.selectShard(meetingID)]
+		state.Assignments, state.Attendance = append(state.Assignments, assignment), s.attendance
+	}
+	return states
+}
 
 func (s *store) loadRoster(meetingID string, ownerEpoch uint64) (roster.State, error) {
 	if s.assignments[meetingID].GetOwnerEpoch() != ownerEpoch {
