@@ -310,6 +310,157 @@ func (x *ResolveMeetingRequest) GetSilentParticipantId() string {
 	return ""
 }
 
+type LookUpMeetingsRequest struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Lookups       []*ResolveMeetingRequest `protobuf:"bytes,1,rep,name=lookups,proto3" json:"lookups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookUpMeetingsRequest) Reset() {
+	*x = LookUpMeetingsRequest{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookUpMeetingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookUpMeetingsRequest) ProtoMessage() {}
+
+func (x *LookUpMeetingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookUpMeetingsRequest.ProtoReflect.Descriptor instead.
+func (*LookUpMeetingsRequest) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LookUpMeetingsRequest) GetLookups() []*ResolveMeetingRequest {
+	if x != nil {
+		return x.Lookups
+	}
+	return nil
+}
+
+type LookUpMeetingsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each of lookups, in their order.
+	Results       []*LookupResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookUpMeetingsResponse) Reset() {
+	*x = LookUpMeetingsResponse{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookUpMeetingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookUpMeetingsResponse) ProtoMessage() {}
+
+func (x *LookUpMeetingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookUpMeetingsResponse.ProtoReflect.Descriptor instead.
+func (*LookUpMeetingsResponse) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LookUpMeetingsResponse) GetResults() []*LookupResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+type LookupResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set if error_code is OK.
+	Response *AssignmentResponse `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
+	// A gRPC status code.
+	ErrorCode     uint32 `protobuf:"varint,2,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	ErrorMessage  string `protobuf:"bytes,3,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookupResult) Reset() {
+	*x = LookupResult{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupResult) ProtoMessage() {}
+
+func (x *LookupResult) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupResult.ProtoReflect.Descriptor instead.
+func (*LookupResult) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LookupResult) GetResponse() *AssignmentResponse {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *LookupResult) GetErrorCode() uint32 {
+	if x != nil {
+		return x.ErrorCode
+	}
+	return 0
+}
+
+func (x *LookupResult) GetErrorMessage() string {
+	if x != nil {
+		return x.ErrorMessage
+	}
+	return ""
+}
+
 type ExtendAssignmentRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	MeetingId string                 `protobuf:"bytes,1,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
@@ -329,7 +480,7 @@ type ExtendAssignmentRequest struct {
 
 func (x *ExtendAssignmentRequest) Reset() {
 	*x = ExtendAssignmentRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +492,7 @@ func (x *ExtendAssignmentRequest) String() string {
 func (*ExtendAssignmentRequest) ProtoMessage() {}
 
 func (x *ExtendAssignmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +505,7 @@ func (x *ExtendAssignmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendAssignmentRequest.ProtoReflect.Descriptor instead.
 func (*ExtendAssignmentRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{3}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExtendAssignmentRequest) GetMeetingId() string {
@@ -427,7 +578,7 @@ type ConfirmStoppedRequest struct {
 
 func (x *ConfirmStoppedRequest) Reset() {
 	*x = ConfirmStoppedRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +590,7 @@ func (x *ConfirmStoppedRequest) String() string {
 func (*ConfirmStoppedRequest) ProtoMessage() {}
 
 func (x *ConfirmStoppedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +603,7 @@ func (x *ConfirmStoppedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmStoppedRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmStoppedRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{4}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ConfirmStoppedRequest) GetMeetingId() string {
@@ -498,7 +649,7 @@ type AssignmentResponse struct {
 
 func (x *AssignmentResponse) Reset() {
 	*x = AssignmentResponse{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +661,7 @@ func (x *AssignmentResponse) String() string {
 func (*AssignmentResponse) ProtoMessage() {}
 
 func (x *AssignmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +674,7 @@ func (x *AssignmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentResponse.ProtoReflect.Descriptor instead.
 func (*AssignmentResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{5}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AssignmentResponse) GetResult() isAssignmentResponse_Result {
@@ -586,7 +737,7 @@ type EndMeetingRequest struct {
 
 func (x *EndMeetingRequest) Reset() {
 	*x = EndMeetingRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +749,7 @@ func (x *EndMeetingRequest) String() string {
 func (*EndMeetingRequest) ProtoMessage() {}
 
 func (x *EndMeetingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +762,7 @@ func (x *EndMeetingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndMeetingRequest.ProtoReflect.Descriptor instead.
 func (*EndMeetingRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{6}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EndMeetingRequest) GetMeetingId() string {
@@ -643,7 +794,7 @@ type EndMeetingResponse struct {
 
 func (x *EndMeetingResponse) Reset() {
 	*x = EndMeetingResponse{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +806,7 @@ func (x *EndMeetingResponse) String() string {
 func (*EndMeetingResponse) ProtoMessage() {}
 
 func (x *EndMeetingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +819,7 @@ func (x *EndMeetingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndMeetingResponse.ProtoReflect.Descriptor instead.
 func (*EndMeetingResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{7}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{10}
 }
 
 type WatchAssignmentsRequest struct {
@@ -680,7 +831,7 @@ type WatchAssignmentsRequest struct {
 
 func (x *WatchAssignmentsRequest) Reset() {
 	*x = WatchAssignmentsRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[8]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +843,7 @@ func (x *WatchAssignmentsRequest) String() string {
 func (*WatchAssignmentsRequest) ProtoMessage() {}
 
 func (x *WatchAssignmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[8]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +856,7 @@ func (x *WatchAssignmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchAssignmentsRequest.ProtoReflect.Descriptor instead.
 func (*WatchAssignmentsRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{8}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchAssignmentsRequest) GetGatewayIncarnation() uint64 {
@@ -734,7 +885,7 @@ type AssignmentUpdate struct {
 
 func (x *AssignmentUpdate) Reset() {
 	*x = AssignmentUpdate{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[9]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +897,7 @@ func (x *AssignmentUpdate) String() string {
 func (*AssignmentUpdate) ProtoMessage() {}
 
 func (x *AssignmentUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[9]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +910,7 @@ func (x *AssignmentUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentUpdate.ProtoReflect.Descriptor instead.
 func (*AssignmentUpdate) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{9}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AssignmentUpdate) GetSnapshot() bool {
@@ -806,7 +957,7 @@ type DrainIncarnationRequest struct {
 
 func (x *DrainIncarnationRequest) Reset() {
 	*x = DrainIncarnationRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[10]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +969,7 @@ func (x *DrainIncarnationRequest) String() string {
 func (*DrainIncarnationRequest) ProtoMessage() {}
 
 func (x *DrainIncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[10]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +982,7 @@ func (x *DrainIncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainIncarnationRequest.ProtoReflect.Descriptor instead.
 func (*DrainIncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{10}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DrainIncarnationRequest) GetIncarnation() uint64 {
@@ -849,7 +1000,7 @@ type DrainIncarnationResponse struct {
 
 func (x *DrainIncarnationResponse) Reset() {
 	*x = DrainIncarnationResponse{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[11]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +1012,7 @@ func (x *DrainIncarnationResponse) String() string {
 func (*DrainIncarnationResponse) ProtoMessage() {}
 
 func (x *DrainIncarnationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[11]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1025,7 @@ func (x *DrainIncarnationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainIncarnationResponse.ProtoReflect.Descriptor instead.
 func (*DrainIncarnationResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{11}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{14}
 }
 
 type RequestReliefRequest struct {
@@ -886,7 +1037,7 @@ type RequestReliefRequest struct {
 
 func (x *RequestReliefRequest) Reset() {
 	*x = RequestReliefRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[12]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +1049,7 @@ func (x *RequestReliefRequest) String() string {
 func (*RequestReliefRequest) ProtoMessage() {}
 
 func (x *RequestReliefRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[12]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1062,7 @@ func (x *RequestReliefRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestReliefRequest.ProtoReflect.Descriptor instead.
 func (*RequestReliefRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{12}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RequestReliefRequest) GetLoad() *ForwarderLoad {
@@ -929,7 +1080,7 @@ type RequestReliefResponse struct {
 
 func (x *RequestReliefResponse) Reset() {
 	*x = RequestReliefResponse{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[13]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1092,7 @@ func (x *RequestReliefResponse) String() string {
 func (*RequestReliefResponse) ProtoMessage() {}
 
 func (x *RequestReliefResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[13]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1105,7 @@ func (x *RequestReliefResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestReliefResponse.ProtoReflect.Descriptor instead.
 func (*RequestReliefResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{13}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{16}
 }
 
 // DrainTarget has exactly one of its fields set.
@@ -968,7 +1119,7 @@ type DrainTarget struct {
 
 func (x *DrainTarget) Reset() {
 	*x = DrainTarget{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[14]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1131,7 @@ func (x *DrainTarget) String() string {
 func (*DrainTarget) ProtoMessage() {}
 
 func (x *DrainTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[14]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1144,7 @@ func (x *DrainTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainTarget.ProtoReflect.Descriptor instead.
 func (*DrainTarget) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{14}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DrainTarget) GetNodeName() string {
@@ -1018,7 +1169,7 @@ type GetWriteTicketRequest struct {
 
 func (x *GetWriteTicketRequest) Reset() {
 	*x = GetWriteTicketRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[15]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1181,7 @@ func (x *GetWriteTicketRequest) String() string {
 func (*GetWriteTicketRequest) ProtoMessage() {}
 
 func (x *GetWriteTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[15]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1194,7 @@ func (x *GetWriteTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWriteTicketRequest.ProtoReflect.Descriptor instead.
 func (*GetWriteTicketRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{15}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{18}
 }
 
 // WriteTicket orders a request by the time at which its caller began it. The leader answers ABORTED, with no
@@ -1059,7 +1210,7 @@ type WriteTicket struct {
 
 func (x *WriteTicket) Reset() {
 	*x = WriteTicket{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[16]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1222,7 @@ func (x *WriteTicket) String() string {
 func (*WriteTicket) ProtoMessage() {}
 
 func (x *WriteTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[16]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1235,7 @@ func (x *WriteTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteTicket.ProtoReflect.Descriptor instead.
 func (*WriteTicket) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{16}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WriteTicket) GetLeaderEpoch() uint64 {
@@ -1114,7 +1265,7 @@ type SetDrainRequest struct {
 
 func (x *SetDrainRequest) Reset() {
 	*x = SetDrainRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[17]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1277,7 @@ func (x *SetDrainRequest) String() string {
 func (*SetDrainRequest) ProtoMessage() {}
 
 func (x *SetDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[17]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1290,7 @@ func (x *SetDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainRequest.ProtoReflect.Descriptor instead.
 func (*SetDrainRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{17}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetDrainRequest) GetTarget() *DrainTarget {
@@ -1171,7 +1322,7 @@ type SetDrainResponse struct {
 
 func (x *SetDrainResponse) Reset() {
 	*x = SetDrainResponse{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[18]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1334,7 @@ func (x *SetDrainResponse) String() string {
 func (*SetDrainResponse) ProtoMessage() {}
 
 func (x *SetDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[18]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1347,7 @@ func (x *SetDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainResponse.ProtoReflect.Descriptor instead.
 func (*SetDrainResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{18}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{21}
 }
 
 // Schedule is the stored record of one lesson. Its lesson ID and its start are each unique within the meeting.
@@ -1228,7 +1379,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[19]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1391,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[19]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1404,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{19}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Schedule) GetMeetingId() string {
@@ -1344,7 +1495,7 @@ type OnDemandLesson struct {
 
 func (x *OnDemandLesson) Reset() {
 	*x = OnDemandLesson{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[20]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1507,7 @@ func (x *OnDemandLesson) String() string {
 func (*OnDemandLesson) ProtoMessage() {}
 
 func (x *OnDemandLesson) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[20]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1520,7 @@ func (x *OnDemandLesson) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OnDemandLesson.ProtoReflect.Descriptor instead.
 func (*OnDemandLesson) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{20}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OnDemandLesson) GetStudentPassword() string {
@@ -1406,7 +1557,7 @@ type SetScheduleRequest struct {
 
 func (x *SetScheduleRequest) Reset() {
 	*x = SetScheduleRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[21]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1569,7 @@ func (x *SetScheduleRequest) String() string {
 func (*SetScheduleRequest) ProtoMessage() {}
 
 func (x *SetScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[21]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1582,7 @@ func (x *SetScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetScheduleRequest.ProtoReflect.Descriptor instead.
 func (*SetScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{21}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetScheduleRequest) GetEnsureOnDemand() bool {
@@ -1486,7 +1637,7 @@ type SetScheduleResponse struct {
 
 func (x *SetScheduleResponse) Reset() {
 	*x = SetScheduleResponse{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[22]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1649,7 @@ func (x *SetScheduleResponse) String() string {
 func (*SetScheduleResponse) ProtoMessage() {}
 
 func (x *SetScheduleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[22]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1662,7 @@ func (x *SetScheduleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetScheduleResponse.ProtoReflect.Descriptor instead.
 func (*SetScheduleResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{22}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetScheduleResponse) GetSchedules() []*Schedule {
@@ -1533,7 +1684,7 @@ type GetScheduleRequest struct {
 
 func (x *GetScheduleRequest) Reset() {
 	*x = GetScheduleRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[23]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1696,7 @@ func (x *GetScheduleRequest) String() string {
 func (*GetScheduleRequest) ProtoMessage() {}
 
 func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[23]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1709,7 @@ func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleRequest.ProtoReflect.Descriptor instead.
 func (*GetScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{23}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetScheduleRequest) GetMeetingId() string {
@@ -1600,7 +1751,7 @@ type ListSchedulesRequest struct {
 
 func (x *ListSchedulesRequest) Reset() {
 	*x = ListSchedulesRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[24]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1763,7 @@ func (x *ListSchedulesRequest) String() string {
 func (*ListSchedulesRequest) ProtoMessage() {}
 
 func (x *ListSchedulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[24]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1776,7 @@ func (x *ListSchedulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesRequest.ProtoReflect.Descriptor instead.
 func (*ListSchedulesRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{24}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListSchedulesRequest) GetMeetingIdPrefix() string {
@@ -1679,7 +1830,7 @@ type ListSchedulesResponse struct {
 
 func (x *ListSchedulesResponse) Reset() {
 	*x = ListSchedulesResponse{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[25]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1842,7 @@ func (x *ListSchedulesResponse) String() string {
 func (*ListSchedulesResponse) ProtoMessage() {}
 
 func (x *ListSchedulesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[25]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1855,7 @@ func (x *ListSchedulesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesResponse.ProtoReflect.Descriptor instead.
 func (*ListSchedulesResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{25}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListSchedulesResponse) GetSchedules() []*Schedule {
@@ -1726,7 +1877,7 @@ type ListMeetingsRequest struct {
 
 func (x *ListMeetingsRequest) Reset() {
 	*x = ListMeetingsRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[26]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1889,7 @@ func (x *ListMeetingsRequest) String() string {
 func (*ListMeetingsRequest) ProtoMessage() {}
 
 func (x *ListMeetingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[26]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1902,7 @@ func (x *ListMeetingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMeetingsRequest.ProtoReflect.Descriptor instead.
 func (*ListMeetingsRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{26}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListMeetingsRequest) GetMeetingIdPrefix() string {
@@ -1784,7 +1935,7 @@ type ListMeetingsResponse struct {
 
 func (x *ListMeetingsResponse) Reset() {
 	*x = ListMeetingsResponse{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[27]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1947,7 @@ func (x *ListMeetingsResponse) String() string {
 func (*ListMeetingsResponse) ProtoMessage() {}
 
 func (x *ListMeetingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[27]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1960,7 @@ func (x *ListMeetingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMeetingsResponse.ProtoReflect.Descriptor instead.
 func (*ListMeetingsResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{27}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListMeetingsResponse) GetMeetings() []*MeetingStatus {
@@ -1829,7 +1980,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[28]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1992,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[28]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +2005,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{28}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetStatusRequest) GetIncludeMeetings() bool {
@@ -1888,7 +2039,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +2051,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +2064,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{29}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ClusterStatus) GetLeader() string {
@@ -2007,7 +2158,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2170,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2183,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{30}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ShardStatus) GetNumber() uint32 {
@@ -2085,7 +2236,7 @@ type ClusterEvent struct {
 
 func (x *ClusterEvent) Reset() {
 	*x = ClusterEvent{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2248,7 @@ func (x *ClusterEvent) String() string {
 func (*ClusterEvent) ProtoMessage() {}
 
 func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2261,7 @@ func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterEvent.ProtoReflect.Descriptor instead.
 func (*ClusterEvent) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{31}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ClusterEvent) GetSequenceNumber() uint32 {
@@ -2188,7 +2339,7 @@ type ZoneStatus struct {
 
 func (x *ZoneStatus) Reset() {
 	*x = ZoneStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[32]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2351,7 @@ func (x *ZoneStatus) String() string {
 func (*ZoneStatus) ProtoMessage() {}
 
 func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[32]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2364,7 @@ func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneStatus.ProtoReflect.Descriptor instead.
 func (*ZoneStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{32}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ZoneStatus) GetName() string {
@@ -2290,7 +2441,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[33]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2453,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[33]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2466,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{33}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2407,7 +2558,7 @@ type MeetingStatus struct {
 
 func (x *MeetingStatus) Reset() {
 	*x = MeetingStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[34]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2570,7 @@ func (x *MeetingStatus) String() string {
 func (*MeetingStatus) ProtoMessage() {}
 
 func (x *MeetingStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[34]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2583,7 @@ func (x *MeetingStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeetingStatus.ProtoReflect.Descriptor instead.
 func (*MeetingStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{34}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MeetingStatus) GetAssignment() *Assignment {
@@ -2468,7 +2619,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[35]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2631,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[35]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2644,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{35}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NodeRecord) GetNode() *Node {
@@ -2521,7 +2672,7 @@ type OverflowRecord struct {
 
 func (x *OverflowRecord) Reset() {
 	*x = OverflowRecord{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[36]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2684,7 @@ func (x *OverflowRecord) String() string {
 func (*OverflowRecord) ProtoMessage() {}
 
 func (x *OverflowRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[36]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2697,7 @@ func (x *OverflowRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverflowRecord.ProtoReflect.Descriptor instead.
 func (*OverflowRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{36}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *OverflowRecord) GetState() string {
@@ -2582,7 +2733,16 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\vlookup_only\x18\x06 \x01(\bR\n" +
 	"lookupOnly\x12)\n" +
 	"\x10silent_forwarder\x18\a \x01(\x04R\x0fsilentForwarder\x122\n" +
-	"\x15silent_participant_id\x18\f \x01(\tR\x13silentParticipantId\"\xd8\x02\n" +
+	"\x15silent_participant_id\x18\f \x01(\tR\x13silentParticipantId\"]\n" +
+	"\x15LookUpMeetingsRequest\x12D\n" +
+	"\alookups\x18\x01 \x03(\v2*.galemeet.cluster.v1.ResolveMeetingRequestR\alookups\"U\n" +
+	"\x16LookUpMeetingsResponse\x12;\n" +
+	"\aresults\x18\x01 \x03(\v2!.galemeet.cluster.v1.LookupResultR\aresults\"\x97\x01\n" +
+	"\fLookupResult\x12C\n" +
+	"\bresponse\x18\x01 \x01(\v2'.galemeet.cluster.v1.AssignmentResponseR\bresponse\x12\x1d\n" +
+	"\n" +
+	"error_code\x18\x02 \x01(\rR\terrorCode\x12#\n" +
+	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\"\xd8\x02\n" +
 	"\x17ExtendAssignmentRequest\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x14\n" +
@@ -2764,10 +2924,11 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\rScheduleState\x12\x1e\n" +
 	"\x1aSCHEDULE_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16SCHEDULE_STATE_DELETED\x10\x01\x12\x1c\n" +
-	"\x18SCHEDULE_STATE_TOMBSTONE\x10\x022\xea\v\n" +
+	"\x18SCHEDULE_STATE_TOMBSTONE\x10\x022\xd5\f\n" +
 	"\x10GlobalController\x12c\n" +
 	"\fRegisterNode\x12(.galemeet.cluster.v1.RegisterNodeRequest\x1a).galemeet.cluster.v1.RegisterNodeResponse\x12e\n" +
 	"\x0eResolveMeeting\x12*.galemeet.cluster.v1.ResolveMeetingRequest\x1a'.galemeet.cluster.v1.AssignmentResponse\x12i\n" +
+	"\x0eLookUpMeetings\x12*.galemeet.cluster.v1.LookUpMeetingsRequest\x1a+.galemeet.cluster.v1.LookUpMeetingsResponse\x12i\n" +
 	"\x10ExtendAssignment\x12,.galemeet.cluster.v1.ExtendAssignmentRequest\x1a'.galemeet.cluster.v1.AssignmentResponse\x12e\n" +
 	"\x0eConfirmStopped\x12*.galemeet.cluster.v1.ConfirmStoppedRequest\x1a'.galemeet.cluster.v1.AssignmentResponse\x12]\n" +
 	"\n" +
@@ -2796,120 +2957,128 @@ func file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP() []byte {
 }
 
 var file_galemeet_cluster_v1_global_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_galemeet_cluster_v1_global_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_galemeet_cluster_v1_global_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_galemeet_cluster_v1_global_controller_proto_goTypes = []any{
 	(ScheduleState)(0),               // 0: galemeet.cluster.v1.ScheduleState
 	(*RegisterNodeRequest)(nil),      // 1: galemeet.cluster.v1.RegisterNodeRequest
 	(*RegisterNodeResponse)(nil),     // 2: galemeet.cluster.v1.RegisterNodeResponse
 	(*ResolveMeetingRequest)(nil),    // 3: galemeet.cluster.v1.ResolveMeetingRequest
-	(*ExtendAssignmentRequest)(nil),  // 4: galemeet.cluster.v1.ExtendAssignmentRequest
-	(*ConfirmStoppedRequest)(nil),    // 5: galemeet.cluster.v1.ConfirmStoppedRequest
-	(*AssignmentResponse)(nil),       // 6: galemeet.cluster.v1.AssignmentResponse
-	(*EndMeetingRequest)(nil),        // 7: galemeet.cluster.v1.EndMeetingRequest
-	(*EndMeetingResponse)(nil),       // 8: galemeet.cluster.v1.EndMeetingResponse
-	(*WatchAssignmentsRequest)(nil),  // 9: galemeet.cluster.v1.WatchAssignmentsRequest
-	(*AssignmentUpdate)(nil),         // 10: galemeet.cluster.v1.AssignmentUpdate
-	(*DrainIncarnationRequest)(nil),  // 11: galemeet.cluster.v1.DrainIncarnationRequest
-	(*DrainIncarnationResponse)(nil), // 12: galemeet.cluster.v1.DrainIncarnationResponse
-	(*RequestReliefRequest)(nil),     // 13: galemeet.cluster.v1.RequestReliefRequest
-	(*RequestReliefResponse)(nil),    // 14: galemeet.cluster.v1.RequestReliefResponse
-	(*DrainTarget)(nil),              // 15: galemeet.cluster.v1.DrainTarget
-	(*GetWriteTicketRequest)(nil),    // 16: galemeet.cluster.v1.GetWriteTicketRequest
-	(*WriteTicket)(nil),              // 17: galemeet.cluster.v1.WriteTicket
-	(*SetDrainRequest)(nil),          // 18: galemeet.cluster.v1.SetDrainRequest
-	(*SetDrainResponse)(nil),         // 19: galemeet.cluster.v1.SetDrainResponse
-	(*Schedule)(nil),                 // 20: galemeet.cluster.v1.Schedule
-	(*OnDemandLesson)(nil),           // 21: galemeet.cluster.v1.OnDemandLesson
-	(*SetScheduleRequest)(nil),       // 22: galemeet.cluster.v1.SetScheduleRequest
-	(*SetScheduleResponse)(nil),      // 23: galemeet.cluster.v1.SetScheduleResponse
-	(*GetScheduleRequest)(nil),       // 24: galemeet.cluster.v1.GetScheduleRequest
-	(*ListSchedulesRequest)(nil),     // 25: galemeet.cluster.v1.ListSchedulesRequest
-	(*ListSchedulesResponse)(nil),    // 26: galemeet.cluster.v1.ListSchedulesResponse
-	(*ListMeetingsRequest)(nil),      // 27: galemeet.cluster.v1.ListMeetingsRequest
-	(*ListMeetingsResponse)(nil),     // 28: galemeet.cluster.v1.ListMeetingsResponse
-	(*GetStatusRequest)(nil),         // 29: galemeet.cluster.v1.GetStatusRequest
-	(*ClusterStatus)(nil),            // 30: galemeet.cluster.v1.ClusterStatus
-	(*ShardStatus)(nil),              // 31: galemeet.cluster.v1.ShardStatus
-	(*ClusterEvent)(nil),             // 32: galemeet.cluster.v1.ClusterEvent
-	(*ZoneStatus)(nil),               // 33: galemeet.cluster.v1.ZoneStatus
-	(*NodeStatus)(nil),               // 34: galemeet.cluster.v1.NodeStatus
-	(*MeetingStatus)(nil),            // 35: galemeet.cluster.v1.MeetingStatus
-	(*NodeRecord)(nil),               // 36: galemeet.cluster.v1.NodeRecord
-	(*OverflowRecord)(nil),           // 37: galemeet.cluster.v1.OverflowRecord
-	(*Node)(nil),                     // 38: galemeet.cluster.v1.Node
-	(AdmissionClass)(0),              // 39: galemeet.cluster.v1.AdmissionClass
-	(*Assignment)(nil),               // 40: galemeet.cluster.v1.Assignment
-	(*Refusal)(nil),                  // 41: galemeet.cluster.v1.Refusal
-	(*ForwarderLoad)(nil),            // 42: galemeet.cluster.v1.ForwarderLoad
-	(*LessonPolicy)(nil),             // 43: galemeet.cluster.v1.LessonPolicy
-	(*fieldmaskpb.FieldMask)(nil),    // 44: google.protobuf.FieldMask
+	(*LookUpMeetingsRequest)(nil),    // 4: galemeet.cluster.v1.LookUpMeetingsRequest
+	(*LookUpMeetingsResponse)(nil),   // 5: galemeet.cluster.v1.LookUpMeetingsResponse
+	(*LookupResult)(nil),             // 6: galemeet.cluster.v1.LookupResult
+	(*ExtendAssignmentRequest)(nil),  // 7: galemeet.cluster.v1.ExtendAssignmentRequest
+	(*ConfirmStoppedRequest)(nil),    // 8: galemeet.cluster.v1.ConfirmStoppedRequest
+	(*AssignmentResponse)(nil),       // 9: galemeet.cluster.v1.AssignmentResponse
+	(*EndMeetingRequest)(nil),        // 10: galemeet.cluster.v1.EndMeetingRequest
+	(*EndMeetingResponse)(nil),       // 11: galemeet.cluster.v1.EndMeetingResponse
+	(*WatchAssignmentsRequest)(nil),  // 12: galemeet.cluster.v1.WatchAssignmentsRequest
+	(*AssignmentUpdate)(nil),         // 13: galemeet.cluster.v1.AssignmentUpdate
+	(*DrainIncarnationRequest)(nil),  // 14: galemeet.cluster.v1.DrainIncarnationRequest
+	(*DrainIncarnationResponse)(nil), // 15: galemeet.cluster.v1.DrainIncarnationResponse
+	(*RequestReliefRequest)(nil),     // 16: galemeet.cluster.v1.RequestReliefRequest
+	(*RequestReliefResponse)(nil),    // 17: galemeet.cluster.v1.RequestReliefResponse
+	(*DrainTarget)(nil),              // 18: galemeet.cluster.v1.DrainTarget
+	(*GetWriteTicketRequest)(nil),    // 19: galemeet.cluster.v1.GetWriteTicketRequest
+	(*WriteTicket)(nil),              // 20: galemeet.cluster.v1.WriteTicket
+	(*SetDrainRequest)(nil),          // 21: galemeet.cluster.v1.SetDrainRequest
+	(*SetDrainResponse)(nil),         // 22: galemeet.cluster.v1.SetDrainResponse
+	(*Schedule)(nil),                 // 23: galemeet.cluster.v1.Schedule
+	(*OnDemandLesson)(nil),           // 24: galemeet.cluster.v1.OnDemandLesson
+	(*SetScheduleRequest)(nil),       // 25: galemeet.cluster.v1.SetScheduleRequest
+	(*SetScheduleResponse)(nil),      // 26: galemeet.cluster.v1.SetScheduleResponse
+	(*GetScheduleRequest)(nil),       // 27: galemeet.cluster.v1.GetScheduleRequest
+	(*ListSchedulesRequest)(nil),     // 28: galemeet.cluster.v1.ListSchedulesRequest
+	(*ListSchedulesResponse)(nil),    // 29: galemeet.cluster.v1.ListSchedulesResponse
+	(*ListMeetingsRequest)(nil),      // 30: galemeet.cluster.v1.ListMeetingsRequest
+	(*ListMeetingsResponse)(nil),     // 31: galemeet.cluster.v1.ListMeetingsResponse
+	(*GetStatusRequest)(nil),         // 32: galemeet.cluster.v1.GetStatusRequest
+	(*ClusterStatus)(nil),            // 33: galemeet.cluster.v1.ClusterStatus
+	(*ShardStatus)(nil),              // 34: galemeet.cluster.v1.ShardStatus
+	(*ClusterEvent)(nil),             // 35: galemeet.cluster.v1.ClusterEvent
+	(*ZoneStatus)(nil),               // 36: galemeet.cluster.v1.ZoneStatus
+	(*NodeStatus)(nil),               // 37: galemeet.cluster.v1.NodeStatus
+	(*MeetingStatus)(nil),            // 38: galemeet.cluster.v1.MeetingStatus
+	(*NodeRecord)(nil),               // 39: galemeet.cluster.v1.NodeRecord
+	(*OverflowRecord)(nil),           // 40: galemeet.cluster.v1.OverflowRecord
+	(*Node)(nil),                     // 41: galemeet.cluster.v1.Node
+	(AdmissionClass)(0),              // 42: galemeet.cluster.v1.AdmissionClass
+	(*Assignment)(nil),               // 43: galemeet.cluster.v1.Assignment
+	(*Refusal)(nil),                  // 44: galemeet.cluster.v1.Refusal
+	(*ForwarderLoad)(nil),            // 45: galemeet.cluster.v1.ForwarderLoad
+	(*LessonPolicy)(nil),             // 46: galemeet.cluster.v1.LessonPolicy
+	(*fieldmaskpb.FieldMask)(nil),    // 47: google.protobuf.FieldMask
 }
 var file_galemeet_cluster_v1_global_controller_proto_depIdxs = []int32{
-	38, // 0: galemeet.cluster.v1.RegisterNodeRequest.node:type_name -> galemeet.cluster.v1.Node
-	39, // 1: galemeet.cluster.v1.ExtendAssignmentRequest.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
-	40, // 2: galemeet.cluster.v1.AssignmentResponse.assignment:type_name -> galemeet.cluster.v1.Assignment
-	41, // 3: galemeet.cluster.v1.AssignmentResponse.refusal:type_name -> galemeet.cluster.v1.Refusal
-	40, // 4: galemeet.cluster.v1.AssignmentResponse.other_assignments:type_name -> galemeet.cluster.v1.Assignment
-	40, // 5: galemeet.cluster.v1.AssignmentUpdate.assignments:type_name -> galemeet.cluster.v1.Assignment
-	38, // 6: galemeet.cluster.v1.AssignmentUpdate.gateways:type_name -> galemeet.cluster.v1.Node
-	38, // 7: galemeet.cluster.v1.AssignmentUpdate.probe_targets:type_name -> galemeet.cluster.v1.Node
-	42, // 8: galemeet.cluster.v1.RequestReliefRequest.load:type_name -> galemeet.cluster.v1.ForwarderLoad
-	15, // 9: galemeet.cluster.v1.SetDrainRequest.target:type_name -> galemeet.cluster.v1.DrainTarget
-	17, // 10: galemeet.cluster.v1.SetDrainRequest.ticket:type_name -> galemeet.cluster.v1.WriteTicket
-	43, // 11: galemeet.cluster.v1.Schedule.policy:type_name -> galemeet.cluster.v1.LessonPolicy
-	0,  // 12: galemeet.cluster.v1.Schedule.state:type_name -> galemeet.cluster.v1.ScheduleState
-	21, // 13: galemeet.cluster.v1.Schedule.on_demand:type_name -> galemeet.cluster.v1.OnDemandLesson
-	20, // 14: galemeet.cluster.v1.SetScheduleRequest.schedule:type_name -> galemeet.cluster.v1.Schedule
-	44, // 15: galemeet.cluster.v1.SetScheduleRequest.update_mask:type_name -> google.protobuf.FieldMask
-	20, // 16: galemeet.cluster.v1.SetScheduleRequest.schedules:type_name -> galemeet.cluster.v1.Schedule
-	17, // 17: galemeet.cluster.v1.SetScheduleRequest.ticket:type_name -> galemeet.cluster.v1.WriteTicket
-	20, // 18: galemeet.cluster.v1.SetScheduleResponse.schedules:type_name -> galemeet.cluster.v1.Schedule
-	20, // 19: galemeet.cluster.v1.ListSchedulesRequest.after:type_name -> galemeet.cluster.v1.Schedule
-	20, // 20: galemeet.cluster.v1.ListSchedulesResponse.schedules:type_name -> galemeet.cluster.v1.Schedule
-	35, // 21: galemeet.cluster.v1.ListMeetingsResponse.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
-	33, // 22: galemeet.cluster.v1.ClusterStatus.zones:type_name -> galemeet.cluster.v1.ZoneStatus
-	34, // 23: galemeet.cluster.v1.ClusterStatus.nodes:type_name -> galemeet.cluster.v1.NodeStatus
-	35, // 24: galemeet.cluster.v1.ClusterStatus.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
-	32, // 25: galemeet.cluster.v1.ClusterStatus.events:type_name -> galemeet.cluster.v1.ClusterEvent
-	31, // 26: galemeet.cluster.v1.ClusterStatus.shards:type_name -> galemeet.cluster.v1.ShardStatus
-	38, // 27: galemeet.cluster.v1.NodeStatus.node:type_name -> galemeet.cluster.v1.Node
-	40, // 28: galemeet.cluster.v1.MeetingStatus.assignment:type_name -> galemeet.cluster.v1.Assignment
-	38, // 29: galemeet.cluster.v1.NodeRecord.node:type_name -> galemeet.cluster.v1.Node
-	1,  // 30: galemeet.cluster.v1.GlobalController.RegisterNode:input_type -> galemeet.cluster.v1.RegisterNodeRequest
-	3,  // 31: galemeet.cluster.v1.GlobalController.ResolveMeeting:input_type -> galemeet.cluster.v1.ResolveMeetingRequest
-	4,  // 32: galemeet.cluster.v1.GlobalController.ExtendAssignment:input_type -> galemeet.cluster.v1.ExtendAssignmentRequest
-	5,  // 33: galemeet.cluster.v1.GlobalController.ConfirmStopped:input_type -> galemeet.cluster.v1.ConfirmStoppedRequest
-	7,  // 34: galemeet.cluster.v1.GlobalController.EndMeeting:input_type -> galemeet.cluster.v1.EndMeetingRequest
-	9,  // 35: galemeet.cluster.v1.GlobalController.WatchAssignments:input_type -> galemeet.cluster.v1.WatchAssignmentsRequest
-	11, // 36: galemeet.cluster.v1.GlobalController.DrainIncarnation:input_type -> galemeet.cluster.v1.DrainIncarnationRequest
-	13, // 37: galemeet.cluster.v1.GlobalController.RequestRelief:input_type -> galemeet.cluster.v1.RequestReliefRequest
-	16, // 38: galemeet.cluster.v1.GlobalController.GetWriteTicket:input_type -> galemeet.cluster.v1.GetWriteTicketRequest
-	18, // 39: galemeet.cluster.v1.GlobalController.SetDrain:input_type -> galemeet.cluster.v1.SetDrainRequest
-	22, // 40: galemeet.cluster.v1.GlobalController.SetSchedule:input_type -> galemeet.cluster.v1.SetScheduleRequest
-	24, // 41: galemeet.cluster.v1.GlobalController.GetSchedule:input_type -> galemeet.cluster.v1.GetScheduleRequest
-	25, // 42: galemeet.cluster.v1.GlobalController.ListSchedules:input_type -> galemeet.cluster.v1.ListSchedulesRequest
-	27, // 43: galemeet.cluster.v1.GlobalController.ListMeetings:input_type -> galemeet.cluster.v1.ListMeetingsRequest
-	29, // 44: galemeet.cluster.v1.GlobalController.GetStatus:input_type -> galemeet.cluster.v1.GetStatusRequest
-	2,  // 45: galemeet.cluster.v1.GlobalController.RegisterNode:output_type -> galemeet.cluster.v1.RegisterNodeResponse
-	6,  // 46: galemeet.cluster.v1.GlobalController.ResolveMeeting:output_type -> galemeet.cluster.v1.AssignmentResponse
-	6,  // 47: galemeet.cluster.v1.GlobalController.ExtendAssignment:output_type -> galemeet.cluster.v1.AssignmentResponse
-	6,  // 48: galemeet.cluster.v1.GlobalController.ConfirmStopped:output_type -> galemeet.cluster.v1.AssignmentResponse
-	8,  // 49: galemeet.cluster.v1.GlobalController.EndMeeting:output_type -> galemeet.cluster.v1.EndMeetingResponse
-	10, // 50: galemeet.cluster.v1.GlobalController.WatchAssignments:output_type -> galemeet.cluster.v1.AssignmentUpdate
-	12, // 51: galemeet.cluster.v1.GlobalController.DrainIncarnation:output_type -> galemeet.cluster.v1.DrainIncarnationResponse
-	14, // 52: galemeet.cluster.v1.GlobalController.RequestRelief:output_type -> galemeet.cluster.v1.RequestReliefResponse
-	17, // 53: galemeet.cluster.v1.GlobalController.GetWriteTicket:output_type -> galemeet.cluster.v1.WriteTicket
-	19, // 54: galemeet.cluster.v1.GlobalController.SetDrain:output_type -> galemeet.cluster.v1.SetDrainResponse
-	23, // 55: galemeet.cluster.v1.GlobalController.SetSchedule:output_type -> galemeet.cluster.v1.SetScheduleResponse
-	20, // 56: galemeet.cluster.v1.GlobalController.GetSchedule:output_type -> galemeet.cluster.v1.Schedule
-	26, // 57: galemeet.cluster.v1.GlobalController.ListSchedules:output_type -> galemeet.cluster.v1.ListSchedulesResponse
-	28, // 58: galemeet.cluster.v1.GlobalController.ListMeetings:output_type -> galemeet.cluster.v1.ListMeetingsResponse
-	30, // 59: galemeet.cluster.v1.GlobalController.GetStatus:output_type -> galemeet.cluster.v1.ClusterStatus
-	45, // [45:60] is the sub-list for method output_type
-	30, // [30:45] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	41, // 0: galemeet.cluster.v1.RegisterNodeRequest.node:type_name -> galemeet.cluster.v1.Node
+	3,  // 1: galemeet.cluster.v1.LookUpMeetingsRequest.lookups:type_name -> galemeet.cluster.v1.ResolveMeetingRequest
+	6,  // 2: galemeet.cluster.v1.LookUpMeetingsResponse.results:type_name -> galemeet.cluster.v1.LookupResult
+	9,  // 3: galemeet.cluster.v1.LookupResult.response:type_name -> galemeet.cluster.v1.AssignmentResponse
+	42, // 4: galemeet.cluster.v1.ExtendAssignmentRequest.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
+	43, // 5: galemeet.cluster.v1.AssignmentResponse.assignment:type_name -> galemeet.cluster.v1.Assignment
+	44, // 6: galemeet.cluster.v1.AssignmentResponse.refusal:type_name -> galemeet.cluster.v1.Refusal
+	43, // 7: galemeet.cluster.v1.AssignmentResponse.other_assignments:type_name -> galemeet.cluster.v1.Assignment
+	43, // 8: galemeet.cluster.v1.AssignmentUpdate.assignments:type_name -> galemeet.cluster.v1.Assignment
+	41, // 9: galemeet.cluster.v1.AssignmentUpdate.gateways:type_name -> galemeet.cluster.v1.Node
+	41, // 10: galemeet.cluster.v1.AssignmentUpdate.probe_targets:type_name -> galemeet.cluster.v1.Node
+	45, // 11: galemeet.cluster.v1.RequestReliefRequest.load:type_name -> galemeet.cluster.v1.ForwarderLoad
+	18, // 12: galemeet.cluster.v1.SetDrainRequest.target:type_name -> galemeet.cluster.v1.DrainTarget
+	20, // 13: galemeet.cluster.v1.SetDrainRequest.ticket:type_name -> galemeet.cluster.v1.WriteTicket
+	46, // 14: galemeet.cluster.v1.Schedule.policy:type_name -> galemeet.cluster.v1.LessonPolicy
+	0,  // 15: galemeet.cluster.v1.Schedule.state:type_name -> galemeet.cluster.v1.ScheduleState
+	24, // 16: galemeet.cluster.v1.Schedule.on_demand:type_name -> galemeet.cluster.v1.OnDemandLesson
+	23, // 17: galemeet.cluster.v1.SetScheduleRequest.schedule:type_name -> galemeet.cluster.v1.Schedule
+	47, // 18: galemeet.cluster.v1.SetScheduleRequest.update_mask:type_name -> google.protobuf.FieldMask
+	23, // 19: galemeet.cluster.v1.SetScheduleRequest.schedules:type_name -> galemeet.cluster.v1.Schedule
+	20, // 20: galemeet.cluster.v1.SetScheduleRequest.ticket:type_name -> galemeet.cluster.v1.WriteTicket
+	23, // 21: galemeet.cluster.v1.SetScheduleResponse.schedules:type_name -> galemeet.cluster.v1.Schedule
+	23, // 22: galemeet.cluster.v1.ListSchedulesRequest.after:type_name -> galemeet.cluster.v1.Schedule
+	23, // 23: galemeet.cluster.v1.ListSchedulesResponse.schedules:type_name -> galemeet.cluster.v1.Schedule
+	38, // 24: galemeet.cluster.v1.ListMeetingsResponse.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
+	36, // 25: galemeet.cluster.v1.ClusterStatus.zones:type_name -> galemeet.cluster.v1.ZoneStatus
+	37, // 26: galemeet.cluster.v1.ClusterStatus.nodes:type_name -> galemeet.cluster.v1.NodeStatus
+	38, // 27: galemeet.cluster.v1.ClusterStatus.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
+	35, // 28: galemeet.cluster.v1.ClusterStatus.events:type_name -> galemeet.cluster.v1.ClusterEvent
+	34, // 29: galemeet.cluster.v1.ClusterStatus.shards:type_name -> galemeet.cluster.v1.ShardStatus
+	41, // 30: galemeet.cluster.v1.NodeStatus.node:type_name -> galemeet.cluster.v1.Node
+	43, // 31: galemeet.cluster.v1.MeetingStatus.assignment:type_name -> galemeet.cluster.v1.Assignment
+	41, // 32: galemeet.cluster.v1.NodeRecord.node:type_name -> galemeet.cluster.v1.Node
+	1,  // 33: galemeet.cluster.v1.GlobalController.RegisterNode:input_type -> galemeet.cluster.v1.RegisterNodeRequest
+	3,  // 34: galemeet.cluster.v1.GlobalController.ResolveMeeting:input_type -> galemeet.cluster.v1.ResolveMeetingRequest
+	4,  // 35: galemeet.cluster.v1.GlobalController.LookUpMeetings:input_type -> galemeet.cluster.v1.LookUpMeetingsRequest
+	7,  // 36: galemeet.cluster.v1.GlobalController.ExtendAssignment:input_type -> galemeet.cluster.v1.ExtendAssignmentRequest
+	8,  // 37: galemeet.cluster.v1.GlobalController.ConfirmStopped:input_type -> galemeet.cluster.v1.ConfirmStoppedRequest
+	10, // 38: galemeet.cluster.v1.GlobalController.EndMeeting:input_type -> galemeet.cluster.v1.EndMeetingRequest
+	12, // 39: galemeet.cluster.v1.GlobalController.WatchAssignments:input_type -> galemeet.cluster.v1.WatchAssignmentsRequest
+	14, // 40: galemeet.cluster.v1.GlobalController.DrainIncarnation:input_type -> galemeet.cluster.v1.DrainIncarnationRequest
+	16, // 41: galemeet.cluster.v1.GlobalController.RequestRelief:input_type -> galemeet.cluster.v1.RequestReliefRequest
+	19, // 42: galemeet.cluster.v1.GlobalController.GetWriteTicket:input_type -> galemeet.cluster.v1.GetWriteTicketRequest
+	21, // 43: galemeet.cluster.v1.GlobalController.SetDrain:input_type -> galemeet.cluster.v1.SetDrainRequest
+	25, // 44: galemeet.cluster.v1.GlobalController.SetSchedule:input_type -> galemeet.cluster.v1.SetScheduleRequest
+	27, // 45: galemeet.cluster.v1.GlobalController.GetSchedule:input_type -> galemeet.cluster.v1.GetScheduleRequest
+	28, // 46: galemeet.cluster.v1.GlobalController.ListSchedules:input_type -> galemeet.cluster.v1.ListSchedulesRequest
+	30, // 47: galemeet.cluster.v1.GlobalController.ListMeetings:input_type -> galemeet.cluster.v1.ListMeetingsRequest
+	32, // 48: galemeet.cluster.v1.GlobalController.GetStatus:input_type -> galemeet.cluster.v1.GetStatusRequest
+	2,  // 49: galemeet.cluster.v1.GlobalController.RegisterNode:output_type -> galemeet.cluster.v1.RegisterNodeResponse
+	9,  // 50: galemeet.cluster.v1.GlobalController.ResolveMeeting:output_type -> galemeet.cluster.v1.AssignmentResponse
+	5,  // 51: galemeet.cluster.v1.GlobalController.LookUpMeetings:output_type -> galemeet.cluster.v1.LookUpMeetingsResponse
+	9,  // 52: galemeet.cluster.v1.GlobalController.ExtendAssignment:output_type -> galemeet.cluster.v1.AssignmentResponse
+	9,  // 53: galemeet.cluster.v1.GlobalController.ConfirmStopped:output_type -> galemeet.cluster.v1.AssignmentResponse
+	11, // 54: galemeet.cluster.v1.GlobalController.EndMeeting:output_type -> galemeet.cluster.v1.EndMeetingResponse
+	13, // 55: galemeet.cluster.v1.GlobalController.WatchAssignments:output_type -> galemeet.cluster.v1.AssignmentUpdate
+	15, // 56: galemeet.cluster.v1.GlobalController.DrainIncarnation:output_type -> galemeet.cluster.v1.DrainIncarnationResponse
+	17, // 57: galemeet.cluster.v1.GlobalController.RequestRelief:output_type -> galemeet.cluster.v1.RequestReliefResponse
+	20, // 58: galemeet.cluster.v1.GlobalController.GetWriteTicket:output_type -> galemeet.cluster.v1.WriteTicket
+	22, // 59: galemeet.cluster.v1.GlobalController.SetDrain:output_type -> galemeet.cluster.v1.SetDrainResponse
+	26, // 60: galemeet.cluster.v1.GlobalController.SetSchedule:output_type -> galemeet.cluster.v1.SetScheduleResponse
+	23, // 61: galemeet.cluster.v1.GlobalController.GetSchedule:output_type -> galemeet.cluster.v1.Schedule
+	29, // 62: galemeet.cluster.v1.GlobalController.ListSchedules:output_type -> galemeet.cluster.v1.ListSchedulesResponse
+	31, // 63: galemeet.cluster.v1.GlobalController.ListMeetings:output_type -> galemeet.cluster.v1.ListMeetingsResponse
+	33, // 64: galemeet.cluster.v1.GlobalController.GetStatus:output_type -> galemeet.cluster.v1.ClusterStatus
+	49, // [49:65] is the sub-list for method output_type
+	33, // [33:49] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_global_controller_proto_init() }
@@ -2918,7 +3087,7 @@ func file_galemeet_cluster_v1_global_controller_proto_init() {
 		return
 	}
 	file_galemeet_cluster_v1_common_proto_init()
-	file_galemeet_cluster_v1_global_controller_proto_msgTypes[5].OneofWrappers = []any{
+	file_galemeet_cluster_v1_global_controller_proto_msgTypes[8].OneofWrappers = []any{
 		(*AssignmentResponse_Assignment)(nil),
 		(*AssignmentResponse_Refusal)(nil),
 	}
@@ -2928,7 +3097,7 @@ func file_galemeet_cluster_v1_global_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_global_controller_proto_rawDesc), len(file_galemeet_cluster_v1_global_controller_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

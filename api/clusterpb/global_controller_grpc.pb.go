@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	GlobalController_RegisterNode_FullMethodName     = "/galemeet.cluster.v1.GlobalController/RegisterNode"
 	GlobalController_ResolveMeeting_FullMethodName   = "/galemeet.cluster.v1.GlobalController/ResolveMeeting"
+	GlobalController_LookUpMeetings_FullMethodName   = "/galemeet.cluster.v1.GlobalController/LookUpMeetings"
 	GlobalController_ExtendAssignment_FullMethodName = "/galemeet.cluster.v1.GlobalController/ExtendAssignment"
 	GlobalController_ConfirmStopped_FullMethodName   = "/galemeet.cluster.v1.GlobalController/ConfirmStopped"
 	GlobalController_EndMeeting_FullMethodName       = "/galemeet.cluster.v1.GlobalController/EndMeeting"
@@ -49,6 +50,8 @@ type GlobalControllerClient interface {
 	RegisterNode(ctx context.Context, in *RegisterNodeRequest, opts ...grpc.CallOption) (*RegisterNodeResponse, error)
 	// Returns a meeting's assignment, and creates it if there is none.
 	ResolveMeeting(ctx context.Context, in *ResolveMeetingRequest, opts ...grpc.CallOption) (*AssignmentResponse, error)
+	// ResolveMeeting for several requests with lookup_only. A lookup whose assignment is still being written after 100 ms fails with UNAVAILABLE.
+	LookUpMeetings(ctx context.Context, in *LookUpMeetingsRequest, opts ...grpc.CallOption) (*LookUpMeetingsResponse, error)
 	// Adds a forwarder to an assignment whose forwarders refused an admission.
 	ExtendAssignment(ctx context.Context, in *ExtendAssignmentRequest, opts ...grpc.CallOption) (*AssignmentResponse, error)
 	// Removes a leaving forwarder that has confirmed that it closed the meeting.
@@ -102,6 +105,16 @@ func (c *globalControllerClient) ResolveMeeting(ctx context.Context, in *Resolve
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AssignmentResponse)
 	err := c.cc.Invoke(ctx, GlobalController_ResolveMeeting_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *globalControllerClient) LookUpMeetings(ctx context.Context, in *LookUpMeetingsRequest, opts ...grpc.CallOption) (*LookUpMeetingsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LookUpMeetingsResponse)
+	err := c.cc.Invoke(ctx, GlobalController_LookUpMeetings_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -260,6 +273,8 @@ type GlobalControllerServer interface {
 	RegisterNode(context.Context, *RegisterNodeRequest) (*RegisterNodeResponse, error)
 	// Returns a meeting's assignment, and creates it if there is none.
 	ResolveMeeting(context.Context, *ResolveMeetingRequest) (*AssignmentResponse, error)
+	// ResolveMeeting for several requests with lookup_only. A lookup whose assignment is still being written after 100 ms fails with UNAVAILABLE.
+	LookUpMeetings(context.Context, *LookUpMeetingsRequest) (*LookUpMeetingsResponse, error)
 	// Adds a forwarder to an assignment whose forwarders refused an admission.
 	ExtendAssignment(context.Context, *ExtendAssignmentRequest) (*AssignmentResponse, error)
 	// Removes a leaving forwarder that has confirmed that it closed the meeting.
@@ -304,6 +319,9 @@ func (UnimplementedGlobalControllerServer) RegisterNode(context.Context, *Regist
 }
 func (UnimplementedGlobalControllerServer) ResolveMeeting(context.Context, *ResolveMeetingRequest) (*AssignmentResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ResolveMeeting not implemented")
+}
+func (UnimplementedGlobalControllerServer) LookUpMeetings(context.Context, *LookUpMeetingsRequest) (*LookUpMeetingsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method LookUpMeetings not implemented")
 }
 func (UnimplementedGlobalControllerServer) ExtendAssignment(context.Context, *ExtendAssignmentRequest) (*AssignmentResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExtendAssignment not implemented")
@@ -397,6 +415,24 @@ func _GlobalController_ResolveMeeting_Handler(srv interface{}, ctx context.Conte
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(GlobalControllerServer).ResolveMeeting(ctx, req.(*ResolveMeetingRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _GlobalController_LookUpMeetings_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LookUpMeetingsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GlobalControllerServer).LookUpMeetings(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: GlobalController_LookUpMeetings_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GlobalControllerServer).LookUpMeetings(ctx, req.(*LookUpMeetingsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -642,6 +678,10 @@ var GlobalController_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ResolveMeeting",
 			Handler:    _GlobalController_ResolveMeeting_Handler,
+		},
+		{
+			MethodName: "LookUpMeetings",
+			Handler:    _GlobalController_LookUpMeetings_Handler,
 		},
 		{
 			MethodName: "ExtendAssignment",

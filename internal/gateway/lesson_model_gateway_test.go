@@ -119,6 +119,15 @@ func (g *virtualGateway) ResolveMeeting(_ context.Context, request *clusterpb.Re
 	return g.cluster.callLeader(func(reply core.Reply) { g.cluster.leader.ResolveMeeting(g.cluster.readClock(), request, reply) })
 }
 
+func (g *virtualGateway) LookUpMeetings(ctx context.Context, request *clusterpb.LookUpMeetingsRequest, _ ...grpc.CallOption) (*clusterpb.LookUpMeetingsResponse, error) {
+	batch := &clusterpb.LookUpMeetingsResponse{}
+	for _, lookup := range request.Lookups {
+		response, err := g.ResolveMeeting(ctx, lookup)
+		batch.Results = append(batch.Results, &clusterpb.LookupResult{Response: response, ErrorCode: uint32(status.Code(err))})
+	}
+	return batch, nil
+}
+
 func (g *virtualGateway) EndMeeting(_ context.Context, request *clusterpb.EndMeetingRequest, _ ...grpc.CallOption) (*clusterpb.EndMeetingResponse, error) {
 	_, err := g.cluster.callLeader(func(reply core.Reply) { g.cluster.leader.EndMeeting(request, func(err error) { reply(nil, err) }) })
 	return &clusterpb.EndMeetingResponse{}, err

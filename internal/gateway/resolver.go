@@ -36,6 +36,7 @@ var (
 // resolver finds the owners of meetings. It is safe for concurrent use.
 type resolver struct {
 	leader    clusterpb.GlobalControllerClient
+	lookups   lookupBatcher
 	calls     singleflight.Group
 	creations chan struct{}
 
@@ -51,7 +52,7 @@ type route struct {
 }
 
 func newResolver(leader clusterpb.GlobalControllerClient) *resolver {
-	return &resolver{leader: leader, creations: make(chan struct{}, maxCreationCount), routes: map[string]route{}}
+	return &resolver{leader: leader, lookups: lookupBatcher{leader: leader}, creations: make(chan struct{}, maxCreationCount), routes: map[string]route{}}
 }
 
 // resolveMeeting asks the global leader, once for concurrent requests about one meeting.
@@ -75,18 +76,20 @@ func (r *resolver) resolveMeeting(ctx context.Context, request *clusterpb.Resolv
 	}
 }
 
-func (r *resolver) callLeader(request *clusterpb.ResolveMeetingRequest) (*clusterpb.AssignmentResponse, error) {
-	if !request.LookupOnly {
+func (r *resolver) callLeader(request *clusterpb.ResolveMeetingRequest) (response *clusterpb.AssignmentResponse, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), resolveTimeout)
+	defer cancel()
+	if request.LookupOnly {
+		response, err = r.lookups.lookUpMeeting(ctx, request)
+	} else {
 		select {
 		case r.creations <- struct{}{}:
-			defer func() { <-r.creations }()
+			response, err = r.leader.ResolveMeeting(ctx, request)
+			<-r.creations
 		default:
 			return nil, errTooManyMeetings
 		}
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), resolveTimeout)
-	defer cancel()
-	response, err := r.leader.ResolveMeeting(ctx, request)
 	switch {
 	case status.Code(err) == codes.NotFound:
 		return nil, errMeetingNotFound

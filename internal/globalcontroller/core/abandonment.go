@@ -35,12 +35,28 @@ func (l *Leader) handleSilenceReport(now time.Duration, target *meeting, forward
 	}
 }
 
+// leaveSilentNodes moves target off all silent nodes for a client that waits for it, if that separates no members who hear each
+// other: the meeting has no silent forwarder, or the client is new and at most one member there has not reported silence.
+func (l *Leader) leaveSilentNodes(now time.Duration, target *meeting, isNewMember bool) {
+	if len(l.silent) == 0 {
+		return
+	}
+	hasSilentForwarder := slices.ContainsFunc(target.placement.Shares, func(share *placement.Share) bool { return l.silent[share.Forwarder.Incarnation] })
+	if !hasSilentForwarder || isNewMember && l.countMembersOnSilentNodes(target)-target.countSilenceReports(now) <= 1 {
+		l.abandonMeetingNodes(now, target, l.silent)
+	}
+}
+
 // recordSilenceReport returns the number of participants with a current report.
 func (m *meeting) recordSilenceReport(now time.Duration, participantID string) int {
 	if m.silenceReportTimes == nil {
 		m.silenceReportTimes = map[string]time.Duration{}
 	}
 	m.silenceReportTimes[participantID] = now
+	return m.countSilenceReports(now)
+}
+
+func (m *meeting) countSilenceReports(now time.Duration) int {
 	if now >= m.nextReportExpiryTime {
 		m.nextReportExpiryTime = now + TickInterval
 		maps.DeleteFunc(m.silenceReportTimes, func(_ string, reportTime time.Duration) bool { return now-reportTime > silenceReportLifetime })

@@ -97,3 +97,27 @@ func TestMembersWithoutMediaDoNotCountTowardTheMajority(t *testing.T) {
 		require.Equal(t, expectedCommitCount, f.commitAll())
 	}
 }
+
+func TestNewMemberMovesMeetingOnlyIfAtMostOneMemberHasNotReportedSilence(t *testing.T) {
+	f := newZoneLossFixture(t)
+	f.SetMemberCount(f.now, "math", 2)
+	f.SetSilent(f.north)
+	join := &clusterpb.ResolveMeetingRequest{MeetingId: "math"}
+	f.ResolveMeeting(f.now, join, new(answer).receive)
+	require.Zero(t, f.commitAll(), "the two members may still hear each other")
+	f.ResolveMeeting(f.now, &clusterpb.ResolveMeetingRequest{MeetingId: "math", LookupOnly: true, SilentForwarder: f.oldForwarder, SilentParticipantId: "teacher"}, new(answer).receive)
+	require.Zero(t, f.commitAll())
+	f.ResolveMeeting(f.now, join, new(answer).receive)
+	require.Equal(t, 1, f.commitAll())
+	f.requireAbandoned()
+}
+
+func TestResumeReplacesSilentOwnerOfMeetingWithoutSilentForwarder(t *testing.T) {
+	f := newZoneLossFixture(t)
+	f.SetUnavailable(map[uint64]bool{f.gateway: true})
+	require.Zero(t, f.reportSilence(0), "the owner's zone answers the leader")
+	f.SetSilent(map[uint64]bool{f.gateway: true})
+	require.Equal(t, 1, f.reportSilence(0))
+	require.Equal(t, f.newOwner, f.assignments["math"].Owner.Incarnation)
+	require.Equal(t, []uint64{f.oldForwarder}, listIncarnations(f.assignments["math"]))
+}

@@ -74,6 +74,7 @@ func (l *Leader) resolveKey(now time.Duration, key string, request *clusterpb.Re
 		existing.deferredCalls = append(existing.deferredCalls, func(now time.Duration) { l.ResolveMeeting(now, request, reply) })
 	case existing != nil:
 		l.handleSilenceReport(now, existing, request.SilentForwarder, request.SilentParticipantId)
+		l.leaveSilentNodes(now, existing, !request.LookupOnly)
 		existing.replyWhenCommitted(reply)
 	case request.LookupOnly:
 		reply(nil, fmt.Errorf("%w: the meeting has no assignment", ErrNotFound))

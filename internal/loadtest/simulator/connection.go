@@ -19,8 +19,9 @@ import (
 
 // These follow the gateway's router and its WebSockets.
 const (
-	routeTimeout       = 2500 * time.Millisecond
-	routeRetryInterval = 50 * time.Millisecond
+	routeTimeout          = 2500 * time.Millisecond
+	routeRetryInterval    = 50 * time.Millisecond
+	silenceReportInterval = 200 * time.Millisecond
 	// pingTimeout is the mean time in which a gateway notices a vanished client.
 	pingTimeout = 15 * time.Second
 )
@@ -54,7 +55,8 @@ type connection struct {
 	isRouting    bool
 	heldPayloads [][]byte
 	// silentForwarder is that of the last held report_silence.
-	silentForwarder uint64
+	silentForwarder       uint64
+	nextSilenceReportTime time.Duration
 	// A nil payload in outbox closes the client's end.
 	outbox   [][]byte
 	sendTime time.Duration
@@ -120,11 +122,14 @@ func (c *connection) routeJoin(join *meeting.Message, deadline time.Duration) {
 	if owner := c.nodes[c.store.assignments[claims.MeetingID].GetOwner().GetIncarnation()]; c.isClosed || owner != nil && c.attach(owner.gateway.meetings[claims.MeetingID], claims, join) {
 		return
 	}
-	c.entry.resolveMeeting(&clusterpb.ResolveMeetingRequest{
+	request := &clusterpb.ResolveMeetingRequest{
 		MeetingId: claims.MeetingID, GatewayIncarnation: c.entry.registration.Incarnation, DeclaredSize: claims.DeclaredSize,
 		SlotLayers: join.Join.SlotLayers, PinnedZone: claims.PinnedZone, LookupOnly: join.Join.Resume,
-		SilentForwarder: cmp.Or(c.silentForwarder, join.Join.SilentForwarder), SilentParticipantId: claims.ParticipantID,
-	}, func(response *clusterpb.AssignmentResponse, err error) {
+	}
+	if forwarder := cmp.Or(c.silentForwarder, join.Join.SilentForwarder); forwarder != 0 && c.GetTime() >= c.nextSilenceReportTime {
+		request.SilentForwarder, request.SilentParticipantId, c.nextSilenceReportTime = forwarder, claims.ParticipantID, c.GetTime()+silenceReportInterval
+	}
+	c.entry.resolver.resolveMeeting(request, func(response *clusterpb.AssignmentResponse, err error) {
 		switch owner := c.nodes[response.GetAssignment().GetOwner().GetIncarnation()]; {
 		case c.isClosed || owner != nil && c.attach(owner.gateway.applyAssignment(response.GetAssignment()), claims, join):
 		case errors.Is(err, core.ErrNotFound):

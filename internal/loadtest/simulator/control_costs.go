@@ -8,8 +8,10 @@ import (
 
 // The time for which the global leader's work holds its mutex (journal/control-costs.md).
 const (
-	leaderCallCost     = 12 * time.Microsecond
-	leaderWriteCost    = 30 * time.Microsecond
+	leaderCallCost  = 12 * time.Microsecond
+	leaderWriteCost = 30 * time.Microsecond
+	// leaderLookupCost is what each lookup adds to the call of its batch.
+	leaderLookupCost   = 2 * time.Microsecond
 	forwarderVisitCost = 16 * time.Nanosecond
 	meetingVisitCost   = 400 * time.Nanosecond
 	// restoredMeetingCost is what each assignment adds to the start of a term.

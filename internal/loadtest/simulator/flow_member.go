@@ -16,6 +16,8 @@ import (
 
 const (
 	reconnectDelay = 100 * time.Millisecond
+	// silenceReportDelay is the time from the loss of a connection until a client reports that its forwarder answers no check.
+	silenceReportDelay = 550 * time.Millisecond
 	// tokenLifetime outlasts any scenario.
 	tokenLifetime = 365 * 24 * time.Hour
 	// The other requests have the IDs between these.
@@ -31,7 +33,9 @@ type member struct {
 	connection         *connection
 	connectionSequence uint32
 	// forwarder is the incarnation that holds the reservation.
-	forwarder           uint64
+	forwarder uint64
+	// silentForwarder is the one whose silence the next resume reports, or zero.
+	silentForwarder     uint64
 	isJoined, isLeaving bool
 	// isConnectionJoined means that the join or resume of connection is acknowledged.
 	isConnectionJoined bool
@@ -92,8 +96,18 @@ func (m *member) connectGateway() {
 	m.connectionSequence++
 	m.connection = g.acceptConnection(memberConnection{m, m.connectionSequence}, m.getClaims)
 	m.sendMessage(&signaling.ClientMessage{RequestID: joinRequestID, Join: &signaling.Join{
-		SessionID: m.id, ConnectionSequence: m.connectionSequence, Resume: m.isJoined, SlotLayers: m.session.slotLayers,
+		SessionID: m.id, ConnectionSequence: m.connectionSequence, Resume: m.isJoined, SlotLayers: m.session.slotLayers, SilentForwarder: m.silentForwarder,
 	}})
+}
+
+// checkForwarder reports the silence of a forwarder that has ended, unless the member has resumed.
+func (m *member) checkForwarder() {
+	if m.isConnectionJoined || m.isLeaving || m.run.nodes[m.forwarder] != nil {
+		return
+	}
+	if m.silentForwarder = m.forwarder; m.connection != nil {
+		m.sendMessage(&signaling.ClientMessage{ReportSilence: &signaling.TransportReference{Forwarder: m.forwarder}})
+	}
 }
 
 func (m *member) getClaims(string) auth.Claims {
@@ -119,6 +133,9 @@ func (m *member) closeConnection() {
 }
 
 func (m *member) reconnect(delay time.Duration) {
+	if m.isConnectionJoined {
+		m.run.Schedule(silenceReportDelay, m.checkForwarder)
+	}
 	m.closeConnection()
 	m.run.Schedule(delay, m.connectGateway)
 }
@@ -170,7 +187,7 @@ func (c memberConnection) HandlePayload(payload []byte) {
 	case message.Reservation != nil:
 		c.forwarder = message.Reservation.Forwarder
 	case message.Joined != nil:
-		if c.forwarder, c.isConnectionJoined = message.Joined.Forwarder, true; !c.isJoined {
+		if c.forwarder, c.silentForwarder, c.isConnectionJoined = message.Joined.Forwarder, 0, true; !c.isJoined {
 			c.recordAdmission()
 		}
 		c.sendIfPending(c.pendingChat)

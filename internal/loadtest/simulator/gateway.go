@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"fmt"
 	"log/slog"
 	"time"
 
@@ -26,11 +25,10 @@ const (
 // gateway runs real meetings. It implements meeting.Cluster and meeting.Observer, and its CPU is unlimited.
 type gateway struct {
 	*node
-	services meeting.Services
-	meetings map[string]*ownedMeeting
-	links    map[uint64]*controlLink
-	// resolutions has the joins that wait for the leader's answer about each meeting.
-	resolutions map[string][]core.Reply
+	services    meeting.Services
+	meetings    map[string]*ownedMeeting
+	links       map[uint64]*controlLink
+	resolver    *resolver
 	memberCount int
 	joinCount   uint64
 }
@@ -44,7 +42,7 @@ type ownedMeeting struct {
 
 func startGateway(n *node) {
 	c := n.cluster
-	g := &gateway{node: n, meetings: map[string]*ownedMeeting{}, links: map[uint64]*controlLink{}, resolutions: map[string][]core.Reply{}}
+	g := &gateway{node: n, meetings: map[string]*ownedMeeting{}, links: map[uint64]*controlLink{}, resolver: newResolver(n)}
 	n.gateway, n.registration = g, &clusterpb.Node{Role: clusterpb.NodeRole_NODE_ROLE_GATEWAY, Name: n.name, Zone: n.zone.Name, PublicUrl: gatewayURLPrefix + n.name}
 	heartbeatInterval := signaling.HeartbeatInterval
 	if !c.hasMedia {
@@ -99,27 +97,6 @@ func (g *gateway) applyAssignment(assignment *clusterpb.Assignment) *ownedMeetin
 	})
 	g.meetings[id] = owned
 	return owned
-}
-
-// resolveMeeting asks the leader, once for concurrent requests about one meeting.
-func (g *gateway) resolveMeeting(request *clusterpb.ResolveMeetingRequest, handleReply core.Reply) {
-	key := fmt.Sprint(request.MeetingId, request.LookupOnly, request.SilentForwarder)
-	if request.SilentForwarder != 0 {
-		key += "/" + request.SilentParticipantId
-	}
-	if g.resolutions[key] = append(g.resolutions[key], handleReply); len(g.resolutions[key]) > 1 {
-		return
-	}
-	g.cluster.control.sendRequest(g.node, func(now time.Duration, leader *core.Leader, reply core.Reply) {
-		leader.ResolveMeeting(now, request, reply)
-	},
-		func(response *clusterpb.AssignmentResponse, err error) {
-			replies := g.resolutions[key]
-			delete(g.resolutions, key)
-			for _, reply := range replies {
-				reply(response, err)
-			}
-		})
 }
 
 // GetAvailableSince converts the time of the last election to the clock of now.
