@@ -869,7 +869,7 @@ func (x *WatchAssignmentsRequest) GetGatewayIncarnation() uint64 {
 // An empty AssignmentUpdate is a heartbeat.
 type AssignmentUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Set on the first message, which lists every assignment that the gateway owns.
+	// Set on a message that lists every assignment that the gateway owns: the first once the leader has restored its meetings, and one after each late shard.
 	Snapshot bool `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// Committed assignments. One with another owner revokes ownership.
 	Assignments []*Assignment `protobuf:"bytes,2,rep,name=assignments,proto3" json:"assignments,omitempty"`

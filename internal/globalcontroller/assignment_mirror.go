@@ -14,16 +14,25 @@ import (
 type assignmentMirror struct {
 	// assignments is indexed by lesson key. A term shares the values, which are never modified.
 	assignments btree.Map[string, *clusterpb.Assignment]
+	// ownerEpochs is indexed by lesson key.
+	ownerEpochs map[string]uint64
 	// decodingErrors is indexed by store key.
 	decodingErrors map[string]error
 }
 
 func newAssignmentMirror() *assignmentMirror {
-	return &assignmentMirror{decodingErrors: map[string]error{}}
+	return &assignmentMirror{ownerEpochs: map[string]uint64{}, decodingErrors: map[string]error{}}
 }
 
-// applyEntries ignores other keys than assignments. others has the owner keys after the same update.
-func (m *assignmentMirror) applyEntries(entries []store.Entry, others map[string]store.Entry) {
+// applyEntries ignores other keys than assignments and owners.
+func (m *assignmentMirror) applyEntries(entries []store.Entry) {
+	for _, entry := range entries {
+		if lessonKey, isOwner := strings.CutPrefix(entry.Key, store.OwnerPrefix); isOwner && entry.IsDeleted {
+			delete(m.ownerEpochs, lessonKey)
+		} else if isOwner {
+			m.ownerEpochs[lessonKey] = entry.Version
+		}
+	}
 	for _, entry := range entries {
 		lessonKey, isAssignment := strings.CutPrefix(entry.Key, store.AssignmentPrefix)
 		if !isAssignment {
@@ -35,7 +44,7 @@ func (m *assignmentMirror) applyEntries(entries []store.Entry, others map[string
 		} else if err := store.DecodeRecord(entry.Value, assignment); err != nil {
 			m.decodingErrors[entry.Key] = err
 		} else {
-			assignment.Epoch, assignment.OwnerEpoch = entry.Version, others[store.GetOwnerKey(lessonKey)].Version
+			assignment.Epoch, assignment.OwnerEpoch = entry.Version, m.ownerEpochs[lessonKey]
 			m.assignments.Set(lessonKey, assignment)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -13,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/failover"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
@@ -33,7 +31,7 @@ type mirror struct {
 	mutex sync.Mutex
 	// shardCount is the group's own. Keys of meetings that it gives to another shard await their deletion.
 	shardCount int
-	// entries omits the schedules and assignments.
+	// entries omits the schedules, assignments and owners.
 	entries     map[string]store.Entry
 	schedules   scheduleMirror
 	assignments *assignmentMirror
@@ -74,7 +72,7 @@ func (m *mirror) isMoved(lessonKey string) bool {
 	return sharding.SelectShard(lessonKey, m.shardCount) != m.shardNumber
 }
 
-// decodeState is the function decodeState with the schedules and assignments of the meetings that have not moved. The caller holds the mutex.
+// decodeState is the function decodeState with the schedules and assignments. The caller holds the mutex.
 func (m *mirror) decodeState(entries map[string]store.Entry) (core.State, map[uint64]string, error) {
 	state, nodeKeys, err := decodeState(entries)
 	if err == nil {
@@ -87,7 +85,6 @@ func (m *mirror) decodeState(entries map[string]store.Entry) (core.State, map[ui
 		return state, nil, fmt.Errorf("%w: %w", errUnreadableRecords, err)
 	}
 	state.ShardCount = m.shardCount
-	state.Assignments = slices.DeleteFunc(state.Assignments, func(assignment *clusterpb.Assignment) bool { return m.isMoved(assignment.MeetingId) })
 	return state, nodeKeys, nil
 }
 
@@ -105,7 +102,7 @@ func (m *mirror) applyControlUpdate(update store.Update) error {
 			m.schedules.applyEntry(entry)
 			continue
 		}
-		if strings.HasPrefix(entry.Key, store.AssignmentPrefix) {
+		if strings.HasPrefix(entry.Key, store.AssignmentPrefix) || strings.HasPrefix(entry.Key, store.OwnerPrefix) {
 			continue
 		}
 		if entry.IsDeleted {
@@ -118,7 +115,7 @@ func (m *mirror) applyControlUpdate(update store.Update) error {
 			m.fenceTimes[entry.Key] = clock.ReadBootTime()
 		}
 	}
-	m.assignments.applyEntries(update.Entries, m.entries)
+	m.assignments.applyEntries(update.Entries)
 	if update.IsSnapshot {
 		maps.DeleteFunc(m.fenceTimes, func(key string, _ time.Duration) bool { _, isStored := m.entries[key]; return !isStored })
 	}

@@ -264,8 +264,10 @@ func (t *term) searchSchedules(ctx context.Context, request *clusterpb.ListSched
 }
 
 func (r *replica) ListMeetings(ctx context.Context, request *clusterpb.ListMeetingsRequest) (*clusterpb.ListMeetingsResponse, error) {
-	return callLeader(ctx, r, apiRoles, func(_ time.Duration, leader *core.Leader, reply func(*clusterpb.ListMeetingsResponse, error)) {
-		reply(&clusterpb.ListMeetingsResponse{Meetings: leader.ListMeetings(request)}, leader.RequireLoaded(""))
+	return callLeader(ctx, r, apiRoles, func(now time.Duration, leader *core.Leader, reply func(*clusterpb.ListMeetingsResponse, error)) {
+		leader.RunAfterRestoration(now, func(time.Duration) {
+			reply(&clusterpb.ListMeetingsResponse{Meetings: leader.ListMeetings(request)}, leader.RequireLoaded(""))
+		})
 	})
 }
 
@@ -282,6 +284,7 @@ func (r *replica) GetStatus(ctx context.Context, request *clusterpb.GetStatusReq
 
 // getStatus returns nil if the term has ended.
 func (t *term) getStatus(includeMeetings bool) (response *clusterpb.ClusterStatus) {
+	t.waitForRestoration(t.ctx)
 	t.update(func(time.Duration) {
 		response = t.leader.GetStatus(includeMeetings)
 		response.Leader, response.LeaderEpoch, response.LeaderVersion = t.replica.environment.Name, t.epoch, t.replica.environment.Version

@@ -43,6 +43,7 @@ func (t *term) serveShard(shardNumber int, reportAttempt func()) {
 			})
 		} else if err == nil {
 			err = t.loadShard(shardNumber, writer)
+			t.startRestoration()
 		}
 		if reportAttempt(); err == nil {
 			isLoaded, err = true, writer.probeUntilFailure()

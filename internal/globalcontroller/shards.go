@@ -14,7 +14,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
-// shardLoadTimeout is how long a new term waits for its shards before it serves the others. Each
+// shardLoadTimeout is how long a new term waits for its shards and the restoration of their meetings before it serves. Each
 // later load makes the gateways read all their assignments again.
 const shardLoadTimeout = 200 * time.Millisecond
 
@@ -67,6 +67,7 @@ func (t *term) startShards() {
 	for _, attempt := range attempts {
 		<-attempt.Done()
 	}
+	t.waitForRestoration(ctx)
 }
 
 // completeShardAddition waits until the last shard serves, and deletes its meetings from their previous groups.

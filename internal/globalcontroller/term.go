@@ -157,6 +157,7 @@ func (t *term) start() error {
 	if err := t.replica.shards.AddRecords(t.shardRecords); err != nil {
 		return err
 	}
+	t.startRestoration()
 	t.startShards()
 	t.tasks.Go(func() { t.end(t.driver.Run(t.ctx)) })
 	t.tasks.Go(t.topology.run)
@@ -258,7 +259,7 @@ func (t *term) completeWrite(writer *shardWriter, write core.Write, result store
 
 // abandonNodes does nothing during a restore hold, whose end expires the nodes.
 func (t *term) abandonNodes(incarnations []uint64) {
-	t.update(func(now time.Duration) {
+	t.updateAfterRestoration(func(now time.Duration) {
 		if t.restoreHold.Load() == nil {
 			t.leader.AbandonNodes(now, incarnations)
 		}
@@ -268,7 +269,7 @@ func (t *term) abandonNodes(incarnations []uint64) {
 func (t *term) expireNodes(incarnations []uint64) {
 	t.replica.environment.Logger.Info("reassigning the meetings of expired nodes", "node_count", len(incarnations))
 	t.replica.metrics.expiredNodes.Add(float64(len(incarnations)))
-	t.update(func(now time.Duration) {
+	t.updateAfterRestoration(func(now time.Duration) {
 		t.events.addFailover(t.leader, incarnations)
 		if hold := t.restoreHold.Load(); hold != nil {
 			hold.addExpired(now, incarnations)

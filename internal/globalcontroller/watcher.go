@@ -10,12 +10,14 @@ import (
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
 )
 
-// watcher is one gateway's assignment stream. The term's mutex protects pending.
+// watcher is one gateway's assignment stream. The term's mutex protects pending and needsSnapshot.
 type watcher struct {
 	// pending is the next message. It grows only while a send blocks, which the
 	// connection's keepalive bounds.
 	pending *clusterpb.AssignmentUpdate
-	wakeups chan struct{}
+	// needsSnapshot is set until a message has had all of the gateway's assignments.
+	needsSnapshot bool
+	wakeups       chan struct{}
 }
 
 func (w *watcher) wake() {
@@ -46,9 +48,9 @@ func (t *term) notifyWatchers(effects core.Effects) {
 
 // repeatSnapshots follows the load of a shard, whose meetings the earlier snapshots lacked.
 func (t *term) repeatSnapshots() {
-	for incarnation, targets := range t.watchers {
+	for _, targets := range t.watchers {
 		for target := range targets {
-			target.pending.Snapshot, target.pending.Assignments = true, append(target.pending.Assignments, t.leader.ListOwnedAssignments(incarnation)...)
+			target.needsSnapshot = true
 			target.wake()
 		}
 	}
@@ -60,11 +62,9 @@ func (t *term) setProbeTargets(incarnations []uint64) {
 
 // streamAssignments sends a gateway's assignments until the stream or the term ends.
 func (t *term) streamAssignments(gatewayIncarnation uint64, stream grpc.ServerStreamingServer[clusterpb.AssignmentUpdate]) error {
-	current := &watcher{wakeups: make(chan struct{}, 1)}
+	current := &watcher{needsSnapshot: true, wakeups: make(chan struct{}, 1)}
 	t.update(func(time.Duration) {
-		current.pending = &clusterpb.AssignmentUpdate{
-			Snapshot: true, Assignments: t.leader.ListOwnedAssignments(gatewayIncarnation), Gateways: t.leader.ListGateways(),
-		}
+		current.pending = &clusterpb.AssignmentUpdate{Gateways: t.leader.ListGateways()}
 		if t.watchers[gatewayIncarnation] == nil {
 			t.watchers[gatewayIncarnation] = map[*watcher]struct{}{}
 		}
@@ -81,6 +81,10 @@ func (t *term) streamAssignments(gatewayIncarnation uint64, stream grpc.ServerSt
 		var message *clusterpb.AssignmentUpdate
 		t.update(func(time.Duration) {
 			message, current.pending = current.pending, &clusterpb.AssignmentUpdate{}
+			if current.needsSnapshot && !t.leader.IsRestoring() {
+				message.Snapshot, message.Assignments = true, append(message.Assignments, t.leader.ListOwnedAssignments(gatewayIncarnation)...)
+				current.needsSnapshot = false
+			}
 			message.ProbeTargets, message.ShardAvailability = t.probeTargets, t.leader.ListShardAvailability()
 		})
 		if message == nil {

@@ -53,6 +53,8 @@ type Options struct {
 	Rebalancing bool
 	// Random is required by PolicyTwoChoices.
 	Random *rand.Rand
+	// MayBeUnrestored, if not nil, reports whether a meeting that the Fleet lacks can await RestoreMeeting. Its reported load then counts.
+	MayBeUnrestored func(meetingID string) bool
 }
 
 // Load is a cost in the unit of budget.Budget.ConvertToKbps, at three horizons. Present <= Imminent <= Reserved.
@@ -122,8 +124,10 @@ type Forwarder struct {
 	shares     []*Share
 	// splitShareCount counts the shares whose meeting has another.
 	splitShareCount int
-	// load is the sum over the shares that are not leaving.
+	// load is the sum over the shares that are not leaving, and over unrestoredKbps.
 	load Load
+	// unrestoredKbps has the reported load of the meetings of Options.MayBeUnrestored, by their ID.
+	unrestoredKbps map[string]int64
 	// leavingKbps is the reported load of the leaving shares.
 	leavingKbps int64
 	// avoidedUntil keeps new load off a forwarder that was recently starved.
@@ -165,7 +169,7 @@ type Fleet struct {
 
 // Work counts the steps of a Fleet's calls, from which the simulator computes their time.
 type Work struct {
-	ForwarderVisitCount, MeetingVisitCount int
+	ForwarderVisitCount, MeetingVisitCount, RestoredMeetingCount int
 }
 
 // TakeWork returns the work since its last call.
@@ -208,6 +212,7 @@ func (f *Fleet) AddForwarder(incarnation uint64, zone *Zone, capacityKbps int64)
 
 // RemoveForwarder drops a forwarder that has no shares.
 func (f *Fleet) RemoveForwarder(forwarder *Forwarder) {
+	forwarder.setUnrestoredLoads(nil)
 	delete(f.forwarders, forwarder.Incarnation)
 	forwarder.zone.forwarders, forwarder.zone.index.segments = removeElement(forwarder.zone.forwarders, forwarder), nil
 }

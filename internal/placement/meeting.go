@@ -133,10 +133,12 @@ func (s *Share) GetReportedMemberCount() int { return s.reportedMemberCount }
 // RestoreMeeting adds a meeting that an earlier leader placed. Shares on unknown
 // forwarders count as lost, and ServeUnservedMeetings replaces them.
 func (f *Fleet) RestoreMeeting(assignment *clusterpb.Assignment, originZone *Zone, attendance Attendance) *Meeting {
+	f.work.RestoredMeetingCount++
 	meeting := f.addMeeting(assignment.MeetingId, originZone, growthModel{Attendance: attendance, declaredSize: int(assignment.DeclaredSize)})
 	meeting.isAwaitingReport, meeting.hasUnknownCost, meeting.storedMemberKbps = true, meeting.isLarge(), assignment.MemberKbps
 	for _, assigned := range assignment.Forwarders {
 		if forwarder := f.forwarders[assigned.Node.GetIncarnation()]; forwarder != nil {
+			forwarder.removeUnrestoredLoad(meeting.ID)
 			share := f.attachShare(meeting, forwarder, int64(assigned.ReservedKbps))
 			share.IsLeaving, share.IsFallback, share.isAwaitingReport = assigned.Leaving, assigned.IsFallback, true
 		} else if !assigned.Leaving {

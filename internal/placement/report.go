@@ -19,6 +19,7 @@ func (f *Fleet) ApplyReport(now time.Duration, forwarder *Forwarder, measuredAt 
 		forwarder.avoidedUntil = now + budget.RecoveryTime
 	}
 	f.work.MeetingVisitCount += len(report.Meetings)
+	var unrestoredKbps map[string]int64
 	for _, entry := range report.Meetings {
 		// The meeting may have ended or moved since the report.
 		if meeting := f.meetings[entry.MeetingId]; meeting != nil {
@@ -31,8 +32,14 @@ func (f *Fleet) ApplyReport(now time.Duration, forwarder *Forwarder, measuredAt 
 				f.setShareReport(share, kbps, memberCount)
 				f.updateLoad(meeting)
 			}
+		} else if f.options.MayBeUnrestored != nil && f.options.MayBeUnrestored(entry.MeetingId) {
+			if unrestoredKbps == nil {
+				unrestoredKbps = map[string]int64{}
+			}
+			unrestoredKbps[entry.MeetingId] = int64(entry.CommittedKbps)
 		}
 	}
+	forwarder.setUnrestoredLoads(unrestoredKbps)
 }
 
 func (f *Fleet) setShareReport(share *Share, kbps int64, memberCount int) {

@@ -91,6 +91,7 @@ func (l *Leader) AbandonNodes(now time.Duration, incarnations []uint64) {
 // listMeetingsOfNodes returns the meetings that incarnations own or carry. The largest
 // come first, so that they choose their next forwarders while the largest gaps remain.
 func (l *Leader) listMeetingsOfNodes(incarnations []uint64) []*meeting {
+	l.restoreAllMeetings()
 	// The copied keys keep the comparisons of a whole zone's meetings within the cache.
 	type sortEntry struct {
 		memberCount, number int

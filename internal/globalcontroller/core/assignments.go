@@ -169,7 +169,7 @@ func newAssignmentResponse(assignment *clusterpb.Assignment) *clusterpb.Assignme
 
 // SetMemberCount records the size of a meeting's committed roster.
 func (l *Leader) SetMemberCount(now time.Duration, meetingID string, memberCount int) {
-	if target := l.meetings[meetingID]; target != nil && !target.isEnding {
+	if target := l.findMeeting(meetingID); target != nil && !target.isEnding {
 		target.owner.ownedMemberCount += memberCount - target.placement.GetMemberCount()
 		wasRunning := target.isRunning()
 		if l.fleet.SetMemberCount(now, target.placement, memberCount); target.isRunning() != wasRunning {

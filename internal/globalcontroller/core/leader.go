@@ -96,6 +96,7 @@ type Leader struct {
 	epoch   uint64
 	// shards is indexed by shard number.
 	shards          []shard
+	restoration     restoration
 	lastWriteNumber uint64
 	joinCount       uint64
 	rebalancedAt    time.Duration
@@ -103,18 +104,18 @@ type Leader struct {
 	overloadStartedAt, overloadEndsAt time.Duration
 }
 
-// NewLeader starts a term. It takes ownership of state.
+// NewLeader starts a term. It takes ownership of state. See IsRestoring.
 func NewLeader(now time.Duration, cluster *config.Cluster, random *rand.Rand, state State) *Leader {
 	settings := cluster.Placement
 	leader := &Leader{
 		cluster: cluster, random: random, epoch: state.LeaderEpoch, rebalancedAt: now,
-		fleet: placement.NewFleet(now, placement.Options{
-			Policy: settings.Policy, FailoverReserve: settings.FailoverReserve, Rebalancing: settings.Rebalancing, Random: random,
-			ToleratedFailureCount: settings.ToleratedForwarderFailures,
-		}),
 		nodes: map[uint64]*node{}, nodesByIdentity: map[nodeIdentity][]*node{}, meetings: map[string]*meeting{}, drains: map[DrainTarget]bool{},
 		suspects: map[*node]bool{}, meetingsByMeetingID: map[string][]*meeting{}, meetingsByCommittedOwner: map[uint64]map[*meeting]bool{},
 	}
+	leader.fleet = placement.NewFleet(now, placement.Options{
+		Policy: settings.Policy, FailoverReserve: settings.FailoverReserve, Rebalancing: settings.Rebalancing, Random: random,
+		ToleratedFailureCount: settings.ToleratedForwarderFailures, MayBeUnrestored: leader.mayBeUnrestored,
+	})
 	var overflowZones []provision.ZoneOptions
 	for _, zone := range cluster.Zones {
 		leader.fleet.AddZone(zone.Name, zone.Role == config.ZoneRoleOverflow)
@@ -137,12 +138,16 @@ func NewLeader(now time.Duration, cluster *config.Cluster, random *rand.Rand, st
 	for range state.ShardCount + 1 {
 		leader.shards = append(leader.shards, shard{pendingWrites: map[uint64]Write{}})
 	}
+	slices.SortFunc(state.Assignments, func(a, b *clusterpb.Assignment) int { return cmp.Compare(a.MeetingId, b.MeetingId) })
 	leader.LoadShard(now, sharding.GlobalGroup, ShardState{state.Assignments, state.Attendance, state.Schedules})
 	return leader
 }
 
 // AdvanceClock runs the periodic work: reservations, moves, drains and overflow.
 func (l *Leader) AdvanceClock(now time.Duration) {
+	if l.RestoreMeetings(now); l.IsRestoring() {
+		return
+	}
 	l.fleet.AdvanceClock(now)
 	l.announceReserve(now)
 	l.commitPlacements(l.fleet.ServeUnservedMeetings())

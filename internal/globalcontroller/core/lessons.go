@@ -83,7 +83,7 @@ func (l *Leader) resolveLesson(now time.Duration, request *clusterpb.ResolveMeet
 
 // listAssignedLessons returns the lessons of meetingID that have a committed assignment.
 func (l *Leader) listAssignedLessons(meetingID string) []*meeting {
-	return slices.DeleteFunc(slices.Clone(l.meetingsByMeetingID[meetingID]), func(target *meeting) bool { return target.committed == nil || target.isEnding })
+	return slices.DeleteFunc(slices.Clone(l.listLessonMeetings(meetingID)), func(target *meeting) bool { return target.committed == nil || target.isEnding })
 }
 
 // selectLessonKey implements the rules at ResolveMeetingRequest.lesson_id.
@@ -91,7 +91,7 @@ func (l *Leader) selectLessonKey(request *clusterpb.ResolveMeetingRequest) (stri
 	meetingID := request.MeetingId
 	if request.LessonId != 0 {
 		switch key := l.getAssignmentKey(meetingID, request.LessonId); {
-		case l.meetings[key] != nil || timetable.IsJoinable(l.schedules.FindByID(meetingID, request.LessonId)):
+		case l.findMeeting(key) != nil || timetable.IsJoinable(l.schedules.FindByID(meetingID, request.LessonId)):
 			return key, nil
 		case l.findUnscheduled(meetingID) != nil:
 			return meetingID, nil
@@ -103,14 +103,14 @@ func (l *Leader) selectLessonKey(request *clusterpb.ResolveMeetingRequest) (stri
 	if l.findUnscheduled(meetingID).isRunning() && l.schedules.keepsUnscheduled(meetingID) {
 		key = meetingID
 	}
-	if !request.LookupOnly || l.meetings[key].isRunning() {
+	if !request.LookupOnly || l.findMeeting(key).isRunning() {
 		return key, nil
 	}
 	if assigned := l.listAssignedLessons(meetingID); len(assigned) > 0 {
 		largest := slices.MaxFunc(assigned, func(a, b *meeting) int {
 			return cmp.Compare(a.placement.GetMemberCount(), b.placement.GetMemberCount())
 		})
-		if target := l.meetings[key]; largest.isRunning() || target == nil || target.isEnding {
+		if target := l.findMeeting(key); largest.isRunning() || target == nil || target.isEnding {
 			return largest.id, nil
 		}
 	}
@@ -169,7 +169,7 @@ func (l *Leader) refreshLessons(target *meeting) bool {
 }
 
 func (l *Leader) refreshMeetingLessons(meetingID string) {
-	for _, target := range l.meetingsByMeetingID[meetingID] {
+	for _, target := range l.listLessonMeetings(meetingID) {
 		l.refreshLessons(target)
 	}
 }

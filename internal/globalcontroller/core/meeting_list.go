@@ -15,6 +15,7 @@ func (m *meeting) isRunning() bool {
 
 // ListMeetings returns the running meetings that request selects, in order of their key.
 func (l *Leader) ListMeetings(request *clusterpb.ListMeetingsRequest) []*clusterpb.MeetingStatus {
+	l.restoreAllMeetings()
 	var keys []string
 	for key, target := range l.meetings {
 		if meetingID, _ := lesson.ParseKey(key); key > request.AfterMeetingId && auth.MatchesMeetingPrefix(meetingID, request.MeetingIdPrefix) && target.isRunning() {

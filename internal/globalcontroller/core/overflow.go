@@ -10,7 +10,7 @@ import (
 )
 
 func (l *Leader) advanceOverflow(now time.Duration) {
-	if !slices.ContainsFunc(l.cluster.Zones, func(zone config.Zone) bool { return zone.Role == config.ZoneRoleOverflow }) {
+	if l.IsRestoring() || !slices.ContainsFunc(l.cluster.Zones, func(zone config.Zone) bool { return zone.Role == config.ZoneRoleOverflow }) {
 		return
 	}
 	forecast := l.fleet.ForecastOverflow(now, l.overflow.GetLookahead())

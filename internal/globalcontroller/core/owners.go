@@ -110,6 +110,7 @@ func (l *Leader) ListGateways() []*clusterpb.Node {
 
 // ListOwnedAssignments returns the committed assignments that a gateway incarnation owns.
 func (l *Leader) ListOwnedAssignments(gatewayIncarnation uint64) []*clusterpb.Assignment {
+	l.restoreAllMeetings()
 	var assignments []*clusterpb.Assignment
 	for candidate := range l.meetingsByCommittedOwner[gatewayIncarnation] {
 		if !candidate.isEnding {

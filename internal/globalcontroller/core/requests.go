@@ -63,7 +63,7 @@ func (l *Leader) ResolveMeeting(now time.Duration, request *clusterpb.ResolveMee
 
 // resolveKey serves request with the assignment that has key, a lesson.FormatKey.
 func (l *Leader) resolveKey(now time.Duration, key string, request *clusterpb.ResolveMeetingRequest, reply Reply) {
-	existing := l.meetings[key]
+	existing := l.findMeeting(key)
 	switch isWritable := l.isWritable(key); {
 	case !isWritable && existing != nil && existing.committed != nil && !existing.isEnding:
 		// Members can still resume at the owner.
@@ -121,7 +121,7 @@ func (l *Leader) createMeeting(now time.Duration, key string, request *clusterpb
 	if err != nil {
 		return &signaling.Error{Code: signaling.CodeOverloaded, Message: "no forwarder has capacity for a new meeting"}
 	}
-	if len(l.meetings) == 0 {
+	if len(l.meetings) == 0 && !l.IsRestoring() {
 		// The forwarders may have registered since the last AdvanceClock.
 		l.reserve = l.buildReserve()
 	}
@@ -168,7 +168,7 @@ func (l *Leader) findCommittedMeeting(meetingID string) (*meeting, error) {
 	if !l.isWritable(meetingID) {
 		return nil, ErrShardUnavailable
 	}
-	target := l.meetings[meetingID]
+	target := l.findMeeting(meetingID)
 	if target == nil || target.committed == nil || target.isEnding {
 		return nil, fmt.Errorf("%w: the meeting has no assignment", ErrNotFound)
 	}
@@ -257,7 +257,7 @@ func isLeavingIn(assignment *clusterpb.Assignment, incarnation uint64) bool {
 
 // EndMeeting deletes a meeting whose assignment is exactly the one that the owner closed.
 func (l *Leader) EndMeeting(request *clusterpb.EndMeetingRequest, reply func(error)) {
-	target := l.meetings[request.MeetingId]
+	target := l.findMeeting(request.MeetingId)
 	switch {
 	case !l.isWritable(request.MeetingId):
 		reply(ErrShardUnavailable)

@@ -12,7 +12,7 @@ import (
 // Before SetSchedule, the caller reads their stored heads and calls SetRosterHeads.
 func (l *Leader) ListRosterKeys(request *clusterpb.SetScheduleRequest) (keys []string) {
 	for _, schedule := range append(slices.Clip(request.Schedules), request.Schedule) {
-		for _, target := range l.meetingsByMeetingID[schedule.GetMeetingId()] {
+		for _, target := range l.listLessonMeetings(schedule.GetMeetingId()) {
 			if request.Remove || schedule.LessonId == 0 && target == l.findUnscheduled(schedule.MeetingId) {
 				keys = append(keys, target.id)
 			}
@@ -31,7 +31,7 @@ func (l *Leader) SetRosterHeads(heads map[string]*clusterpb.RosterHeadRecord, ha
 		}
 	}
 	for key, head := range ordered.Entries(heads) {
-		target := l.meetings[key]
+		target := l.findMeeting(key)
 		if target == nil {
 			continue
 		}

@@ -77,7 +77,7 @@ func (l *Leader) SetWallTime(wallTime time.Time) { l.schedules.wallTime = wallTi
 func (l *Leader) AdvanceSchedules(wallTime time.Time) {
 	l.SetWallTime(wallTime)
 	index := &l.schedules
-	if wallTime.Sub(index.scannedAt).Abs() < scheduleScanInterval {
+	if l.IsRestoring() || wallTime.Sub(index.scannedAt).Abs() < scheduleScanInterval {
 		return
 	}
 	index.scannedAt = wallTime
@@ -119,7 +119,7 @@ func computeExpiry(schedule *clusterpb.Schedule) int64 {
 
 // findLessonMeeting returns the assignment of schedule, or nil.
 func (l *Leader) findLessonMeeting(schedule *clusterpb.Schedule) *meeting {
-	return l.meetings[l.getAssignmentKey(schedule.MeetingId, schedule.LessonId)]
+	return l.findMeeting(l.getAssignmentKey(schedule.MeetingId, schedule.LessonId))
 }
 
 // isScheduleInUse reports whether schedule must not expire. A lesson without members keeps its decisions and its lobby.
@@ -144,7 +144,7 @@ func (l *Leader) isScheduleInUse(schedule *clusterpb.Schedule) bool {
 
 // removeUnusedDeletions removes the deleted lessons of meetingID without waiting for ExpireSchedules.
 func (l *Leader) removeUnusedDeletions(meetingID string) {
-	for _, target := range l.meetingsByMeetingID[meetingID] {
+	for _, target := range l.listLessonMeetings(meetingID) {
 		stored := l.schedules.FindByID(meetingID, target.getLessonID())
 		if stored.GetState() == clusterpb.ScheduleState_SCHEDULE_STATE_DELETED && l.schedules.pendingCounts[getLessonKey(stored)] == 0 && !l.isScheduleInUse(stored) {
 			l.writeSchedule(l.buildDeletion(stored, l.schedules.wallTime), func() {})

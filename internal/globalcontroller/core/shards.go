@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -18,6 +17,7 @@ var ErrShardUnavailable = errors.New("a shard of the store is unavailable")
 
 // ShardState is the content of one shard after this term has fenced it. Its fields are as in State.
 type ShardState struct {
+	// Assignments is in the order of MeetingId. Those of other shards are ignored.
 	Assignments []*clusterpb.Assignment
 	Attendance  map[string]placement.Attendance
 	Schedules   *timetable.Index
@@ -26,33 +26,20 @@ type ShardState struct {
 type shard struct {
 	// isAvailable implies isLoaded.
 	isLoaded, isAvailable bool
+	// stored is nil unless the shard has meetings to restore.
+	stored *storedMeetings
 	// pendingWrites has the writes that await CompleteWrite, by their sequence number.
 	pendingWrites map[uint64]Write
 }
 
-// LoadShard adds the meetings of a shard, once per term. It takes ownership of state.
+// LoadShard adds the meetings of a shard, once per term. It takes ownership of state. See IsRestoring.
 func (l *Leader) LoadShard(now time.Duration, shardNumber int, state ShardState) {
 	l.shards[shardNumber].isLoaded, l.shards[shardNumber].isAvailable = true, true
-	if len(l.meetings) == 0 {
-		// The shards are about equal. Growing the maps would take a seventh of a term's start.
-		meetingCount := len(state.Assignments) * max(1, len(l.shards)-1)
-		l.meetings, l.meetingsByMeetingID = make(map[string]*meeting, meetingCount), make(map[string][]*meeting, meetingCount)
-	}
 	if state.Schedules != nil {
 		l.schedules.ShardedIndex[shardNumber] = state.Schedules
 	}
-	for _, assignment := range state.Assignments {
-		if l.reserve == nil || assignment.Reserve.IsNewerThan(l.reserve) {
-			l.reserve = assignment.Reserve
-		}
-	}
-	slices.SortFunc(state.Assignments, func(a, b *clusterpb.Assignment) int { return cmp.Compare(a.MeetingId, b.MeetingId) })
-	for _, assignment := range state.Assignments {
-		// An unfinished ExpireNodes has not listed this meeting.
-		if restored := l.restoreMeeting(assignment, state.Attendance[assignment.MeetingId]); len(l.backlog) > 0 {
-			l.leaveExpiredNodes(now, restored)
-		}
-	}
+	l.shards[shardNumber].stored = &storedMeetings{assignments: state.Assignments, isRestored: make([]bool, len(state.Assignments)), attendance: state.Attendance}
+	l.RestoreMeetings(now)
 }
 
 // SuspendShard follows a failed write to a loaded shard. Until ResumeShard, the caller

@@ -37,6 +37,7 @@ func (l *Leader) isZoneDrained(name string) bool {
 
 // IsZoneVacated reports whether the zone with name has no meetings and, if it is an overflow zone, has stopped.
 func (l *Leader) IsZoneVacated(now time.Duration, name string) bool {
+	l.restoreAllMeetings()
 	zone := l.cluster.FindZone(name)
 	return zone == nil || !l.observeZone(now, name).HasMeetings && (zone.Role == config.ZoneRoleHome || l.getZoneState(zone) == provision.StateStopped)
 }

@@ -14,7 +14,7 @@ import (
 
 // findUnscheduled returns the assignment with the key meetingID, or nil if it is absent or a schedule has adopted it.
 func (l *Leader) findUnscheduled(meetingID string) *meeting {
-	target := l.meetings[meetingID]
+	target := l.findMeeting(meetingID)
 	if target == nil || target.isEnding || timetable.IsJoinable(l.schedules.FindByID(meetingID, target.unscheduledLessonID)) {
 		return nil
 	}
@@ -29,7 +29,7 @@ func (l *Leader) hasUnscheduledMembers(target *meeting) bool {
 
 // getAssignmentKey returns the key under which a lesson runs, or would run.
 func (l *Leader) getAssignmentKey(meetingID string, lessonID int64) string {
-	if target := l.meetings[meetingID]; target != nil && target.unscheduledLessonID == lessonID {
+	if target := l.findMeeting(meetingID); target != nil && target.unscheduledLessonID == lessonID {
 		return meetingID
 	}
 	return lesson.FormatKey(meetingID, lessonID)

@@ -11,11 +11,12 @@ const (
 	leaderCallCost  = 12 * time.Microsecond
 	leaderWriteCost = 30 * time.Microsecond
 	// leaderLookupCost is what each lookup adds to the call of its batch.
-	leaderLookupCost   = 2 * time.Microsecond
-	forwarderVisitCost = 16 * time.Nanosecond
-	meetingVisitCost   = 400 * time.Nanosecond
-	// restoredMeetingCost is what each assignment adds to the start of a term.
+	leaderLookupCost    = 2 * time.Microsecond
+	forwarderVisitCost  = 16 * time.Nanosecond
+	meetingVisitCost    = 400 * time.Nanosecond
 	restoredMeetingCost = 8 * time.Microsecond
+	// Each node and each assignment add these to the start of a term.
+	restoredNodeCost, copiedMeetingCost = 5 * time.Microsecond, 100 * time.Nanosecond
 )
 
 // leaderSilenceTimeout is the time without a heartbeat after which the gateways abandon a leader.
@@ -59,7 +60,8 @@ func (p *controlPlane) chargeLeader(fixedCost time.Duration, work placement.Work
 	if p.hasMedia {
 		return
 	}
-	cost := fixedCost + time.Duration(work.ForwarderVisitCount)*forwarderVisitCost + time.Duration(work.MeetingVisitCount)*meetingVisitCost
+	cost := fixedCost + time.Duration(work.ForwarderVisitCount)*forwarderVisitCost + time.Duration(work.MeetingVisitCount)*meetingVisitCost +
+		time.Duration(work.RestoredMeetingCount)*restoredMeetingCost
 	isReported := p.thread.longestDelay > leaderSilenceTimeout
 	if delay := p.thread.addWork(p.GetTime(), time.Duration(float64(cost)*p.options.ControlFactor)); delay > leaderSilenceTimeout && !isReported {
 		p.addViolation("the leader has %v of queued work; the gateways abandon it after %v", delay, leaderSilenceTimeout)

@@ -68,18 +68,31 @@ func (p *controlPlane) electLeader() {
 		p.leader.LoadShard(p.ReadClock(), index+1, state)
 	}
 	p.realTakeover, p.committer = max(p.realTakeover, time.Since(startTime)), p.store.newCommitter(p.Process, leaderGroupInterval, leaderWriteTimeout)
-	p.chargeLeader(time.Duration(len(p.store.assignments))*restoredMeetingCost, p.leader.TakeWork())
+	p.chargeLeader(time.Duration(len(p.store.nodes))*restoredNodeCost+time.Duration(len(p.store.assignments))*copiedMeetingCost, p.leader.TakeWork())
 	p.updateLeader(func(now time.Duration, leader *core.Leader) {
 		leader.SetUnavailable(maps.Clone(p.fenced))
 		leader.SetSilent(maps.Clone(p.silent))
-		leader.ExpireNodes(now, p.expired)
+		leader.RunAfterRestoration(now, func(now time.Duration) { leader.ExpireNodes(now, p.expired) })
 	})
-	// These are the first messages of the new streams.
-	for _, assignment := range ordered.Entries(p.store.assignments) {
-		p.notifyGateway(assignment.Owner.GetIncarnation(), assignment)
-	}
+	p.continueRestoration()
 	for _, running := range ordered.Entries(p.nodes) {
 		running.NoteInput()
+	}
+}
+
+// continueRestoration restores the meetings in steps that queue behind the leader's other work. The gateways' snapshots follow the last.
+func (p *controlPlane) continueRestoration() {
+	if leader := p.leader; leader.IsRestoring() {
+		p.Schedule(p.thread.getDelay(p.GetTime()), func() {
+			if p.leader == leader {
+				p.updateLeader(func(now time.Duration, leader *core.Leader) { leader.RestoreMeetings(now) })
+				p.continueRestoration()
+			}
+		})
+		return
+	}
+	for _, assignment := range ordered.Entries(p.store.assignments) {
+		p.notifyGateway(assignment.Owner.GetIncarnation(), assignment)
 	}
 }
 
@@ -212,7 +225,9 @@ func (p *controlPlane) fenceNodes(incarnations []uint64, remainingLease time.Dur
 	p.updateLeader(func(_ time.Duration, leader *core.Leader) { leader.SetUnavailable(maps.Clone(p.fenced)) })
 	p.Schedule(max(remainingLease, commitLatency), func() {
 		p.expired = append(p.expired, incarnations...)
-		p.updateLeader(func(now time.Duration, leader *core.Leader) { leader.ExpireNodes(now, incarnations) })
+		p.updateLeader(func(now time.Duration, leader *core.Leader) {
+			leader.RunAfterRestoration(now, func(now time.Duration) { leader.ExpireNodes(now, incarnations) })
+		})
 	})
 }
 
