@@ -44,7 +44,7 @@ func newSimulateCommand() *cobra.Command {
 	flags.Float64Var(&options.ControlFactor, "control-factor", 1, "without --packets: factor for the time that the global leader and the store take")
 	flags.StringVar((*string)(&options.Policy), "policy", string(placement.PolicyReservations), fmt.Sprintf("placement policy, one of %v", placement.ListPolicies()))
 	flags.IntVar(&options.FailedZoneStartCount, "failed-zone-starts", 0, "number of each overflow zone's first start commands that fail")
-	flags.BoolVar(&options.isTraced, "trace", false, "print each fault and move, and with --packets each forwarder's load every second")
+	flags.BoolVar(&options.isTraced, "trace", false, "print each fault and move, and every second the members, or with --packets each forwarder's load")
 	flags.StringVar(&options.reportPath, "report", "", "JSON report; an HTML page with plots is written beside it")
 	flags.BoolVar(&options.hasPackets, "packets", false, "run the clients' media too, and judge it as the bench does")
 	flags.StringVar(&options.historyDirectory, "history", "", "with --packets, keep the history in `DIRECTORY` for galemeet check")

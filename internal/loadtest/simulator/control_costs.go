@@ -11,7 +11,7 @@ const (
 	leaderCallCost  = 12 * time.Microsecond
 	leaderWriteCost = 30 * time.Microsecond
 	// leaderLookupCost is what each lookup adds to the call of its batch.
-	leaderLookupCost    = 2 * time.Microsecond
+	leaderLookupCost    = 4 * time.Microsecond
 	forwarderVisitCost  = 16 * time.Nanosecond
 	meetingVisitCost    = 400 * time.Nanosecond
 	restoredMeetingCost = 8 * time.Microsecond

@@ -114,6 +114,7 @@ func (r *flowRun) sampleFleet() {
 		sample.PeakUtilization = max(sample.PeakUtilization, load.peakUtilization)
 		sample.ZoneUtilizations[index] = max(sample.ZoneUtilizations[index], float64(load.kbps)/float64(max(load.capacityKbps, 1)))
 	}
+	r.traceEvent("%d members, %d joins per second, %v of queued work at the leader", r.memberCount, r.admissionCount-r.sampledAdmissionCount, r.control.thread.getDelay(r.GetTime()))
 	sample.MemberCount, sample.ForwarderCount = max(sample.MemberCount, r.memberCount), max(sample.ForwarderCount, forwarderCount)
 	sample.JoinsPerSecond, r.sampledAdmissionCount = max(sample.JoinsPerSecond, r.admissionCount-r.sampledAdmissionCount), r.admissionCount
 }
