@@ -1,5 +1,7 @@
 package client
 
+import "bytes"
+
 // maxPictureBytes bounds the memory of a picture that never ends.
 const maxPictureBytes = 8 << 20
 
@@ -8,6 +10,8 @@ const maxPictureBytes = 8 << 20
 type PictureAssembler struct {
 	picture      Picture
 	pictureBytes int
+	// frame collects the last of picture.Frames. It is reused, so that each frame is allocated once.
+	frame []byte
 	// isSynchronized means that no packet is missing since the last keyframe.
 	isSynchronized bool
 }
@@ -17,7 +21,7 @@ func (a *PictureAssembler) AddPacket(packet *Packet) (picture Picture, isComplet
 	isInsidePicture := len(a.picture.Frames) > 0
 	switch {
 	case packet.KeyframeStart:
-		*a = PictureAssembler{picture: Picture{Keyframe: true}, isSynchronized: true}
+		*a = PictureAssembler{picture: Picture{Keyframe: true}, frame: a.frame[:0], isSynchronized: true}
 	case packet.AfterGap, a.pictureBytes > maxPictureBytes,
 		isInsidePicture && packet.Timestamp != a.picture.Timestamp, !isInsidePicture && !packet.StartOfFrame:
 		a.Reset()
@@ -26,18 +30,25 @@ func (a *PictureAssembler) AddPacket(packet *Packet) (picture Picture, isComplet
 		return Picture{}, false
 	}
 	if packet.StartOfFrame {
+		a.finishFrame()
 		a.picture.Frames = append(a.picture.Frames, nil)
 	}
-	frame := &a.picture.Frames[len(a.picture.Frames)-1]
-	*frame = append(*frame, packet.Data...)
+	a.frame = append(a.frame, packet.Data...)
 	a.picture.Timestamp = packet.Timestamp
 	a.pictureBytes += len(packet.Data)
 	if !packet.EndOfPicture {
 		return Picture{}, false
 	}
+	a.finishFrame()
 	picture = a.picture
-	*a = PictureAssembler{isSynchronized: true}
+	*a = PictureAssembler{frame: a.frame, isSynchronized: true}
 	return picture, true
+}
+
+func (a *PictureAssembler) finishFrame() {
+	if count := len(a.picture.Frames); count > 0 {
+		a.picture.Frames[count-1], a.frame = bytes.Clone(a.frame), a.frame[:0]
+	}
 }
 
 // NeedsKeyframe reports whether the assembler discards packets until the next keyframe.

@@ -41,7 +41,7 @@ type capture struct {
 }
 
 func newCapture(scope signaling.RecordingScope, session uint64, startTime time.Time) *capture {
-	c := &capture{scope: scope, header: recording.SegmentHeader{Session: session, SessionStartUnixMs: startTime.UnixMilli()}, permittedIDs: map[uint32]string{}, clocks: sourceClocks{}}
+	c := &capture{scope: scope, header: recording.SegmentHeader{Session: session, SessionStartUnixMs: startTime.UnixMilli()}, permittedIDs: map[uint32]string{}, clocks: sourceClocks{bySource: map[signaling.SourceID]*sourceClock{}}}
 	for _, name := range []recording.TrackName{recording.TrackScreen, recording.TrackFirstCamera, recording.TrackSecondCamera} {
 		c.videoTracks = append(c.videoTracks, &videoTrack{Track: recording.Track{Name: name}})
 	}
@@ -139,7 +139,7 @@ func (c *capture) addAudio(now time.Duration, event *client.AudioEvent) {
 
 // observeConnection handles a new transport, whose timestamps are unrelated to those of the previous one.
 func (c *capture) observeConnection(now time.Duration) {
-	for _, clock := range c.clocks {
+	for _, clock := range c.clocks.bySource {
 		clock.isDiscontinuous = true
 	}
 	if c.isFailingOver && c.lastMediaMs > 0 {
@@ -148,9 +148,14 @@ func (c *capture) observeConnection(now time.Duration) {
 	c.isFailingOver = false
 }
 
+// getMediaTime returns how far the media has advanced. After a stall, frames still wait in the socket, and their segment must wait too.
+func (c *capture) getMediaTime(now time.Duration) time.Duration {
+	return max(c.clocks.latestTime, now-maxDelay)
+}
+
 // takeDueSegment returns the next segment once no further frame can belong to it, and otherwise nil.
-func (c *capture) takeDueSegment(now time.Duration) *recording.SegmentHeader {
-	if endMs := c.header.StartMs + segmentDuration.Milliseconds(); endMs <= (now - segmentDelay).Milliseconds() {
+func (c *capture) takeDueSegment(mediaTime time.Duration) *recording.SegmentHeader {
+	if endMs := c.header.StartMs + segmentDuration.Milliseconds(); endMs <= (mediaTime - segmentDelay).Milliseconds() {
 		return c.takeSegment(endMs)
 	}
 	return nil
@@ -172,7 +177,7 @@ func (c *capture) takeLastSegment(now time.Duration, isFinal bool) *recording.Se
 func (c *capture) takeSegment(endMs int64) *recording.SegmentHeader {
 	segment := c.header
 	segment.EndMs, segment.Freezes = endMs, c.freezes
-	c.header.StartMs, c.freezes = endMs, nil
+	c.header.StartMs, c.freezes, c.clocks.closedTime = endMs, nil, time.Duration(endMs)*time.Millisecond
 	for _, track := range c.videoTracks {
 		if part := track.takePart(segment.Span); len(part.Spans) > 0 {
 			segment.Tracks = append(segment.Tracks, part)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -113,6 +114,60 @@ func TestLateFirstPictureOfANewTransportKeepsTheSynchronization(t *testing.T) {
 	c.clocks.computeTimeMs(5300*time.Millisecond, camera, 0)
 	pictureTimeMs := c.clocks.computeTimeMs(5400*time.Millisecond, camera, 90*400)
 	require.InDelta(t, pictureTimeMs, c.clocks.computeTimeMs(5400*time.Millisecond, microphone, 0), 1)
+}
+
+func TestFramesThatAStallHasDelayedKeepTheirTimes(t *testing.T) {
+	const stallStartMs, durationMs = 4400, 12_000
+	pictures := loadTestPattern(t)
+	captureSegments := func(stallMs int) (segments []*recording.SegmentHeader) {
+		c := startCapture(signaling.ScopeTeachers, 1, signaling.Member{Role: signaling.RoleTeacher})
+		for sendMs := 0; sendMs < durationMs; sendMs += 20 {
+			now := time.Duration(sendMs) * time.Millisecond
+			if sendMs >= stallStartMs {
+				// The backlog drains at 1.5 times the rate of the media.
+				now = max(now, time.Duration(stallStartMs+stallMs+(sendMs-stallStartMs)*2/3)*time.Millisecond)
+			}
+			if segment := c.takeDueSegment(c.getMediaTime(now)); segment != nil {
+				segments = append(segments, segment)
+			}
+			if c.addAudio(now, makeAudio(uint32(48*sendMs))); sendMs%40 == 0 {
+				c.addPicture(now, makePicture(pictures, signaling.SourceCamera, sendMs/40, 1, uint32(90*sendMs)))
+			}
+		}
+		return append(segments, c.takeLastSegment(durationMs*time.Millisecond, true))
+	}
+	for _, stallMs := range []int{600, 1500, 2500} {
+		require.True(t, reflect.DeepEqual(captureSegments(0), captureSegments(stallMs)), "a stall of %d ms has changed the segments", stallMs)
+	}
+}
+
+func TestSourceThatStaysBehindTheOthersLosesNoFrame(t *testing.T) {
+	const lagStartMs, lagMs, durationMs = 1000, 2000, 12_000
+	pictures, c := loadTestPattern(t), startCapture(signaling.ScopeTeachers, 1, signaling.Member{Role: signaling.RoleTeacher})
+	sentCount, storedCount := 0, 0
+	countFrames := func(segment *recording.SegmentHeader) {
+		for _, part := range segment.Tracks {
+			for _, frame := range part.Frames {
+				if bytes.Equal(frame.Data, append(speechPacket[:3:3], 1)) {
+					storedCount++
+				}
+			}
+		}
+	}
+	for nowMs := 0; nowMs < durationMs; nowMs += 20 {
+		now := time.Duration(nowMs) * time.Millisecond
+		c.addPicture(now, makePicture(pictures, signaling.SourceCamera, nowMs/20, 1, uint32(90*nowMs)))
+		if nowMs < lagStartMs || nowMs >= lagStartMs+lagMs {
+			audio := makeAudio(uint32(48 * 20 * sentCount))
+			audio.Data, sentCount = append(speechPacket[:3:3], 1), sentCount+1
+			c.addAudio(now, audio)
+		}
+		if segment := c.takeDueSegment(c.getMediaTime(now)); segment != nil {
+			countFrames(segment)
+		}
+	}
+	countFrames(c.takeLastSegment(durationMs*time.Millisecond, true))
+	require.Equal(t, sentCount, storedCount)
 }
 
 // storeSession captures the test pattern once, in 2.4 s, and stores it as a session of 4.02 s.

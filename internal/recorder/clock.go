@@ -10,9 +10,11 @@ import (
 
 const (
 	audioClockRate, videoClockRate = 48_000, 90_000
-	// offsetWindow is how long the fastest frame determines a source's times. A longer one follows the drift of its clock later.
-	offsetWindow = 2 * time.Second
-	// maxJitter is the delay beyond which a frame's timestamp is replaced by its arrival time.
+	// offsetWindow is how long the fastest frame determines a source's times. It outlasts the backlog after a stall.
+	offsetWindow = 10 * time.Second
+	// maxDelay is the delay beyond which a timestamp is unrelated to the previous one. A longer stall of the recorder ends its session.
+	maxDelay = signaling.RecorderTimeout
+	// maxJitter is how far a frame may arrive behind those of other sources, and still be dated by its timestamp.
 	maxJitter = 500 * time.Millisecond
 	// maxCorrection is the largest plausible difference between the latencies of one publisher's sources.
 	maxCorrection = 500 * time.Millisecond
@@ -48,15 +50,16 @@ func (c *sourceClock) getSessionTime(timestamp uint32) time.Duration {
 	return c.getMediaTime(timestamp) + min(c.offset, c.previousOffset)
 }
 
-func (c *sourceClock) observeArrival(now time.Duration, timestamp uint32) {
+// observeArrival dates a frame by its arrival if its timestamp gives a time before minTime.
+func (c *sourceClock) observeArrival(now, minTime time.Duration, timestamp uint32) {
 	c.tickCount, c.lastTimestamp = c.tickCount+int64(int32(timestamp-c.lastTimestamp)), timestamp
 	offset, delay := now-c.getMediaTime(timestamp), now-c.getSessionTime(timestamp)
-	hasJumped := c.isDiscontinuous || delay.Abs() > offsetWindow
+	hasJumped := c.isDiscontinuous || delay.Abs() > maxDelay
 	if c.isDiscontinuous = false; hasJumped {
 		c.senderOffsets = nil
 	}
 	switch {
-	case hasJumped || delay > maxJitter || now >= c.windowEndTime+offsetWindow:
+	case hasJumped || now-delay < minTime || now >= c.windowEndTime+offsetWindow:
 		c.offset, c.previousOffset, c.windowEndTime = offset, offset, now+offsetWindow
 	case now >= c.windowEndTime:
 		c.offset, c.previousOffset, c.windowEndTime = offset, c.offset, now+offsetWindow
@@ -76,23 +79,30 @@ func (c *sourceClock) updateLatency() {
 }
 
 // sourceClocks gives each frame its time in the session. Sender reports synchronize the sources of one publisher.
-type sourceClocks map[signaling.SourceID]*sourceClock
+type sourceClocks struct {
+	bySource map[signaling.SourceID]*sourceClock
+	// latestTime is the highest time of any frame, before its correction. It stands still during a stall.
+	latestTime time.Duration
+	// closedTime is the end of the segments that take no further frame.
+	closedTime time.Duration
+}
 
-// computeTimeMs returns a time between now and maxJitter+maxCorrection before it.
-func (s sourceClocks) computeTimeMs(now time.Duration, source signaling.SourceID, timestamp uint32) int64 {
-	clock := s[source]
+// computeTimeMs returns a time between closedTime and now.
+func (s *sourceClocks) computeTimeMs(now time.Duration, source signaling.SourceID, timestamp uint32) int64 {
+	clock := s.bySource[source]
 	if clock == nil {
 		clock = &sourceClock{ticksPerSecond: videoClockRate, lastTimestamp: timestamp, isDiscontinuous: true}
 		if source.GetKind() == signaling.SourceMicrophone {
 			clock.ticksPerSecond = audioClockRate
 		}
-		s[source] = clock
+		s.bySource[source] = clock
 	}
-	clock.observeArrival(now, timestamp)
+	clock.observeArrival(now, s.closedTime+min(s.closedTime, maxCorrection), timestamp)
+	s.latestTime = max(s.latestTime, clock.getSessionTime(timestamp))
 	clock.updateLatency()
 	var correction time.Duration
 	for kind := signaling.SourceMicrophone; kind <= signaling.SourceScreen && clock.hasLatency; kind++ {
-		if other := s[signaling.MakeSourceID(source.GetMemberIndex(), kind)]; other != nil && other.hasLatency {
+		if other := s.bySource[signaling.MakeSourceID(source.GetMemberIndex(), kind)]; other != nil && other.hasLatency {
 			if difference := clock.latency - other.latency; difference <= maxCorrection {
 				correction = max(correction, difference)
 			}
@@ -101,11 +111,11 @@ func (s sourceClocks) computeTimeMs(now time.Duration, source signaling.SourceID
 	return (clock.getSessionTime(timestamp) - correction).Milliseconds()
 }
 
-func (s sourceClocks) observeSenderClock(report client.SenderClockEvent) {
+func (s *sourceClocks) observeSenderClock(report client.SenderClockEvent) {
 	if report.SourceID.GetKind() == signaling.SourceMicrophone {
 		report.SenderTime -= audioEncodingDelay
 	}
-	if clock := s[report.SourceID]; clock != nil && !clock.isDiscontinuous {
+	if clock := s.bySource[report.SourceID]; clock != nil && !clock.isDiscontinuous {
 		clock.senderOffsets = append(clock.senderOffsets[max(len(clock.senderOffsets)-latencySampleCount+1, 0):], clock.getMediaTime(report.Timestamp)-report.SenderTime)
 	}
 }

@@ -2,7 +2,6 @@ package recorder
 
 import (
 	"encoding/json"
-	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -25,22 +23,21 @@ import (
 	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
-var (
-	recordingCount    = flag.Int("recordings.count", RecordingsPerCore, "simultaneous recordings of BenchmarkRecordings")
-	recordingDuration = flag.Duration("recordings.duration", 2*time.Minute, "measured time of BenchmarkRecordings")
-	recorderCPU       = flag.Int("recordings.cpu", 0, "the one CPU of the recorder in BenchmarkRecordings")
-)
-
 type testCluster struct {
 	*localcluster.Cluster
 	t        testing.TB
+	binary   string
 	keyring  *auth.Keyring
 	pictures [][][]byte
+	// observeFrame gets the label of each frame before it is published.
+	observeFrame func(frameLabel)
 }
 
 func startTestCluster(t testing.TB, forwarderCount, capacity int) *testCluster {
+	binary := clustertest.BuildBinary(t)
 	cluster := clustertest.Start(t, localcluster.Options{
-		Zones: []localcluster.Zone{{Name: "north", ForwarderCount: forwarderCount, GatewayCount: 1, RecorderCount: 1}}, PlainHTTP: true,
+		Binary: binary,
+		Zones:  []localcluster.Zone{{Name: "north", ForwarderCount: forwarderCount, GatewayCount: 1, RecorderCount: 1}}, PlainHTTP: true,
 		Configure: func(c *config.Cluster) {
 			c.Lease.NodeDuration, c.Lease.ZoneDuration = 2*time.Second, max(c.Lease.ZoneDuration, 4*time.Second)
 		},
@@ -50,7 +47,7 @@ func startTestCluster(t testing.TB, forwarderCount, capacity int) *testCluster {
 	})
 	keyring, err := auth.LoadClusterKeyring(cluster.SecretsDirectory)
 	require.NoError(t, err)
-	return &testCluster{cluster, t, keyring, loadTestPattern(t)}
+	return &testCluster{Cluster: cluster, t: t, binary: binary, keyring: keyring, pictures: loadTestPattern(t), observeFrame: func(frameLabel) {}}
 }
 
 func (c *testCluster) waitUntil(description string, isReached func() bool) {
@@ -96,6 +93,15 @@ func (c *testCluster) waitForRecordings(count int, state eventdb.RecordingState)
 	return page.Recordings
 }
 
+// padPictures gives the layers of all later publishers 150, 500 and 1,200 kbps.
+func (c *testCluster) padPictures() {
+	for _, frames := range c.pictures {
+		for layer, frameBytes := range []int{625, 1458, 2917} {
+			frames[layer] = append(frames[layer], make([]byte, max(frameBytes-len(frames[layer]), 0))...)
+		}
+	}
+}
+
 func (c *testCluster) startTeacher(meetingID string) {
 	c.startPublisher(meetingID, signaling.RoleTeacher, signaling.SourceCamera)
 }
@@ -120,7 +126,7 @@ func (c *testCluster) startPublisher(meetingID string, role signaling.Role, vide
 	}
 	audio := append(slices.Clone(speechPacket), make([]byte, 50)...)
 	publishPeriodically(20*time.Millisecond, func(frameNumber uint32) {
-		_ = publisher.PublishAudio(client.AudioFrame{Data: appendFrameLabel(audio, role, signaling.SourceMicrophone), Timestamp: 960 * frameNumber, Level: 20})
+		_ = publisher.PublishAudio(client.AudioFrame{Data: c.appendFrameLabel(audio, role, signaling.SourceMicrophone), Timestamp: 960 * frameNumber, Level: 20})
 	})
 	publishPeriodically(time.Second/30, func(frameNumber uint32) {
 		if target := publisher.GetEncoderTarget(videoKind); target.KeyframeRequired || target.KeyframeRequested || target.LayerCount != layerCount {
@@ -129,7 +135,7 @@ func (c *testCluster) startPublisher(meetingID string, role signaling.Role, vide
 		picture := makePicture(c.pictures, videoKind, pictureIndex, max(layerCount, 1), 3000*frameNumber).Picture
 		picture.Width, picture.Height, pictureIndex = 1280, 720, pictureIndex+1
 		picture.Frames = slices.Clone(picture.Frames)
-		picture.Frames[0] = appendFrameLabel(picture.Frames[0], role, videoKind)
+		picture.Frames[0] = c.appendFrameLabel(picture.Frames[0], role, videoKind)
 		_ = publisher.PublishPicture(videoKind, &picture)
 	})
 }
@@ -196,48 +202,4 @@ func TestStallOfTheRecorderProcessBecomesAGap(t *testing.T) {
 	finished := c.waitForRecordings(1, eventdb.RecordingReady)[0]
 	require.Less(t, finished.DurationMs, maxDuration.Milliseconds())
 	require.Positive(t, finished.GapCount)
-}
-
-// BenchmarkRecordings records lessons with one camera of 1.2 Mbit/s and one microphone each, on a recorder with one CPU.
-func BenchmarkRecordings(b *testing.B) {
-	c := startTestCluster(b, 4, *recordingCount)
-	for _, frames := range c.pictures {
-		for layer, frameBytes := range []int{625, 1458, 2917} {
-			frames[layer] = append(frames[layer], make([]byte, max(frameBytes-len(frames[layer]), 0))...)
-		}
-	}
-	process := c.SelectRole(pki.RoleRecorder)[0]
-	process.Kill()
-	process.CPUs = []int{*recorderCPU}
-	require.NoError(b, process.Start())
-	require.NoError(b, process.WaitUntilReady(b.Context()))
-	for index := range *recordingCount {
-		c.startTeacher(fmt.Sprint("north.", index))
-		c.applyAction(fmt.Sprint("north.", index), signaling.ActionStartRecording, "roster_version")
-	}
-	c.waitForRecordings(*recordingCount, eventdb.RecordingCapturing)
-	readUsage := func() procfs.ProcStat {
-		entry, err := procfs.NewProc(process.GetPID())
-		require.NoError(b, err)
-		usage, err := entry.Stat()
-		require.NoError(b, err)
-		return usage
-	}
-	initialUsage := readUsage()
-	for quarter := 1; quarter <= 4; quarter++ {
-		time.Sleep(*recordingDuration / 4)
-		b.ReportMetric(float64(readUsage().ResidentMemory())/1e6, fmt.Sprintf("MB-quarter-%d", quarter))
-	}
-	b.ReportMetric((readUsage().CPUTime()-initialUsage.CPUTime())/recordingDuration.Seconds(), "cores")
-	for index := range *recordingCount {
-		c.applyAction(fmt.Sprint("north.", index), signaling.ActionStopRecording, "roster_version")
-	}
-	stopTime := time.Now()
-	var total eventdb.Recording
-	for _, finished := range c.waitForRecordings(*recordingCount, eventdb.RecordingReady) {
-		total.ByteCount, total.DurationMs, total.GapCount = total.ByteCount+finished.ByteCount, total.DurationMs+finished.DurationMs, total.GapCount+finished.GapCount
-	}
-	b.ReportMetric(time.Since(stopTime).Seconds(), "s-until-ready")
-	b.ReportMetric(float64(8*total.ByteCount/total.DurationMs), "kbps")
-	b.ReportMetric(float64(total.GapCount), "gaps")
 }

@@ -27,8 +27,10 @@ type frameLabel struct {
 	sendUnixUs int64
 }
 
-func appendFrameLabel(frame []byte, role signaling.Role, kind signaling.SourceKind) []byte {
-	return fmt.Appendf(slices.Clip(frame), frameLabelFormat, role, kind, time.Now().UnixMicro())
+func (c *testCluster) appendFrameLabel(frame []byte, role signaling.Role, kind signaling.SourceKind) []byte {
+	label := frameLabel{role, kind, time.Now().UnixMicro()}
+	c.observeFrame(label)
+	return fmt.Appendf(slices.Clip(frame), frameLabelFormat, role, kind, label.sendUnixUs)
 }
 
 func (c *testCluster) listStoredFrames() (labels []frameLabel) {

@@ -48,7 +48,8 @@ func (s *session) captureMedia(ctx context.Context) (err error) {
 	for err == nil {
 		s.client.SendHeartbeat()
 		err = s.handleEvents(ctx)
-		for segment := s.capture.takeDueSegment(s.now); segment != nil; segment = s.capture.takeDueSegment(s.now) {
+		mediaTime := s.capture.getMediaTime(s.now)
+		for segment := s.capture.takeDueSegment(mediaTime); segment != nil; segment = s.capture.takeDueSegment(mediaTime) {
 			s.sendSegment(segment)
 		}
 		if err == nil && s.connectedID == 0 && s.now-s.disconnectionTime > transportTimeout {

@@ -24,6 +24,8 @@ const (
 	databaseTimeout = 2 * time.Second
 	storageTimeout  = 30 * time.Second
 	retryInterval   = time.Second
+	// directUploadTimeout is how long a segment is only in memory before it goes to the spool.
+	directUploadTimeout = time.Second
 	// finalLeaseDuration makes the last lease end after every lease that a concurrent finisher has seen.
 	finalLeaseDuration = time.Second
 )
@@ -38,6 +40,8 @@ type upload struct {
 	endCapture     context.CancelFunc
 	// changes wakes runUntilComplete.
 	changes chan struct{}
+	// spooledCount is the number of segments that addSegment has left to runUntilComplete.
+	spooledCount atomic.Int64
 
 	// hasStoredDescription belongs to addSegment, and the other fields to runUntilComplete.
 	hasStoredDescription  bool
@@ -49,22 +53,56 @@ func isSegment(object storage.Object) bool {
 	return strings.HasSuffix(object.Name, recording.SegmentSuffix)
 }
 
-// addSegment returns once the segment is durable on the recorder's disk.
+// addSegment returns once the segment is durable in the storage or on the recorder's disk. It fails after any
+// failure of that disk, because the next outage of the storage would lose media.
 func (u *upload) addSegment(ctx context.Context, segment capturedSegment) error {
 	content, encodedHeader, err := recording.EncodeSegment(segment.header)
-	if err == nil {
-		err = u.storeDescription(ctx, segment.participantIDs)
+	if err != nil {
+		return err
+	}
+	err = u.storeDescription(ctx, segment.participantIDs)
+	if name := segment.header.GetName(); !u.uploadDirectly(ctx, name, content) && err == nil {
+		err = u.spoolSegment(ctx, name, content)
 	}
 	if err == nil {
-		err = u.directory.CreateObject(ctx, u.directoryName, segment.header.GetName(), content)
+		err = u.appendSummary(segment.header.Session, encodedHeader)
 	}
 	if err != nil {
 		u.hasWriteFailed.Store(true)
+	}
+	return err
+}
+
+// uploadDirectly reports whether the storage has the segment. The way through the spool costs a quarter of a full recorder's CPU time.
+func (u *upload) uploadDirectly(ctx context.Context, name string, content []byte) bool {
+	if u.spooledCount.Load() > 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, directUploadTimeout)
+	defer cancel()
+	results := make(chan error, 1)
+	// A write to a storage.Directory ignores ctx.
+	go func() { results <- u.destination.CreateObject(ctx, u.description.Load().RecordingID, name, content) }()
+	select {
+	case err := <-results:
+		return err == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (u *upload) spoolSegment(ctx context.Context, name string, content []byte) error {
+	if err := u.directory.CreateObject(ctx, u.directoryName, name, content); err != nil {
 		return err
 	}
+	u.spooledCount.Add(1)
 	u.backlogBytes.Add(float64(len(content)))
 	u.signalChange()
-	summaryPath := filepath.Join(string(u.directory), u.directoryName, recording.GetSummaryName(segment.header.Session))
+	return nil
+}
+
+func (u *upload) appendSummary(session uint64, encodedHeader []byte) error {
+	summaryPath := filepath.Join(string(u.directory), u.directoryName, recording.GetSummaryName(session))
 	summary, err := os.OpenFile(summaryPath, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
@@ -79,13 +117,12 @@ func (u *upload) storeDescription(ctx context.Context, participantIDs []string) 
 		return nil
 	}
 	description.ParticipantIDs = participantIDs
-	content, _ := json.Marshal(description) // It has only strings and integers.
-	if err := u.directory.CreateObject(ctx, u.directoryName, fmt.Sprintf("%06d%s", len(participantIDs), descriptionSuffix), content); err != nil {
-		return err
-	}
-	u.hasStoredDescription = true
 	u.description.Store(&description)
-	return nil
+	u.signalChange()
+	content, _ := json.Marshal(description) // It has only strings and integers.
+	err := u.directory.CreateObject(ctx, u.directoryName, fmt.Sprintf("%06d%s", len(participantIDs), descriptionSuffix), content)
+	u.hasStoredDescription = err == nil
+	return err
 }
 
 func (u *upload) signalChange() {
@@ -162,6 +199,7 @@ func (u *upload) moveObject(ctx context.Context, object storage.Object) error {
 	}
 	if err == nil && isSegment(object) {
 		u.backlogBytes.Sub(float64(object.ByteCount))
+		u.spooledCount.Add(-1)
 	}
 	return err
 }

@@ -18,6 +18,8 @@ const (
 	nanosecondsPerTick             = 1_000_000
 	// A cluster starts with its ID and size, and the ID, size and value of its timecode.
 	clusterIDBytes, timecodePrefixBytes, timecodeBytes = 4, 2, 8
+	// An unknown size has the longest encoding of a size (RFC 8794, section 4).
+	longSizeBytes, longSizeMarker = 8, 1 << 56
 	// opusHeader describes a mono stream of 48 kHz without pre-skip (RFC 7845, section 5.1).
 	opusHeader = "OpusHead\x01\x01\x00\x00\x80\xbb\x00\x00\x00\x00\x00"
 )
@@ -41,6 +43,9 @@ type Header struct {
 
 // The fixed sizes let a value change without moving the bytes that follow it.
 type (
+	unsizedCluster struct {
+		Cluster cluster `ebml:"Cluster,size=unknown"`
+	}
 	cluster struct {
 		Timecode    uint64 `ebml:"Timecode,size=8"`
 		SimpleBlock []ebml.Block
@@ -61,7 +66,13 @@ func WriteCluster(output *bytes.Buffer, frames []Frame) error {
 	for index, frame := range frames {
 		content.SimpleBlock[index] = ebml.Block{TrackNumber: trackNumber, Timecode: int16(frame.TimeMs - frames[0].TimeMs), Keyframe: frame.IsKeyframe, Data: [][]byte{frame.Data}}
 	}
-	return ebml.Marshal(&struct{ Cluster cluster }{content}, output)
+	// The library would copy an element of known size through a growing buffer, so the size is set afterwards.
+	sizeOffset := output.Len() + clusterIDBytes
+	if err := ebml.Marshal(&unsizedCluster{content}, output); err != nil {
+		return err
+	}
+	binary.BigEndian.PutUint64(output.Bytes()[sizeOffset:], longSizeMarker|uint64(output.Len()-sizeOffset-longSizeBytes))
+	return nil
 }
 
 // SetClusterTime moves the output of WriteCluster at the start of encoded to timeMs.
