@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,9 @@ type Finisher struct {
 
 // Run works until ctx ends.
 func (f *Finisher) Run(ctx context.Context, logger *slog.Logger) {
+	var searches sync.WaitGroup
+	defer searches.Wait()
+	searches.Go(func() { f.runOrphanDeletions(ctx, logger) })
 	retention, warnings := rate.Sometimes{Interval: retentionInterval}, rate.Sometimes{Interval: time.Minute}
 	for delay := pollInterval; clock.Sleep(ctx, delay); {
 		dueCount, err := f.FinishDueRecordings(ctx)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
 	"net/url"
 	"os"
@@ -86,10 +87,23 @@ func (b *bucket) ListObjects(ctx context.Context, recordingID string) (objects [
 		if info.Err != nil {
 			return nil, info.Err
 		}
-		objects = append(objects, Object{path.Base(info.Key), info.Size})
+		objects = append(objects, Object{path.Base(info.Key), info.Size, info.LastModified})
 	}
 	// The iterator ends without an error when ctx does.
 	return objects, ctx.Err()
+}
+
+func (b *bucket) IterateRecordingIDs(ctx context.Context) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for info := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{}) {
+			if recordingID, isPrefix := strings.CutSuffix(info.Key, "/"); (isPrefix || info.Err != nil) && !yield(recordingID, info.Err) || info.Err != nil {
+				return
+			}
+		}
+		if ctx.Err() != nil {
+			yield("", ctx.Err())
+		}
+	}
 }
 
 func (b *bucket) DeleteObjects(ctx context.Context, recordingID string) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -79,9 +80,24 @@ func (d Directory) ListObjects(_ context.Context, recordingID string) (objects [
 		if err != nil {
 			return nil, err
 		}
-		objects = append(objects, Object{entry.Name(), info.Size()})
+		objects = append(objects, Object{entry.Name(), info.Size(), info.ModTime()})
 	}
 	return objects, nil
+}
+
+// IterateRecordingIDs implements Storage.
+func (d Directory) IterateRecordingIDs(context.Context) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		entries, err := os.ReadDir(string(d))
+		for _, entry := range entries {
+			if entry.IsDir() && !yield(entry.Name(), nil) {
+				return
+			}
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			yield("", err)
+		}
+	}
 }
 
 // DeleteObjects implements Storage.

@@ -3,6 +3,8 @@ package storage
 
 import (
 	"context"
+	"iter"
+	"time"
 
 	"github.com/galewood-learning/galemeet/internal/config"
 )
@@ -11,6 +13,8 @@ import (
 type Object struct {
 	Name      string
 	ByteCount int64
+	// CreationTime is that of the storage's clock.
+	CreationTime time.Time
 }
 
 // Storage groups objects by recording. It is safe for concurrent use.
@@ -22,6 +26,8 @@ type Storage interface {
 	ReadRange(ctx context.Context, recordingID, name string, offset, byteCount int64) ([]byte, error)
 	// ListObjects returns the objects in the order of their names.
 	ListObjects(ctx context.Context, recordingID string) ([]Object, error)
+	// IterateRecordingIDs ends after its first error.
+	IterateRecordingIDs(ctx context.Context) iter.Seq2[string, error]
 	DeleteObjects(ctx context.Context, recordingID string) error
 }
 

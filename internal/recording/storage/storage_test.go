@@ -71,11 +71,21 @@ func checkStorage(t *testing.T, objects Storage) {
 	requireObjects := func(recordingID string, expected ...Object) {
 		listed, err := objects.ListObjects(ctx, recordingID)
 		require.NoError(t, err)
+		for index := range listed {
+			require.WithinDuration(t, time.Now(), listed[index].CreationTime, time.Hour)
+			listed[index].CreationTime = time.Time{}
+		}
 		require.Equal(t, expected, listed)
 	}
-	requireObjects("id", Object{"a", 1}, Object{"b", 8})
+	requireObjects("id", Object{Name: "a", ByteCount: 1}, Object{Name: "b", ByteCount: 8})
+	var recordingIDs []string
+	for recordingID, err := range objects.IterateRecordingIDs(ctx) {
+		require.NoError(t, err)
+		recordingIDs = append(recordingIDs, recordingID)
+	}
+	require.Subset(t, recordingIDs, []string{"id", "id2"})
 	require.NoError(t, objects.DeleteObjects(ctx, "id"))
 	require.NoError(t, objects.DeleteObjects(ctx, "id"))
 	requireObjects("id")
-	requireObjects("id2", Object{"a", 5})
+	requireObjects("id2", Object{Name: "a", ByteCount: 5})
 }
