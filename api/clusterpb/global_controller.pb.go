@@ -1673,11 +1673,9 @@ func (x *SetScheduleResponse) GetSchedules() []*Schedule {
 }
 
 type GetScheduleRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	MeetingId string                 `protobuf:"bytes,1,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
-	LessonId  int64                  `protobuf:"varint,2,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
-	// Select the meeting's active on-demand lesson instead of lesson_id.
-	OnDemand      bool `protobuf:"varint,3,opt,name=on_demand,json=onDemand,proto3" json:"on_demand,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MeetingId     string                 `protobuf:"bytes,1,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
+	LessonId      int64                  `protobuf:"varint,2,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1726,11 +1724,155 @@ func (x *GetScheduleRequest) GetLessonId() int64 {
 	return 0
 }
 
-func (x *GetScheduleRequest) GetOnDemand() bool {
+type GetOnDemandLessonsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MeetingIds    []string               `protobuf:"bytes,1,rep,name=meeting_ids,json=meetingIds,proto3" json:"meeting_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOnDemandLessonsRequest) Reset() {
+	*x = GetOnDemandLessonsRequest{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOnDemandLessonsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOnDemandLessonsRequest) ProtoMessage() {}
+
+func (x *GetOnDemandLessonsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[27]
 	if x != nil {
-		return x.OnDemand
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOnDemandLessonsRequest.ProtoReflect.Descriptor instead.
+func (*GetOnDemandLessonsRequest) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *GetOnDemandLessonsRequest) GetMeetingIds() []string {
+	if x != nil {
+		return x.MeetingIds
+	}
+	return nil
+}
+
+type GetOnDemandLessonsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One per entry of meeting_ids, in the same order.
+	Lookups       []*OnDemandLookup `protobuf:"bytes,1,rep,name=lookups,proto3" json:"lookups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOnDemandLessonsResponse) Reset() {
+	*x = GetOnDemandLessonsResponse{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOnDemandLessonsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOnDemandLessonsResponse) ProtoMessage() {}
+
+func (x *GetOnDemandLessonsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOnDemandLessonsResponse.ProtoReflect.Descriptor instead.
+func (*GetOnDemandLessonsResponse) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *GetOnDemandLessonsResponse) GetLookups() []*OnDemandLookup {
+	if x != nil {
+		return x.Lookups
+	}
+	return nil
+}
+
+type OnDemandLookup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is absent if the meeting has no active on-demand lesson, or if shard_unavailable is set.
+	Schedule         *Schedule `protobuf:"bytes,1,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	ShardUnavailable bool      `protobuf:"varint,2,opt,name=shard_unavailable,json=shardUnavailable,proto3" json:"shard_unavailable,omitempty"`
+	// It has only meeting_id and owner, and is absent while the lesson has no assignment.
+	Assignment    *Assignment `protobuf:"bytes,3,opt,name=assignment,proto3" json:"assignment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OnDemandLookup) Reset() {
+	*x = OnDemandLookup{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OnDemandLookup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OnDemandLookup) ProtoMessage() {}
+
+func (x *OnDemandLookup) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OnDemandLookup.ProtoReflect.Descriptor instead.
+func (*OnDemandLookup) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *OnDemandLookup) GetSchedule() *Schedule {
+	if x != nil {
+		return x.Schedule
+	}
+	return nil
+}
+
+func (x *OnDemandLookup) GetShardUnavailable() bool {
+	if x != nil {
+		return x.ShardUnavailable
 	}
 	return false
+}
+
+func (x *OnDemandLookup) GetAssignment() *Assignment {
+	if x != nil {
+		return x.Assignment
+	}
+	return nil
 }
 
 type ListSchedulesRequest struct {
@@ -1751,7 +1893,7 @@ type ListSchedulesRequest struct {
 
 func (x *ListSchedulesRequest) Reset() {
 	*x = ListSchedulesRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[27]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1905,7 @@ func (x *ListSchedulesRequest) String() string {
 func (*ListSchedulesRequest) ProtoMessage() {}
 
 func (x *ListSchedulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[27]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1918,7 @@ func (x *ListSchedulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesRequest.ProtoReflect.Descriptor instead.
 func (*ListSchedulesRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{27}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListSchedulesRequest) GetMeetingIdPrefix() string {
@@ -1830,7 +1972,7 @@ type ListSchedulesResponse struct {
 
 func (x *ListSchedulesResponse) Reset() {
 	*x = ListSchedulesResponse{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[28]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1984,7 @@ func (x *ListSchedulesResponse) String() string {
 func (*ListSchedulesResponse) ProtoMessage() {}
 
 func (x *ListSchedulesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[28]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1997,7 @@ func (x *ListSchedulesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesResponse.ProtoReflect.Descriptor instead.
 func (*ListSchedulesResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{28}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListSchedulesResponse) GetSchedules() []*Schedule {
@@ -1877,7 +2019,7 @@ type ListMeetingsRequest struct {
 
 func (x *ListMeetingsRequest) Reset() {
 	*x = ListMeetingsRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +2031,7 @@ func (x *ListMeetingsRequest) String() string {
 func (*ListMeetingsRequest) ProtoMessage() {}
 
 func (x *ListMeetingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[29]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +2044,7 @@ func (x *ListMeetingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMeetingsRequest.ProtoReflect.Descriptor instead.
 func (*ListMeetingsRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{29}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListMeetingsRequest) GetMeetingIdPrefix() string {
@@ -1935,7 +2077,7 @@ type ListMeetingsResponse struct {
 
 func (x *ListMeetingsResponse) Reset() {
 	*x = ListMeetingsResponse{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2089,7 @@ func (x *ListMeetingsResponse) String() string {
 func (*ListMeetingsResponse) ProtoMessage() {}
 
 func (x *ListMeetingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[30]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2102,7 @@ func (x *ListMeetingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMeetingsResponse.ProtoReflect.Descriptor instead.
 func (*ListMeetingsResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{30}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListMeetingsResponse) GetMeetings() []*MeetingStatus {
@@ -1980,7 +2122,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2134,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[31]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2147,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{31}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetStatusRequest) GetIncludeMeetings() bool {
@@ -2032,14 +2174,16 @@ type ClusterStatus struct {
 	// The version of the leader's binary.
 	LeaderVersion string `protobuf:"bytes,22,opt,name=leader_version,json=leaderVersion,proto3" json:"leader_version,omitempty"`
 	// Empty while the global group has all meetings.
-	Shards        []*ShardStatus `protobuf:"bytes,30,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards []*ShardStatus `protobuf:"bytes,30,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The recorders that have reported within the last seconds, by name.
+	Recorders     []*RecorderStatus `protobuf:"bytes,40,rep,name=recorders,proto3" json:"recorders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[32]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2195,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[32]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2208,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{32}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ClusterStatus) GetLeader() string {
@@ -2144,6 +2288,74 @@ func (x *ClusterStatus) GetShards() []*ShardStatus {
 	return nil
 }
 
+func (x *ClusterStatus) GetRecorders() []*RecorderStatus {
+	if x != nil {
+		return x.Recorders
+	}
+	return nil
+}
+
+type RecorderStatus struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	RecordingCount uint32                 `protobuf:"varint,2,opt,name=recording_count,json=recordingCount,proto3" json:"recording_count,omitempty"`
+	// It is zero while the recorder's disk is full.
+	Capacity      uint32 `protobuf:"varint,3,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecorderStatus) Reset() {
+	*x = RecorderStatus{}
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecorderStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecorderStatus) ProtoMessage() {}
+
+func (x *RecorderStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecorderStatus.ProtoReflect.Descriptor instead.
+func (*RecorderStatus) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *RecorderStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RecorderStatus) GetRecordingCount() uint32 {
+	if x != nil {
+		return x.RecordingCount
+	}
+	return 0
+}
+
+func (x *RecorderStatus) GetCapacity() uint32 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
 type ShardStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -2158,7 +2370,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[33]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2382,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[33]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2395,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{33}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ShardStatus) GetNumber() uint32 {
@@ -2236,7 +2448,7 @@ type ClusterEvent struct {
 
 func (x *ClusterEvent) Reset() {
 	*x = ClusterEvent{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[34]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2460,7 @@ func (x *ClusterEvent) String() string {
 func (*ClusterEvent) ProtoMessage() {}
 
 func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[34]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2473,7 @@ func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterEvent.ProtoReflect.Descriptor instead.
 func (*ClusterEvent) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{34}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ClusterEvent) GetSequenceNumber() uint32 {
@@ -2339,7 +2551,7 @@ type ZoneStatus struct {
 
 func (x *ZoneStatus) Reset() {
 	*x = ZoneStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[35]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2563,7 @@ func (x *ZoneStatus) String() string {
 func (*ZoneStatus) ProtoMessage() {}
 
 func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[35]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2576,7 @@ func (x *ZoneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneStatus.ProtoReflect.Descriptor instead.
 func (*ZoneStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{35}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ZoneStatus) GetName() string {
@@ -2441,7 +2653,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[36]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2665,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[36]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2678,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{36}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2558,7 +2770,7 @@ type MeetingStatus struct {
 
 func (x *MeetingStatus) Reset() {
 	*x = MeetingStatus{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[37]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2782,7 @@ func (x *MeetingStatus) String() string {
 func (*MeetingStatus) ProtoMessage() {}
 
 func (x *MeetingStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[37]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2795,7 @@ func (x *MeetingStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeetingStatus.ProtoReflect.Descriptor instead.
 func (*MeetingStatus) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{37}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MeetingStatus) GetAssignment() *Assignment {
@@ -2619,7 +2831,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[38]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2843,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[38]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2856,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{38}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *NodeRecord) GetNode() *Node {
@@ -2672,7 +2884,7 @@ type OverflowRecord struct {
 
 func (x *OverflowRecord) Reset() {
 	*x = OverflowRecord{}
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[39]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2684,7 +2896,7 @@ func (x *OverflowRecord) String() string {
 func (*OverflowRecord) ProtoMessage() {}
 
 func (x *OverflowRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[39]
+	mi := &file_galemeet_cluster_v1_global_controller_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2909,7 @@ func (x *OverflowRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverflowRecord.ProtoReflect.Descriptor instead.
 func (*OverflowRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{39}
+	return file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *OverflowRecord) GetState() string {
@@ -2831,12 +3043,22 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\tschedules\x18\x03 \x03(\v2\x1d.galemeet.cluster.v1.ScheduleR\tschedules\x128\n" +
 	"\x06ticket\x18\x04 \x01(\v2 .galemeet.cluster.v1.WriteTicketR\x06ticket\"R\n" +
 	"\x13SetScheduleResponse\x12;\n" +
-	"\tschedules\x18\x01 \x03(\v2\x1d.galemeet.cluster.v1.ScheduleR\tschedules\"m\n" +
+	"\tschedules\x18\x01 \x03(\v2\x1d.galemeet.cluster.v1.ScheduleR\tschedules\"P\n" +
 	"\x12GetScheduleRequest\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x1b\n" +
-	"\tlesson_id\x18\x02 \x01(\x03R\blessonId\x12\x1b\n" +
-	"\ton_demand\x18\x03 \x01(\bR\bonDemand\"\xf2\x01\n" +
+	"\tlesson_id\x18\x02 \x01(\x03R\blessonId\"<\n" +
+	"\x19GetOnDemandLessonsRequest\x12\x1f\n" +
+	"\vmeeting_ids\x18\x01 \x03(\tR\n" +
+	"meetingIds\"[\n" +
+	"\x1aGetOnDemandLessonsResponse\x12=\n" +
+	"\alookups\x18\x01 \x03(\v2#.galemeet.cluster.v1.OnDemandLookupR\alookups\"\xb9\x01\n" +
+	"\x0eOnDemandLookup\x129\n" +
+	"\bschedule\x18\x01 \x01(\v2\x1d.galemeet.cluster.v1.ScheduleR\bschedule\x12+\n" +
+	"\x11shard_unavailable\x18\x02 \x01(\bR\x10shardUnavailable\x12?\n" +
+	"\n" +
+	"assignment\x18\x03 \x01(\v2\x1f.galemeet.cluster.v1.AssignmentR\n" +
+	"assignment\"\xf2\x01\n" +
 	"\x14ListSchedulesRequest\x12*\n" +
 	"\x11meeting_id_prefix\x18\x01 \x01(\tR\x0fmeetingIdPrefix\x123\n" +
 	"\x05after\x18\x02 \x01(\v2\x1d.galemeet.cluster.v1.ScheduleR\x05after\x12\x14\n" +
@@ -2855,7 +3077,7 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x14ListMeetingsResponse\x12>\n" +
 	"\bmeetings\x18\x01 \x03(\v2\".galemeet.cluster.v1.MeetingStatusR\bmeetings\"=\n" +
 	"\x10GetStatusRequest\x12)\n" +
-	"\x10include_meetings\x18\x01 \x01(\bR\x0fincludeMeetings\"\xfb\x03\n" +
+	"\x10include_meetings\x18\x01 \x01(\bR\x0fincludeMeetings\"\xbe\x04\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12!\n" +
 	"\fleader_epoch\x18\x02 \x01(\x04R\vleaderEpoch\x12#\n" +
@@ -2868,7 +3090,12 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"join_count\x18\x14 \x01(\x04R\tjoinCount\x129\n" +
 	"\x06events\x18\x15 \x03(\v2!.galemeet.cluster.v1.ClusterEventR\x06events\x12%\n" +
 	"\x0eleader_version\x18\x16 \x01(\tR\rleaderVersion\x128\n" +
-	"\x06shards\x18\x1e \x03(\v2 .galemeet.cluster.v1.ShardStatusR\x06shards\"\x83\x01\n" +
+	"\x06shards\x18\x1e \x03(\v2 .galemeet.cluster.v1.ShardStatusR\x06shards\x12A\n" +
+	"\trecorders\x18( \x03(\v2#.galemeet.cluster.v1.RecorderStatusR\trecorders\"i\n" +
+	"\x0eRecorderStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
+	"\x0frecording_count\x18\x02 \x01(\rR\x0erecordingCount\x12\x1a\n" +
+	"\bcapacity\x18\x03 \x01(\rR\bcapacity\"\x83\x01\n" +
 	"\vShardStatus\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12#\n" +
@@ -2924,7 +3151,7 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\rScheduleState\x12\x1e\n" +
 	"\x1aSCHEDULE_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16SCHEDULE_STATE_DELETED\x10\x01\x12\x1c\n" +
-	"\x18SCHEDULE_STATE_TOMBSTONE\x10\x022\xd5\f\n" +
+	"\x18SCHEDULE_STATE_TOMBSTONE\x10\x022\xcc\r\n" +
 	"\x10GlobalController\x12c\n" +
 	"\fRegisterNode\x12(.galemeet.cluster.v1.RegisterNodeRequest\x1a).galemeet.cluster.v1.RegisterNodeResponse\x12e\n" +
 	"\x0eResolveMeeting\x12*.galemeet.cluster.v1.ResolveMeetingRequest\x1a'.galemeet.cluster.v1.AssignmentResponse\x12i\n" +
@@ -2939,7 +3166,8 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x0eGetWriteTicket\x12*.galemeet.cluster.v1.GetWriteTicketRequest\x1a .galemeet.cluster.v1.WriteTicket\x12W\n" +
 	"\bSetDrain\x12$.galemeet.cluster.v1.SetDrainRequest\x1a%.galemeet.cluster.v1.SetDrainResponse\x12`\n" +
 	"\vSetSchedule\x12'.galemeet.cluster.v1.SetScheduleRequest\x1a(.galemeet.cluster.v1.SetScheduleResponse\x12U\n" +
-	"\vGetSchedule\x12'.galemeet.cluster.v1.GetScheduleRequest\x1a\x1d.galemeet.cluster.v1.Schedule\x12f\n" +
+	"\vGetSchedule\x12'.galemeet.cluster.v1.GetScheduleRequest\x1a\x1d.galemeet.cluster.v1.Schedule\x12u\n" +
+	"\x12GetOnDemandLessons\x12..galemeet.cluster.v1.GetOnDemandLessonsRequest\x1a/.galemeet.cluster.v1.GetOnDemandLessonsResponse\x12f\n" +
 	"\rListSchedules\x12).galemeet.cluster.v1.ListSchedulesRequest\x1a*.galemeet.cluster.v1.ListSchedulesResponse\x12c\n" +
 	"\fListMeetings\x12(.galemeet.cluster.v1.ListMeetingsRequest\x1a).galemeet.cluster.v1.ListMeetingsResponse\x12V\n" +
 	"\tGetStatus\x12%.galemeet.cluster.v1.GetStatusRequest\x1a\".galemeet.cluster.v1.ClusterStatusB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
@@ -2957,128 +3185,138 @@ func file_galemeet_cluster_v1_global_controller_proto_rawDescGZIP() []byte {
 }
 
 var file_galemeet_cluster_v1_global_controller_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_galemeet_cluster_v1_global_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_galemeet_cluster_v1_global_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_galemeet_cluster_v1_global_controller_proto_goTypes = []any{
-	(ScheduleState)(0),               // 0: galemeet.cluster.v1.ScheduleState
-	(*RegisterNodeRequest)(nil),      // 1: galemeet.cluster.v1.RegisterNodeRequest
-	(*RegisterNodeResponse)(nil),     // 2: galemeet.cluster.v1.RegisterNodeResponse
-	(*ResolveMeetingRequest)(nil),    // 3: galemeet.cluster.v1.ResolveMeetingRequest
-	(*LookUpMeetingsRequest)(nil),    // 4: galemeet.cluster.v1.LookUpMeetingsRequest
-	(*LookUpMeetingsResponse)(nil),   // 5: galemeet.cluster.v1.LookUpMeetingsResponse
-	(*LookupResult)(nil),             // 6: galemeet.cluster.v1.LookupResult
-	(*ExtendAssignmentRequest)(nil),  // 7: galemeet.cluster.v1.ExtendAssignmentRequest
-	(*ConfirmStoppedRequest)(nil),    // 8: galemeet.cluster.v1.ConfirmStoppedRequest
-	(*AssignmentResponse)(nil),       // 9: galemeet.cluster.v1.AssignmentResponse
-	(*EndMeetingRequest)(nil),        // 10: galemeet.cluster.v1.EndMeetingRequest
-	(*EndMeetingResponse)(nil),       // 11: galemeet.cluster.v1.EndMeetingResponse
-	(*WatchAssignmentsRequest)(nil),  // 12: galemeet.cluster.v1.WatchAssignmentsRequest
-	(*AssignmentUpdate)(nil),         // 13: galemeet.cluster.v1.AssignmentUpdate
-	(*DrainIncarnationRequest)(nil),  // 14: galemeet.cluster.v1.DrainIncarnationRequest
-	(*DrainIncarnationResponse)(nil), // 15: galemeet.cluster.v1.DrainIncarnationResponse
-	(*RequestReliefRequest)(nil),     // 16: galemeet.cluster.v1.RequestReliefRequest
-	(*RequestReliefResponse)(nil),    // 17: galemeet.cluster.v1.RequestReliefResponse
-	(*DrainTarget)(nil),              // 18: galemeet.cluster.v1.DrainTarget
-	(*GetWriteTicketRequest)(nil),    // 19: galemeet.cluster.v1.GetWriteTicketRequest
-	(*WriteTicket)(nil),              // 20: galemeet.cluster.v1.WriteTicket
-	(*SetDrainRequest)(nil),          // 21: galemeet.cluster.v1.SetDrainRequest
-	(*SetDrainResponse)(nil),         // 22: galemeet.cluster.v1.SetDrainResponse
-	(*Schedule)(nil),                 // 23: galemeet.cluster.v1.Schedule
-	(*OnDemandLesson)(nil),           // 24: galemeet.cluster.v1.OnDemandLesson
-	(*SetScheduleRequest)(nil),       // 25: galemeet.cluster.v1.SetScheduleRequest
-	(*SetScheduleResponse)(nil),      // 26: galemeet.cluster.v1.SetScheduleResponse
-	(*GetScheduleRequest)(nil),       // 27: galemeet.cluster.v1.GetScheduleRequest
-	(*ListSchedulesRequest)(nil),     // 28: galemeet.cluster.v1.ListSchedulesRequest
-	(*ListSchedulesResponse)(nil),    // 29: galemeet.cluster.v1.ListSchedulesResponse
-	(*ListMeetingsRequest)(nil),      // 30: galemeet.cluster.v1.ListMeetingsRequest
-	(*ListMeetingsResponse)(nil),     // 31: galemeet.cluster.v1.ListMeetingsResponse
-	(*GetStatusRequest)(nil),         // 32: galemeet.cluster.v1.GetStatusRequest
-	(*ClusterStatus)(nil),            // 33: galemeet.cluster.v1.ClusterStatus
-	(*ShardStatus)(nil),              // 34: galemeet.cluster.v1.ShardStatus
-	(*ClusterEvent)(nil),             // 35: galemeet.cluster.v1.ClusterEvent
-	(*ZoneStatus)(nil),               // 36: galemeet.cluster.v1.ZoneStatus
-	(*NodeStatus)(nil),               // 37: galemeet.cluster.v1.NodeStatus
-	(*MeetingStatus)(nil),            // 38: galemeet.cluster.v1.MeetingStatus
-	(*NodeRecord)(nil),               // 39: galemeet.cluster.v1.NodeRecord
-	(*OverflowRecord)(nil),           // 40: galemeet.cluster.v1.OverflowRecord
-	(*Node)(nil),                     // 41: galemeet.cluster.v1.Node
-	(AdmissionClass)(0),              // 42: galemeet.cluster.v1.AdmissionClass
-	(*Assignment)(nil),               // 43: galemeet.cluster.v1.Assignment
-	(*Refusal)(nil),                  // 44: galemeet.cluster.v1.Refusal
-	(*ForwarderLoad)(nil),            // 45: galemeet.cluster.v1.ForwarderLoad
-	(*LessonPolicy)(nil),             // 46: galemeet.cluster.v1.LessonPolicy
-	(*fieldmaskpb.FieldMask)(nil),    // 47: google.protobuf.FieldMask
+	(ScheduleState)(0),                 // 0: galemeet.cluster.v1.ScheduleState
+	(*RegisterNodeRequest)(nil),        // 1: galemeet.cluster.v1.RegisterNodeRequest
+	(*RegisterNodeResponse)(nil),       // 2: galemeet.cluster.v1.RegisterNodeResponse
+	(*ResolveMeetingRequest)(nil),      // 3: galemeet.cluster.v1.ResolveMeetingRequest
+	(*LookUpMeetingsRequest)(nil),      // 4: galemeet.cluster.v1.LookUpMeetingsRequest
+	(*LookUpMeetingsResponse)(nil),     // 5: galemeet.cluster.v1.LookUpMeetingsResponse
+	(*LookupResult)(nil),               // 6: galemeet.cluster.v1.LookupResult
+	(*ExtendAssignmentRequest)(nil),    // 7: galemeet.cluster.v1.ExtendAssignmentRequest
+	(*ConfirmStoppedRequest)(nil),      // 8: galemeet.cluster.v1.ConfirmStoppedRequest
+	(*AssignmentResponse)(nil),         // 9: galemeet.cluster.v1.AssignmentResponse
+	(*EndMeetingRequest)(nil),          // 10: galemeet.cluster.v1.EndMeetingRequest
+	(*EndMeetingResponse)(nil),         // 11: galemeet.cluster.v1.EndMeetingResponse
+	(*WatchAssignmentsRequest)(nil),    // 12: galemeet.cluster.v1.WatchAssignmentsRequest
+	(*AssignmentUpdate)(nil),           // 13: galemeet.cluster.v1.AssignmentUpdate
+	(*DrainIncarnationRequest)(nil),    // 14: galemeet.cluster.v1.DrainIncarnationRequest
+	(*DrainIncarnationResponse)(nil),   // 15: galemeet.cluster.v1.DrainIncarnationResponse
+	(*RequestReliefRequest)(nil),       // 16: galemeet.cluster.v1.RequestReliefRequest
+	(*RequestReliefResponse)(nil),      // 17: galemeet.cluster.v1.RequestReliefResponse
+	(*DrainTarget)(nil),                // 18: galemeet.cluster.v1.DrainTarget
+	(*GetWriteTicketRequest)(nil),      // 19: galemeet.cluster.v1.GetWriteTicketRequest
+	(*WriteTicket)(nil),                // 20: galemeet.cluster.v1.WriteTicket
+	(*SetDrainRequest)(nil),            // 21: galemeet.cluster.v1.SetDrainRequest
+	(*SetDrainResponse)(nil),           // 22: galemeet.cluster.v1.SetDrainResponse
+	(*Schedule)(nil),                   // 23: galemeet.cluster.v1.Schedule
+	(*OnDemandLesson)(nil),             // 24: galemeet.cluster.v1.OnDemandLesson
+	(*SetScheduleRequest)(nil),         // 25: galemeet.cluster.v1.SetScheduleRequest
+	(*SetScheduleResponse)(nil),        // 26: galemeet.cluster.v1.SetScheduleResponse
+	(*GetScheduleRequest)(nil),         // 27: galemeet.cluster.v1.GetScheduleRequest
+	(*GetOnDemandLessonsRequest)(nil),  // 28: galemeet.cluster.v1.GetOnDemandLessonsRequest
+	(*GetOnDemandLessonsResponse)(nil), // 29: galemeet.cluster.v1.GetOnDemandLessonsResponse
+	(*OnDemandLookup)(nil),             // 30: galemeet.cluster.v1.OnDemandLookup
+	(*ListSchedulesRequest)(nil),       // 31: galemeet.cluster.v1.ListSchedulesRequest
+	(*ListSchedulesResponse)(nil),      // 32: galemeet.cluster.v1.ListSchedulesResponse
+	(*ListMeetingsRequest)(nil),        // 33: galemeet.cluster.v1.ListMeetingsRequest
+	(*ListMeetingsResponse)(nil),       // 34: galemeet.cluster.v1.ListMeetingsResponse
+	(*GetStatusRequest)(nil),           // 35: galemeet.cluster.v1.GetStatusRequest
+	(*ClusterStatus)(nil),              // 36: galemeet.cluster.v1.ClusterStatus
+	(*RecorderStatus)(nil),             // 37: galemeet.cluster.v1.RecorderStatus
+	(*ShardStatus)(nil),                // 38: galemeet.cluster.v1.ShardStatus
+	(*ClusterEvent)(nil),               // 39: galemeet.cluster.v1.ClusterEvent
+	(*ZoneStatus)(nil),                 // 40: galemeet.cluster.v1.ZoneStatus
+	(*NodeStatus)(nil),                 // 41: galemeet.cluster.v1.NodeStatus
+	(*MeetingStatus)(nil),              // 42: galemeet.cluster.v1.MeetingStatus
+	(*NodeRecord)(nil),                 // 43: galemeet.cluster.v1.NodeRecord
+	(*OverflowRecord)(nil),             // 44: galemeet.cluster.v1.OverflowRecord
+	(*Node)(nil),                       // 45: galemeet.cluster.v1.Node
+	(AdmissionClass)(0),                // 46: galemeet.cluster.v1.AdmissionClass
+	(*Assignment)(nil),                 // 47: galemeet.cluster.v1.Assignment
+	(*Refusal)(nil),                    // 48: galemeet.cluster.v1.Refusal
+	(*ForwarderLoad)(nil),              // 49: galemeet.cluster.v1.ForwarderLoad
+	(*LessonPolicy)(nil),               // 50: galemeet.cluster.v1.LessonPolicy
+	(*fieldmaskpb.FieldMask)(nil),      // 51: google.protobuf.FieldMask
 }
 var file_galemeet_cluster_v1_global_controller_proto_depIdxs = []int32{
-	41, // 0: galemeet.cluster.v1.RegisterNodeRequest.node:type_name -> galemeet.cluster.v1.Node
+	45, // 0: galemeet.cluster.v1.RegisterNodeRequest.node:type_name -> galemeet.cluster.v1.Node
 	3,  // 1: galemeet.cluster.v1.LookUpMeetingsRequest.lookups:type_name -> galemeet.cluster.v1.ResolveMeetingRequest
 	6,  // 2: galemeet.cluster.v1.LookUpMeetingsResponse.results:type_name -> galemeet.cluster.v1.LookupResult
 	9,  // 3: galemeet.cluster.v1.LookupResult.response:type_name -> galemeet.cluster.v1.AssignmentResponse
-	42, // 4: galemeet.cluster.v1.ExtendAssignmentRequest.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
-	43, // 5: galemeet.cluster.v1.AssignmentResponse.assignment:type_name -> galemeet.cluster.v1.Assignment
-	44, // 6: galemeet.cluster.v1.AssignmentResponse.refusal:type_name -> galemeet.cluster.v1.Refusal
-	43, // 7: galemeet.cluster.v1.AssignmentResponse.other_assignments:type_name -> galemeet.cluster.v1.Assignment
-	43, // 8: galemeet.cluster.v1.AssignmentUpdate.assignments:type_name -> galemeet.cluster.v1.Assignment
-	41, // 9: galemeet.cluster.v1.AssignmentUpdate.gateways:type_name -> galemeet.cluster.v1.Node
-	41, // 10: galemeet.cluster.v1.AssignmentUpdate.probe_targets:type_name -> galemeet.cluster.v1.Node
-	45, // 11: galemeet.cluster.v1.RequestReliefRequest.load:type_name -> galemeet.cluster.v1.ForwarderLoad
+	46, // 4: galemeet.cluster.v1.ExtendAssignmentRequest.admission_class:type_name -> galemeet.cluster.v1.AdmissionClass
+	47, // 5: galemeet.cluster.v1.AssignmentResponse.assignment:type_name -> galemeet.cluster.v1.Assignment
+	48, // 6: galemeet.cluster.v1.AssignmentResponse.refusal:type_name -> galemeet.cluster.v1.Refusal
+	47, // 7: galemeet.cluster.v1.AssignmentResponse.other_assignments:type_name -> galemeet.cluster.v1.Assignment
+	47, // 8: galemeet.cluster.v1.AssignmentUpdate.assignments:type_name -> galemeet.cluster.v1.Assignment
+	45, // 9: galemeet.cluster.v1.AssignmentUpdate.gateways:type_name -> galemeet.cluster.v1.Node
+	45, // 10: galemeet.cluster.v1.AssignmentUpdate.probe_targets:type_name -> galemeet.cluster.v1.Node
+	49, // 11: galemeet.cluster.v1.RequestReliefRequest.load:type_name -> galemeet.cluster.v1.ForwarderLoad
 	18, // 12: galemeet.cluster.v1.SetDrainRequest.target:type_name -> galemeet.cluster.v1.DrainTarget
 	20, // 13: galemeet.cluster.v1.SetDrainRequest.ticket:type_name -> galemeet.cluster.v1.WriteTicket
-	46, // 14: galemeet.cluster.v1.Schedule.policy:type_name -> galemeet.cluster.v1.LessonPolicy
+	50, // 14: galemeet.cluster.v1.Schedule.policy:type_name -> galemeet.cluster.v1.LessonPolicy
 	0,  // 15: galemeet.cluster.v1.Schedule.state:type_name -> galemeet.cluster.v1.ScheduleState
 	24, // 16: galemeet.cluster.v1.Schedule.on_demand:type_name -> galemeet.cluster.v1.OnDemandLesson
 	23, // 17: galemeet.cluster.v1.SetScheduleRequest.schedule:type_name -> galemeet.cluster.v1.Schedule
-	47, // 18: galemeet.cluster.v1.SetScheduleRequest.update_mask:type_name -> google.protobuf.FieldMask
+	51, // 18: galemeet.cluster.v1.SetScheduleRequest.update_mask:type_name -> google.protobuf.FieldMask
 	23, // 19: galemeet.cluster.v1.SetScheduleRequest.schedules:type_name -> galemeet.cluster.v1.Schedule
 	20, // 20: galemeet.cluster.v1.SetScheduleRequest.ticket:type_name -> galemeet.cluster.v1.WriteTicket
 	23, // 21: galemeet.cluster.v1.SetScheduleResponse.schedules:type_name -> galemeet.cluster.v1.Schedule
-	23, // 22: galemeet.cluster.v1.ListSchedulesRequest.after:type_name -> galemeet.cluster.v1.Schedule
-	23, // 23: galemeet.cluster.v1.ListSchedulesResponse.schedules:type_name -> galemeet.cluster.v1.Schedule
-	38, // 24: galemeet.cluster.v1.ListMeetingsResponse.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
-	36, // 25: galemeet.cluster.v1.ClusterStatus.zones:type_name -> galemeet.cluster.v1.ZoneStatus
-	37, // 26: galemeet.cluster.v1.ClusterStatus.nodes:type_name -> galemeet.cluster.v1.NodeStatus
-	38, // 27: galemeet.cluster.v1.ClusterStatus.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
-	35, // 28: galemeet.cluster.v1.ClusterStatus.events:type_name -> galemeet.cluster.v1.ClusterEvent
-	34, // 29: galemeet.cluster.v1.ClusterStatus.shards:type_name -> galemeet.cluster.v1.ShardStatus
-	41, // 30: galemeet.cluster.v1.NodeStatus.node:type_name -> galemeet.cluster.v1.Node
-	43, // 31: galemeet.cluster.v1.MeetingStatus.assignment:type_name -> galemeet.cluster.v1.Assignment
-	41, // 32: galemeet.cluster.v1.NodeRecord.node:type_name -> galemeet.cluster.v1.Node
-	1,  // 33: galemeet.cluster.v1.GlobalController.RegisterNode:input_type -> galemeet.cluster.v1.RegisterNodeRequest
-	3,  // 34: galemeet.cluster.v1.GlobalController.ResolveMeeting:input_type -> galemeet.cluster.v1.ResolveMeetingRequest
-	4,  // 35: galemeet.cluster.v1.GlobalController.LookUpMeetings:input_type -> galemeet.cluster.v1.LookUpMeetingsRequest
-	7,  // 36: galemeet.cluster.v1.GlobalController.ExtendAssignment:input_type -> galemeet.cluster.v1.ExtendAssignmentRequest
-	8,  // 37: galemeet.cluster.v1.GlobalController.ConfirmStopped:input_type -> galemeet.cluster.v1.ConfirmStoppedRequest
-	10, // 38: galemeet.cluster.v1.GlobalController.EndMeeting:input_type -> galemeet.cluster.v1.EndMeetingRequest
-	12, // 39: galemeet.cluster.v1.GlobalController.WatchAssignments:input_type -> galemeet.cluster.v1.WatchAssignmentsRequest
-	14, // 40: galemeet.cluster.v1.GlobalController.DrainIncarnation:input_type -> galemeet.cluster.v1.DrainIncarnationRequest
-	16, // 41: galemeet.cluster.v1.GlobalController.RequestRelief:input_type -> galemeet.cluster.v1.RequestReliefRequest
-	19, // 42: galemeet.cluster.v1.GlobalController.GetWriteTicket:input_type -> galemeet.cluster.v1.GetWriteTicketRequest
-	21, // 43: galemeet.cluster.v1.GlobalController.SetDrain:input_type -> galemeet.cluster.v1.SetDrainRequest
-	25, // 44: galemeet.cluster.v1.GlobalController.SetSchedule:input_type -> galemeet.cluster.v1.SetScheduleRequest
-	27, // 45: galemeet.cluster.v1.GlobalController.GetSchedule:input_type -> galemeet.cluster.v1.GetScheduleRequest
-	28, // 46: galemeet.cluster.v1.GlobalController.ListSchedules:input_type -> galemeet.cluster.v1.ListSchedulesRequest
-	30, // 47: galemeet.cluster.v1.GlobalController.ListMeetings:input_type -> galemeet.cluster.v1.ListMeetingsRequest
-	32, // 48: galemeet.cluster.v1.GlobalController.GetStatus:input_type -> galemeet.cluster.v1.GetStatusRequest
-	2,  // 49: galemeet.cluster.v1.GlobalController.RegisterNode:output_type -> galemeet.cluster.v1.RegisterNodeResponse
-	9,  // 50: galemeet.cluster.v1.GlobalController.ResolveMeeting:output_type -> galemeet.cluster.v1.AssignmentResponse
-	5,  // 51: galemeet.cluster.v1.GlobalController.LookUpMeetings:output_type -> galemeet.cluster.v1.LookUpMeetingsResponse
-	9,  // 52: galemeet.cluster.v1.GlobalController.ExtendAssignment:output_type -> galemeet.cluster.v1.AssignmentResponse
-	9,  // 53: galemeet.cluster.v1.GlobalController.ConfirmStopped:output_type -> galemeet.cluster.v1.AssignmentResponse
-	11, // 54: galemeet.cluster.v1.GlobalController.EndMeeting:output_type -> galemeet.cluster.v1.EndMeetingResponse
-	13, // 55: galemeet.cluster.v1.GlobalController.WatchAssignments:output_type -> galemeet.cluster.v1.AssignmentUpdate
-	15, // 56: galemeet.cluster.v1.GlobalController.DrainIncarnation:output_type -> galemeet.cluster.v1.DrainIncarnationResponse
-	17, // 57: galemeet.cluster.v1.GlobalController.RequestRelief:output_type -> galemeet.cluster.v1.RequestReliefResponse
-	20, // 58: galemeet.cluster.v1.GlobalController.GetWriteTicket:output_type -> galemeet.cluster.v1.WriteTicket
-	22, // 59: galemeet.cluster.v1.GlobalController.SetDrain:output_type -> galemeet.cluster.v1.SetDrainResponse
-	26, // 60: galemeet.cluster.v1.GlobalController.SetSchedule:output_type -> galemeet.cluster.v1.SetScheduleResponse
-	23, // 61: galemeet.cluster.v1.GlobalController.GetSchedule:output_type -> galemeet.cluster.v1.Schedule
-	29, // 62: galemeet.cluster.v1.GlobalController.ListSchedules:output_type -> galemeet.cluster.v1.ListSchedulesResponse
-	31, // 63: galemeet.cluster.v1.GlobalController.ListMeetings:output_type -> galemeet.cluster.v1.ListMeetingsResponse
-	33, // 64: galemeet.cluster.v1.GlobalController.GetStatus:output_type -> galemeet.cluster.v1.ClusterStatus
-	49, // [49:65] is the sub-list for method output_type
-	33, // [33:49] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	30, // 22: galemeet.cluster.v1.GetOnDemandLessonsResponse.lookups:type_name -> galemeet.cluster.v1.OnDemandLookup
+	23, // 23: galemeet.cluster.v1.OnDemandLookup.schedule:type_name -> galemeet.cluster.v1.Schedule
+	47, // 24: galemeet.cluster.v1.OnDemandLookup.assignment:type_name -> galemeet.cluster.v1.Assignment
+	23, // 25: galemeet.cluster.v1.ListSchedulesRequest.after:type_name -> galemeet.cluster.v1.Schedule
+	23, // 26: galemeet.cluster.v1.ListSchedulesResponse.schedules:type_name -> galemeet.cluster.v1.Schedule
+	42, // 27: galemeet.cluster.v1.ListMeetingsResponse.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
+	40, // 28: galemeet.cluster.v1.ClusterStatus.zones:type_name -> galemeet.cluster.v1.ZoneStatus
+	41, // 29: galemeet.cluster.v1.ClusterStatus.nodes:type_name -> galemeet.cluster.v1.NodeStatus
+	42, // 30: galemeet.cluster.v1.ClusterStatus.meetings:type_name -> galemeet.cluster.v1.MeetingStatus
+	39, // 31: galemeet.cluster.v1.ClusterStatus.events:type_name -> galemeet.cluster.v1.ClusterEvent
+	38, // 32: galemeet.cluster.v1.ClusterStatus.shards:type_name -> galemeet.cluster.v1.ShardStatus
+	37, // 33: galemeet.cluster.v1.ClusterStatus.recorders:type_name -> galemeet.cluster.v1.RecorderStatus
+	45, // 34: galemeet.cluster.v1.NodeStatus.node:type_name -> galemeet.cluster.v1.Node
+	47, // 35: galemeet.cluster.v1.MeetingStatus.assignment:type_name -> galemeet.cluster.v1.Assignment
+	45, // 36: galemeet.cluster.v1.NodeRecord.node:type_name -> galemeet.cluster.v1.Node
+	1,  // 37: galemeet.cluster.v1.GlobalController.RegisterNode:input_type -> galemeet.cluster.v1.RegisterNodeRequest
+	3,  // 38: galemeet.cluster.v1.GlobalController.ResolveMeeting:input_type -> galemeet.cluster.v1.ResolveMeetingRequest
+	4,  // 39: galemeet.cluster.v1.GlobalController.LookUpMeetings:input_type -> galemeet.cluster.v1.LookUpMeetingsRequest
+	7,  // 40: galemeet.cluster.v1.GlobalController.ExtendAssignment:input_type -> galemeet.cluster.v1.ExtendAssignmentRequest
+	8,  // 41: galemeet.cluster.v1.GlobalController.ConfirmStopped:input_type -> galemeet.cluster.v1.ConfirmStoppedRequest
+	10, // 42: galemeet.cluster.v1.GlobalController.EndMeeting:input_type -> galemeet.cluster.v1.EndMeetingRequest
+	12, // 43: galemeet.cluster.v1.GlobalController.WatchAssignments:input_type -> galemeet.cluster.v1.WatchAssignmentsRequest
+	14, // 44: galemeet.cluster.v1.GlobalController.DrainIncarnation:input_type -> galemeet.cluster.v1.DrainIncarnationRequest
+	16, // 45: galemeet.cluster.v1.GlobalController.RequestRelief:input_type -> galemeet.cluster.v1.RequestReliefRequest
+	19, // 46: galemeet.cluster.v1.GlobalController.GetWriteTicket:input_type -> galemeet.cluster.v1.GetWriteTicketRequest
+	21, // 47: galemeet.cluster.v1.GlobalController.SetDrain:input_type -> galemeet.cluster.v1.SetDrainRequest
+	25, // 48: galemeet.cluster.v1.GlobalController.SetSchedule:input_type -> galemeet.cluster.v1.SetScheduleRequest
+	27, // 49: galemeet.cluster.v1.GlobalController.GetSchedule:input_type -> galemeet.cluster.v1.GetScheduleRequest
+	28, // 50: galemeet.cluster.v1.GlobalController.GetOnDemandLessons:input_type -> galemeet.cluster.v1.GetOnDemandLessonsRequest
+	31, // 51: galemeet.cluster.v1.GlobalController.ListSchedules:input_type -> galemeet.cluster.v1.ListSchedulesRequest
+	33, // 52: galemeet.cluster.v1.GlobalController.ListMeetings:input_type -> galemeet.cluster.v1.ListMeetingsRequest
+	35, // 53: galemeet.cluster.v1.GlobalController.GetStatus:input_type -> galemeet.cluster.v1.GetStatusRequest
+	2,  // 54: galemeet.cluster.v1.GlobalController.RegisterNode:output_type -> galemeet.cluster.v1.RegisterNodeResponse
+	9,  // 55: galemeet.cluster.v1.GlobalController.ResolveMeeting:output_type -> galemeet.cluster.v1.AssignmentResponse
+	5,  // 56: galemeet.cluster.v1.GlobalController.LookUpMeetings:output_type -> galemeet.cluster.v1.LookUpMeetingsResponse
+	9,  // 57: galemeet.cluster.v1.GlobalController.ExtendAssignment:output_type -> galemeet.cluster.v1.AssignmentResponse
+	9,  // 58: galemeet.cluster.v1.GlobalController.ConfirmStopped:output_type -> galemeet.cluster.v1.AssignmentResponse
+	11, // 59: galemeet.cluster.v1.GlobalController.EndMeeting:output_type -> galemeet.cluster.v1.EndMeetingResponse
+	13, // 60: galemeet.cluster.v1.GlobalController.WatchAssignments:output_type -> galemeet.cluster.v1.AssignmentUpdate
+	15, // 61: galemeet.cluster.v1.GlobalController.DrainIncarnation:output_type -> galemeet.cluster.v1.DrainIncarnationResponse
+	17, // 62: galemeet.cluster.v1.GlobalController.RequestRelief:output_type -> galemeet.cluster.v1.RequestReliefResponse
+	20, // 63: galemeet.cluster.v1.GlobalController.GetWriteTicket:output_type -> galemeet.cluster.v1.WriteTicket
+	22, // 64: galemeet.cluster.v1.GlobalController.SetDrain:output_type -> galemeet.cluster.v1.SetDrainResponse
+	26, // 65: galemeet.cluster.v1.GlobalController.SetSchedule:output_type -> galemeet.cluster.v1.SetScheduleResponse
+	23, // 66: galemeet.cluster.v1.GlobalController.GetSchedule:output_type -> galemeet.cluster.v1.Schedule
+	29, // 67: galemeet.cluster.v1.GlobalController.GetOnDemandLessons:output_type -> galemeet.cluster.v1.GetOnDemandLessonsResponse
+	32, // 68: galemeet.cluster.v1.GlobalController.ListSchedules:output_type -> galemeet.cluster.v1.ListSchedulesResponse
+	34, // 69: galemeet.cluster.v1.GlobalController.ListMeetings:output_type -> galemeet.cluster.v1.ListMeetingsResponse
+	36, // 70: galemeet.cluster.v1.GlobalController.GetStatus:output_type -> galemeet.cluster.v1.ClusterStatus
+	54, // [54:71] is the sub-list for method output_type
+	37, // [37:54] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_global_controller_proto_init() }
@@ -3097,7 +3335,7 @@ func file_galemeet_cluster_v1_global_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_global_controller_proto_rawDesc), len(file_galemeet_cluster_v1_global_controller_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

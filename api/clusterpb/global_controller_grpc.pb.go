@@ -19,22 +19,23 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	GlobalController_RegisterNode_FullMethodName     = "/galemeet.cluster.v1.GlobalController/RegisterNode"
-	GlobalController_ResolveMeeting_FullMethodName   = "/galemeet.cluster.v1.GlobalController/ResolveMeeting"
-	GlobalController_LookUpMeetings_FullMethodName   = "/galemeet.cluster.v1.GlobalController/LookUpMeetings"
-	GlobalController_ExtendAssignment_FullMethodName = "/galemeet.cluster.v1.GlobalController/ExtendAssignment"
-	GlobalController_ConfirmStopped_FullMethodName   = "/galemeet.cluster.v1.GlobalController/ConfirmStopped"
-	GlobalController_EndMeeting_FullMethodName       = "/galemeet.cluster.v1.GlobalController/EndMeeting"
-	GlobalController_WatchAssignments_FullMethodName = "/galemeet.cluster.v1.GlobalController/WatchAssignments"
-	GlobalController_DrainIncarnation_FullMethodName = "/galemeet.cluster.v1.GlobalController/DrainIncarnation"
-	GlobalController_RequestRelief_FullMethodName    = "/galemeet.cluster.v1.GlobalController/RequestRelief"
-	GlobalController_GetWriteTicket_FullMethodName   = "/galemeet.cluster.v1.GlobalController/GetWriteTicket"
-	GlobalController_SetDrain_FullMethodName         = "/galemeet.cluster.v1.GlobalController/SetDrain"
-	GlobalController_SetSchedule_FullMethodName      = "/galemeet.cluster.v1.GlobalController/SetSchedule"
-	GlobalController_GetSchedule_FullMethodName      = "/galemeet.cluster.v1.GlobalController/GetSchedule"
-	GlobalController_ListSchedules_FullMethodName    = "/galemeet.cluster.v1.GlobalController/ListSchedules"
-	GlobalController_ListMeetings_FullMethodName     = "/galemeet.cluster.v1.GlobalController/ListMeetings"
-	GlobalController_GetStatus_FullMethodName        = "/galemeet.cluster.v1.GlobalController/GetStatus"
+	GlobalController_RegisterNode_FullMethodName       = "/galemeet.cluster.v1.GlobalController/RegisterNode"
+	GlobalController_ResolveMeeting_FullMethodName     = "/galemeet.cluster.v1.GlobalController/ResolveMeeting"
+	GlobalController_LookUpMeetings_FullMethodName     = "/galemeet.cluster.v1.GlobalController/LookUpMeetings"
+	GlobalController_ExtendAssignment_FullMethodName   = "/galemeet.cluster.v1.GlobalController/ExtendAssignment"
+	GlobalController_ConfirmStopped_FullMethodName     = "/galemeet.cluster.v1.GlobalController/ConfirmStopped"
+	GlobalController_EndMeeting_FullMethodName         = "/galemeet.cluster.v1.GlobalController/EndMeeting"
+	GlobalController_WatchAssignments_FullMethodName   = "/galemeet.cluster.v1.GlobalController/WatchAssignments"
+	GlobalController_DrainIncarnation_FullMethodName   = "/galemeet.cluster.v1.GlobalController/DrainIncarnation"
+	GlobalController_RequestRelief_FullMethodName      = "/galemeet.cluster.v1.GlobalController/RequestRelief"
+	GlobalController_GetWriteTicket_FullMethodName     = "/galemeet.cluster.v1.GlobalController/GetWriteTicket"
+	GlobalController_SetDrain_FullMethodName           = "/galemeet.cluster.v1.GlobalController/SetDrain"
+	GlobalController_SetSchedule_FullMethodName        = "/galemeet.cluster.v1.GlobalController/SetSchedule"
+	GlobalController_GetSchedule_FullMethodName        = "/galemeet.cluster.v1.GlobalController/GetSchedule"
+	GlobalController_GetOnDemandLessons_FullMethodName = "/galemeet.cluster.v1.GlobalController/GetOnDemandLessons"
+	GlobalController_ListSchedules_FullMethodName      = "/galemeet.cluster.v1.GlobalController/ListSchedules"
+	GlobalController_ListMeetings_FullMethodName       = "/galemeet.cluster.v1.GlobalController/ListMeetings"
+	GlobalController_GetStatus_FullMethodName          = "/galemeet.cluster.v1.GlobalController/GetStatus"
 )
 
 // GlobalControllerClient is the client API for GlobalController service.
@@ -75,6 +76,8 @@ type GlobalControllerClient interface {
 	SetSchedule(ctx context.Context, in *SetScheduleRequest, opts ...grpc.CallOption) (*SetScheduleResponse, error)
 	// Returns one scheduled lesson, or fails with NOT_FOUND.
 	GetSchedule(ctx context.Context, in *GetScheduleRequest, opts ...grpc.CallOption) (*Schedule, error)
+	// Returns the active on-demand lesson of each meeting.
+	GetOnDemandLessons(ctx context.Context, in *GetOnDemandLessonsRequest, opts ...grpc.CallOption) (*GetOnDemandLessonsResponse, error)
 	// Returns scheduled lessons in order of their start.
 	ListSchedules(ctx context.Context, in *ListSchedulesRequest, opts ...grpc.CallOption) (*ListSchedulesResponse, error)
 	// Returns the meetings that have members, in order of their ID.
@@ -230,6 +233,16 @@ func (c *globalControllerClient) GetSchedule(ctx context.Context, in *GetSchedul
 	return out, nil
 }
 
+func (c *globalControllerClient) GetOnDemandLessons(ctx context.Context, in *GetOnDemandLessonsRequest, opts ...grpc.CallOption) (*GetOnDemandLessonsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetOnDemandLessonsResponse)
+	err := c.cc.Invoke(ctx, GlobalController_GetOnDemandLessons_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *globalControllerClient) ListSchedules(ctx context.Context, in *ListSchedulesRequest, opts ...grpc.CallOption) (*ListSchedulesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListSchedulesResponse)
@@ -298,6 +311,8 @@ type GlobalControllerServer interface {
 	SetSchedule(context.Context, *SetScheduleRequest) (*SetScheduleResponse, error)
 	// Returns one scheduled lesson, or fails with NOT_FOUND.
 	GetSchedule(context.Context, *GetScheduleRequest) (*Schedule, error)
+	// Returns the active on-demand lesson of each meeting.
+	GetOnDemandLessons(context.Context, *GetOnDemandLessonsRequest) (*GetOnDemandLessonsResponse, error)
 	// Returns scheduled lessons in order of their start.
 	ListSchedules(context.Context, *ListSchedulesRequest) (*ListSchedulesResponse, error)
 	// Returns the meetings that have members, in order of their ID.
@@ -352,6 +367,9 @@ func (UnimplementedGlobalControllerServer) SetSchedule(context.Context, *SetSche
 }
 func (UnimplementedGlobalControllerServer) GetSchedule(context.Context, *GetScheduleRequest) (*Schedule, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSchedule not implemented")
+}
+func (UnimplementedGlobalControllerServer) GetOnDemandLessons(context.Context, *GetOnDemandLessonsRequest) (*GetOnDemandLessonsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetOnDemandLessons not implemented")
 }
 func (UnimplementedGlobalControllerServer) ListSchedules(context.Context, *ListSchedulesRequest) (*ListSchedulesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSchedules not implemented")
@@ -610,6 +628,24 @@ func _GlobalController_GetSchedule_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _GlobalController_GetOnDemandLessons_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetOnDemandLessonsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GlobalControllerServer).GetOnDemandLessons(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: GlobalController_GetOnDemandLessons_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GlobalControllerServer).GetOnDemandLessons(ctx, req.(*GetOnDemandLessonsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _GlobalController_ListSchedules_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListSchedulesRequest)
 	if err := dec(in); err != nil {
@@ -718,6 +754,10 @@ var GlobalController_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetSchedule",
 			Handler:    _GlobalController_GetSchedule_Handler,
+		},
+		{
+			MethodName: "GetOnDemandLessons",
+			Handler:    _GlobalController_GetOnDemandLessons_Handler,
 		},
 		{
 			MethodName: "ListSchedules",

@@ -219,11 +219,13 @@ func (r *replica) SetSchedule(ctx context.Context, request *clusterpb.SetSchedul
 
 func (r *replica) GetSchedule(ctx context.Context, request *clusterpb.GetScheduleRequest) (*clusterpb.Schedule, error) {
 	return callLeader(ctx, r, apiRoles, func(_ time.Duration, leader *core.Leader, reply func(*clusterpb.Schedule, error)) {
-		if request.OnDemand {
-			reply(leader.GetOnDemandLesson(request.MeetingId))
-		} else {
-			reply(leader.GetSchedule(request.MeetingId, request.LessonId))
-		}
+		reply(leader.GetSchedule(request.MeetingId, request.LessonId))
+	})
+}
+
+func (r *replica) GetOnDemandLessons(ctx context.Context, request *clusterpb.GetOnDemandLessonsRequest) (*clusterpb.GetOnDemandLessonsResponse, error) {
+	return callLeader(ctx, r, apiRoles, func(_ time.Duration, leader *core.Leader, reply func(*clusterpb.GetOnDemandLessonsResponse, error)) {
+		reply(leader.GetOnDemandLessons(request), nil)
 	})
 }
 

@@ -50,6 +50,7 @@ type Client struct {
 	outbox      *events.Outbox
 	importSlot  *importSlot
 	owners      ownerConnections
+	onDemand    lookupQueue
 	// openDatabase is called on demand, because most commands run without the database's URL.
 	openDatabase         func() (*database.Database, error)
 	openRecordingStorage func() (storage.Storage, error)
@@ -135,6 +136,11 @@ func (c *Client) SendChat(ctx context.Context, callerID, meetingID string, lesso
 }
 
 func (c *Client) callOwner(ctx context.Context, meetingID string, lessonID int64, call *meeting.Call) (meeting.Reply, error) {
+	return c.callKnownOwner(ctx, nil, meetingID, lessonID, call)
+}
+
+// callKnownOwner sends its first attempt to the owner in assignment, unless that is nil.
+func (c *Client) callKnownOwner(ctx context.Context, assignment *clusterpb.Assignment, meetingID string, lessonID int64, call *meeting.Call) (meeting.Reply, error) {
 	call.LessonID = lessonID
 	encodedCall, err := json.Marshal(call)
 	if err = errors.Join(err, auth.ValidateID("meeting ID", meetingID)); err != nil {
@@ -143,8 +149,15 @@ func (c *Client) callOwner(ctx context.Context, meetingID string, lessonID int64
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	lookup := &clusterpb.ResolveMeetingRequest{MeetingId: meetingID, ResolveLesson: true, LessonId: lessonID, LookupOnly: true}
-	for {
-		reply, err := c.attemptCall(ctx, lookup, encodedCall, call.IsWrite())
+	for ; ; assignment = nil {
+		if assignment == nil {
+			resolved, err := callLeader(ctx, c.leader.ResolveMeeting, lookup)
+			if err != nil {
+				return meeting.Reply{}, err
+			}
+			assignment = resolved.GetAssignment()
+		}
+		reply, err := c.attemptCall(ctx, assignment, encodedCall, call.IsWrite())
 		if !errors.Is(err, errRetry) {
 			return reply, err
 		}
@@ -154,12 +167,8 @@ func (c *Client) callOwner(ctx context.Context, meetingID string, lessonID int64
 	}
 }
 
-func (c *Client) attemptCall(ctx context.Context, lookup *clusterpb.ResolveMeetingRequest, encodedCall []byte, isWrite bool) (reply meeting.Reply, err error) {
-	resolved, err := callLeader(ctx, c.leader.ResolveMeeting, lookup)
-	if err != nil {
-		return reply, err
-	}
-	owner := resolved.GetAssignment().GetOwner()
+func (c *Client) attemptCall(ctx context.Context, assignment *clusterpb.Assignment, encodedCall []byte, isWrite bool) (reply meeting.Reply, err error) {
+	owner := assignment.GetOwner()
 	dialOwner := func() (*grpc.ClientConn, error) {
 		return c.environment.Network.Dial(owner.GetControlAddress(), pki.RoleGateway)
 	}
@@ -175,7 +184,7 @@ func (c *Client) attemptCall(ctx context.Context, lookup *clusterpb.ResolveMeeti
 	}
 	// gRPC fills in the peer once the request has left this process.
 	var callee peer.Peer
-	request := &clusterpb.MeetingCall{MeetingId: resolved.GetAssignment().GetMeetingId(), Call: encodedCall}
+	request := &clusterpb.MeetingCall{MeetingId: assignment.GetMeetingId(), Call: encodedCall}
 	response, err := clusterpb.NewGatewayClient(connection).CallMeeting(ctx, request, grpc.Peer(&callee))
 	if err == nil {
 		err = json.Unmarshal(response.Reply, &reply)

@@ -25,7 +25,18 @@ func (c *Client) GetStatus(ctx context.Context, includeMeetings bool) (*clusterp
 	for _, entry := range status.GetMeetings() {
 		entry.Assignment.MeetingId, entry.LessonId = lesson.ParseKey(entry.Assignment.MeetingId)
 	}
+	if err == nil && c.environment.Config.Recording.IsEnabled() {
+		status.Recorders, err = c.listRecorders(ctx)
+	}
 	return status, err
+}
+
+func (c *Client) listRecorders(ctx context.Context) (recorders []*clusterpb.RecorderStatus, _ error) {
+	response, err := callLeader(ctx, clusterpb.NewRecorderPlacementClient(c.environment.GlobalLeader).ListRecorders, &clusterpb.ListRecordersRequest{})
+	for _, load := range response.GetRecorders() {
+		recorders = append(recorders, &clusterpb.RecorderStatus{Name: load.Name, RecordingCount: uint32(len(load.Jobs)), Capacity: load.Capacity})
+	}
+	return recorders, err
 }
 
 // SetDrain starts or ends the drain of target.

@@ -98,6 +98,23 @@ func (i TokenIssuer) IssueTokens(ctx context.Context, caller *auth.Caller, meeti
 	return tokens, nil
 }
 
+// IssueLaunchToken returns the token of a learning platform's user without a write to the store, so the log audits a teacher's.
+func (i TokenIssuer) IssueLaunchToken(ctx context.Context, caller *auth.Caller, meetingID string, options TokenOptions, participant Participant) (string, error) {
+	claims, err := i.buildSharedClaims(ctx, meetingID, options)
+	if err != nil {
+		return "", err
+	}
+	claims.ParticipantID, claims.Role, claims.Name = participant.ID, participant.Role, participant.Name
+	token, err := i.Keyring.IssueToken(claims)
+	if err != nil {
+		return "", RejectInput(err)
+	}
+	if participant.Role == signaling.RoleTeacher {
+		i.Client.environment.Logger.Info("a platform has launched a teacher", "caller", caller.ID, "secret_id", caller.TokenID, "meeting", meetingID, "token_id", auth.GetTokenID(token))
+	}
+	return token, nil
+}
+
 func (i TokenIssuer) buildSharedClaims(ctx context.Context, meetingID string, options TokenOptions) (auth.Claims, error) {
 	if err := i.validateOptions(options); err != nil {
 		return auth.Claims{}, RejectInput(err)

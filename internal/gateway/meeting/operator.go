@@ -20,6 +20,8 @@ type Call struct {
 	LessonID int64 `json:"lesson_id,omitempty"`
 	// ParticipantID asks for that member's downlink.
 	ParticipantID string `json:"participant_id,omitempty"`
+	// MayBeStale answers a read from the committed roster without asking the store whether this gateway still owns the meeting.
+	MayBeStale bool `json:"may_be_stale,omitempty"`
 }
 
 // IsWrite reports whether a repetition of the call could have a second effect.
@@ -71,7 +73,7 @@ type TileDescription struct {
 }
 
 // RunCall blocks until the store has committed call, or has confirmed that this gateway's
-// view is current. It returns nil, and has no effect, if the meeting is not loaded yet or has ended.
+// view is current, unless call.MayBeStale. It returns nil, and has no effect, if the meeting is not loaded yet or has ended.
 func (m *Meeting) RunCall(call *Call) *Reply {
 	if m.isQueueFull() {
 		return &Reply{Error: AddRetryInterval(&signaling.Error{Code: signaling.CodeOverloaded, Message: "the meeting has too many queued messages"})}
@@ -80,6 +82,10 @@ func (m *Meeting) RunCall(call *Call) *Reply {
 	m.tasks.Push(func() {
 		if m.isRejecting.Load() || m.roster == nil {
 			close(replies)
+			return
+		}
+		if call.MayBeStale && !call.IsWrite() && call.LessonID == m.getScheduledID() {
+			replies <- m.buildReply(call, roster.Outcome{})
 			return
 		}
 		request := &roster.Request{

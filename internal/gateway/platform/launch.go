@@ -18,9 +18,9 @@ const launchTokenLifetimeSeconds int64 = 2 * 60 * 60
 // LaunchMeeting responds with the meeting page. Its token is in no URL, so the browser's history lacks it.
 func (s *Services) LaunchMeeting(ctx context.Context, writer http.ResponseWriter, caller *auth.Caller, meetingID string, options admin.TokenOptions, participant admin.Participant) error {
 	options.LifetimeSeconds, participant.Name = new(launchTokenLifetimeSeconds), NormalizeText(participant.Name, auth.MaxNameBytes)
-	tokens, err := s.IssueTokens(ctx, caller, meetingID, options, participant)
+	token, err := s.IssueLaunchToken(ctx, caller, meetingID, options, participant)
 	if err == nil {
-		web.WriteMeetingPage(writer, tokens[0].Token)
+		web.WriteMeetingPage(writer, token)
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -23,6 +24,22 @@ func (l *Leader) GetOnDemandLesson(meetingID string) (*clusterpb.Schedule, error
 		}
 	}
 	return nil, cmp.Or(l.RequireLoaded(meetingID), errNoOnDemandLesson)
+}
+
+// GetOnDemandLessons answers the RPC of that name.
+func (l *Leader) GetOnDemandLessons(request *clusterpb.GetOnDemandLessonsRequest) *clusterpb.GetOnDemandLessonsResponse {
+	response := &clusterpb.GetOnDemandLessonsResponse{}
+	for _, meetingID := range request.MeetingIds {
+		schedule, err := l.GetOnDemandLesson(meetingID)
+		lookup := &clusterpb.OnDemandLookup{Schedule: schedule, ShardUnavailable: errors.Is(err, ErrShardUnavailable)}
+		if err == nil {
+			if target := l.findLessonMeeting(schedule); target != nil && target.committed != nil {
+				lookup.Assignment = &clusterpb.Assignment{MeetingId: target.committed.MeetingId, Owner: target.committed.Owner}
+			}
+		}
+		response.Lookups = append(response.Lookups, lookup)
+	}
+	return response
 }
 
 // planOnDemandLesson implements SetScheduleRequest.ensure_on_demand. Concurrent requests get one lesson.

@@ -47,10 +47,10 @@ func formatInternalID(meetingID string, lessonID int64) string {
 	return fmt.Sprintf("%.20x-%d", digest[:], lessonID)
 }
 
-func (h *handler) findLesson(request *apiRequest) (admin.Schedule, error) {
+func (h *handler) findLesson(request *apiRequest) (admin.ActiveLesson, error) {
 	meetingID, err := request.mapMeetingID(request.parameters.Get("meetingID"))
 	if err != nil {
-		return admin.Schedule{}, err
+		return admin.ActiveLesson{}, err
 	}
 	return h.Client.GetOnDemandLesson(request.Context(), meetingID)
 }
@@ -123,7 +123,7 @@ func (h *handler) endMeeting(request *apiRequest) (any, error) {
 	}
 	_, err = h.Client.Moderate(request.Context(), request.caller.ID, schedule.MeetingID, schedule.LessonID, &signaling.Moderate{Action: signaling.ActionEnd})
 	if err == nil || admin.HasErrorCode(err, admin.CodeNotFound) {
-		err = h.Client.DeleteSchedules(request.Context(), request.caller, schedule)
+		err = h.Client.DeleteSchedules(request.Context(), request.caller, schedule.Schedule)
 	}
 	return status{success.ReturnCode, "sentEndMeetingRequest", "the meeting has ended"}, err
 }

@@ -59,12 +59,12 @@ func (r *apiRequest) identifyMeeting(schedule admin.Schedule) meetingIdentity {
 	}
 }
 
-func (h *handler) describeMeeting(ctx context.Context, request *apiRequest, schedule admin.Schedule) (*meetingInfo, error) {
+func (h *handler) describeMeeting(ctx context.Context, request *apiRequest, schedule admin.ActiveLesson) (*meetingInfo, error) {
 	info := &meetingInfo{
-		meetingIdentity: request.identifyMeeting(schedule), Name: schedule.Title, StartUnixMs: schedule.StartTime.UnixMilli(),
+		meetingIdentity: request.identifyMeeting(schedule.Schedule), Name: schedule.Title, StartUnixMs: schedule.StartTime.UnixMilli(),
 		CanRecord: !schedule.Policy.RecordingDisabled && h.GetCluster().Recording.IsEnabled(),
 	}
-	description, err := h.Client.DescribeMeeting(ctx, request.caller.ID, schedule.MeetingID, schedule.LessonID)
+	description, err := h.Client.DescribeActiveLesson(ctx, request.caller.ID, schedule)
 	if admin.HasErrorCode(err, admin.CodeNotFound) {
 		return info, nil
 	} else if err != nil {
