@@ -43,6 +43,11 @@ func newStatusCommand() *cobra.Command {
 					problems = append(problems, entry.Node.Name+": "+entry.UnavailableReason)
 				}
 			}
+			for _, recorder := range clusterStatus.GetRecorders() {
+				if recorder.Capacity == 0 {
+					problems = append(problems, recorder.Name+": its capacity is 0; check the free space of its --data-directory")
+				}
+			}
 			if len(problems) > 0 {
 				fmt.Fprintf(output, "\nPROBLEMS\n%s\n", strings.Join(problems, "\n"))
 			}
@@ -73,6 +78,12 @@ func writeStatusTables(output io.Writer, clusterStatus *clusterpb.ClusterStatus,
 		fmt.Fprintln(table, "\nSHARD\tSTATE\tMEETINGS\tMEMBERS")
 		for _, shard := range clusterStatus.Shards {
 			fmt.Fprintf(table, "%d\t%s\t%d\t%d\n", shard.Number, shard.State, shard.MeetingCount, shard.MemberCount)
+		}
+	}
+	if len(clusterStatus.Recorders) > 0 {
+		fmt.Fprintln(table, "\nRECORDER\tRECORDINGS\tCAPACITY")
+		for _, recorder := range clusterStatus.Recorders {
+			fmt.Fprintf(table, "%s\t%d\t%d\n", recorder.Name, recorder.RecordingCount, recorder.Capacity)
 		}
 	}
 	if includeNodes {
