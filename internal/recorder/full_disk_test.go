@@ -17,14 +17,11 @@ import (
 	"github.com/galewood-learning/galemeet/internal/recording/storage"
 )
 
-// failWrites makes every write below directory fail, also for root, until the result is called.
+// failWrites makes every write below directory fail, also for root, until the result is called. The directory is empty afterwards.
 func failWrites(t *testing.T, directory string) (restoreWrites func()) {
 	require.NoError(t, os.Rename(directory, directory+".saved"))
 	require.NoError(t, os.WriteFile(directory, nil, 0o600))
-	return func() {
-		require.NoError(t, os.Remove(directory))
-		require.NoError(t, os.Rename(directory+".saved", directory))
-	}
+	return func() { require.NoError(t, os.Remove(directory)) }
 }
 
 func (c *testCluster) waitForStatus(pattern string) {
