@@ -132,10 +132,11 @@ paths:
               required: [action]
               properties:
                 action:
-                  enum: [admit, mute, allow_to_speak, reset_permission, stop_audio, stop_video, lower_hand, spotlight, unspotlight, move_to_room, remove, ban, unban,
+                  enum: [admit, mute, allow_to_speak, reset_permission, stop_audio, stop_video, lower_hand, spotlight, unspotlight, move_to_room, allow_captions, revoke_captions,
+                         remove, ban, unban,
                          admit_all, stop_all_audio, mute_all, unmute_all, lock, unlock, enable_lobby, disable_lobby, enable_chat,
                          disable_chat, enable_cameras, disable_cameras, enable_screens, disable_screens, set_teacher_absence,
-                         start_recording, pause_recording, stop_recording,
+                         start_recording, pause_recording, stop_recording, enable_automatic_captions, disable_automatic_captions,
                          open_rooms, close_rooms, set_room_timer, open_poll, close_poll, end]
                 participant_id:
                   $ref: "#/components/schemas/ID"
@@ -214,6 +215,48 @@ paths:
           description: "Columns: poll_number, question, option, vote_count, participant_id, name."
           content:
             text/csv:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/meetings/{meeting_id}/captions:
+    parameters: [{$ref: "#/components/parameters/MeetingID"}]
+    post:
+      operationId: sendCaption
+      tags: [meetings]
+      parameters: [{$ref: "#/components/parameters/RunningLessonID"}]
+      summary: Show a caption to one room of a running lesson. The response follows the commit.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [text]
+              properties:
+                text: {type: string, description: 1 to 1000 bytes.}
+                speaker_id: {$ref: "#/components/schemas/ID", description: "A member of the room. A recording of the teachers omits a caption without one."}
+                room: {$ref: "#/components/schemas/Room", description: "The default is the speaker's room, else the main room."}
+                start_unix_ms: {type: integer, minimum: 0, description: The start of the speech. The default is duration_ms before the commit.}
+                duration_ms: {type: integer, minimum: 0, maximum: 30000}
+      responses:
+        "200":
+          description: The caption is durable.
+          content:
+            application/json:
+              schema: {type: object, properties: {roster_version: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/meetings/{meeting_id}/captions.vtt:
+    parameters: [{$ref: "#/components/parameters/MeetingID"}, {name: lesson_id, in: query, required: true, schema: {$ref: "#/components/schemas/LessonID"}}]
+    get:
+      operationId: exportCaptions
+      tags: [meetings]
+      parameters: [{name: room, in: query, description: The default is the main room., schema: {$ref: "#/components/schemas/Room"}}]
+      summary: The captions of one room of a running or past lesson.
+      responses:
+        "200":
+          description: WebVTT, timed from the lesson's first join. A voice tag names each speaker.
+          content:
+            text/vtt:
               schema: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /v1/meetings/{meeting_id}/attendance:
@@ -810,6 +853,7 @@ components:
         chat_disabled: {type: boolean}
         cameras_disabled: {type: boolean}
         screens_disabled: {type: boolean}
+        automatic_captions: {type: boolean, description: It has no effect without the cluster file's transcription.url.}
         teacher_absence: {enum: [continue, mute, end]}
         recording:
           type: object
@@ -884,6 +928,7 @@ components:
         hand_order: {type: integer, description: Present while the hand is raised. The lowest was raised first.}
         asked_to_speak: {type: boolean, description: Set by `allow_to_speak` until the member answers.}
         spotlighted: {type: boolean, description: Every page shows the member large. The action `spotlight` sets it for at most 4 members.}
+        captioner: {type: boolean, description: The member may type captions. The action `allow_captions` sets it.}
         room: {$ref: "#/components/schemas/Room"}
     Meeting:
       type: object

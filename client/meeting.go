@@ -26,6 +26,8 @@ type meetingReplica struct {
 	assignment    *signaling.Assignment
 	speaker       signaling.Speaker
 	chat          chatState
+	// captionIDs has those of the latest captions.
+	captionIDs []string
 	// memberIndex is zero until the join is acknowledged.
 	memberIndex uint32
 	// lessonID is that of the acknowledged join, and before it that of the last timetable or Config.LessonID.

@@ -178,14 +178,14 @@ func (m *membership) handleRefusal(now time.Duration, r *request, refusal *signa
 		return
 	}
 	isSessionOver := refusal.Code == signaling.CodeSessionEnded || refusal.Code == signaling.CodeSessionReplaced
-	if isChatOrVote(sent) && r.isUncertain && refusal.LastRequest != nil {
+	if usesChatQueue(sent) && r.isUncertain && refusal.LastRequest != nil {
 		// The session has ended, which says nothing about the earlier attempt.
 		isSessionOver = true
 	} else {
 		m.requests.finishRequest(now, r, 0, refusal)
 	}
 	isLeaving := sent.Leave != nil || len(m.requests.roster) > 0 && m.requests.roster[0].message.Leave != nil
-	if sent.Join != nil || isChatOrVote(sent) && isSessionOver {
+	if sent.Join != nil || usesChatQueue(sent) && isSessionOver {
 		m.requests.applyLastRequest(now, refusal)
 	}
 	switch {

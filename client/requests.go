@@ -50,13 +50,13 @@ type requestTracker struct {
 	uncertainIDs []uint64
 }
 
-// isChatOrVote selects the requests that signaling.Error.LastRequest does not cover.
-func isChatOrVote(message *signaling.ClientMessage) bool {
-	return message.Chat != nil || message.Vote != nil
+// usesChatQueue selects the requests that signaling.Error.LastRequest does not cover.
+func usesChatQueue(message *signaling.ClientMessage) bool {
+	return message.Chat != nil || message.Vote != nil || message.Caption != nil
 }
 
 func (q *requestTracker) selectQueue(r *request) *[]*request {
-	if isChatOrVote(r.message) {
+	if usesChatQueue(r.message) {
 		return &q.chat
 	}
 	return &q.roster

@@ -505,6 +505,7 @@ type LessonPolicy struct {
 	OpenWithoutTeacher bool                   `protobuf:"varint,9,opt,name=open_without_teacher,json=openWithoutTeacher,proto3" json:"open_without_teacher,omitempty"`
 	Record             string                 `protobuf:"bytes,70,opt,name=record,proto3" json:"record,omitempty"`
 	RecordingDisabled  bool                   `protobuf:"varint,71,opt,name=recording_disabled,json=recordingDisabled,proto3" json:"recording_disabled,omitempty"`
+	AutomaticCaptions  bool                   `protobuf:"varint,80,opt,name=automatic_captions,json=automaticCaptions,proto3" json:"automatic_captions,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -612,6 +613,13 @@ func (x *LessonPolicy) GetRecord() string {
 func (x *LessonPolicy) GetRecordingDisabled() bool {
 	if x != nil {
 		return x.RecordingDisabled
+	}
+	return false
+}
+
+func (x *LessonPolicy) GetAutomaticCaptions() bool {
+	if x != nil {
+		return x.AutomaticCaptions
 	}
 	return false
 }
@@ -1234,7 +1242,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12\"\n" +
 	"\rstart_unix_ms\x18\x03 \x01(\x03R\vstartUnixMs\x12\x1e\n" +
 	"\vend_unix_ms\x18\x04 \x01(\x03R\tendUnixMs\x129\n" +
-	"\x06policy\x18\x05 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\"\x93\x03\n" +
+	"\x06policy\x18\x05 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\"\xc2\x03\n" +
 	"\fLessonPolicy\x12\x19\n" +
 	"\bmute_all\x18\x01 \x01(\bR\amuteAll\x12\x16\n" +
 	"\x06locked\x18\x02 \x01(\bR\x06locked\x12\x14\n" +
@@ -1247,7 +1255,8 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"banned_ids\x18\b \x03(\tR\tbannedIds\x120\n" +
 	"\x14open_without_teacher\x18\t \x01(\bR\x12openWithoutTeacher\x12\x16\n" +
 	"\x06record\x18F \x01(\tR\x06record\x12-\n" +
-	"\x12recording_disabled\x18G \x01(\bR\x11recordingDisabled\"\x95\x01\n" +
+	"\x12recording_disabled\x18G \x01(\bR\x11recordingDisabled\x12-\n" +
+	"\x12automatic_captions\x18P \x01(\bR\x11automaticCaptions\"\x95\x01\n" +
 	"\aReserve\x12\x1d\n" +
 	"\n" +
 	"base_share\x18\x01 \x01(\x01R\tbaseShare\x12\x1f\n" +

@@ -53,6 +53,7 @@ type RosterHeadRecord struct {
 	RecordingStatus      string              `protobuf:"bytes,70,opt,name=recording_status,json=recordingStatus,proto3" json:"recording_status,omitempty"`
 	RecordingScope       string              `protobuf:"bytes,71,opt,name=recording_scope,json=recordingScope,proto3" json:"recording_scope,omitempty"`
 	RecordingStartUnixMs int64               `protobuf:"varint,72,opt,name=recording_start_unix_ms,json=recordingStartUnixMs,proto3" json:"recording_start_unix_ms,omitempty"`
+	AutomaticCaptions    bool                `protobuf:"varint,80,opt,name=automatic_captions,json=automaticCaptions,proto3" json:"automatic_captions,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -288,6 +289,13 @@ func (x *RosterHeadRecord) GetRecordingStartUnixMs() int64 {
 		return x.RecordingStartUnixMs
 	}
 	return 0
+}
+
+func (x *RosterHeadRecord) GetAutomaticCaptions() bool {
+	if x != nil {
+		return x.AutomaticCaptions
+	}
+	return false
 }
 
 type StopVersionsRecord struct {
@@ -581,6 +589,8 @@ type ParticipantRecord struct {
 	Spotlighted    bool                             `protobuf:"varint,29,opt,name=spotlighted,proto3" json:"spotlighted,omitempty"`
 	Room           uint32                           `protobuf:"varint,60,opt,name=room,proto3" json:"room,omitempty"`
 	RoomMoves      []*ParticipantRecord_RoomMove    `protobuf:"bytes,61,rep,name=room_moves,json=roomMoves,proto3" json:"room_moves,omitempty"`
+	Captioner      bool                             `protobuf:"varint,80,opt,name=captioner,proto3" json:"captioner,omitempty"`
+	RecentCaptions []*ParticipantRecord_Caption     `protobuf:"bytes,81,rep,name=recent_captions,json=recentCaptions,proto3" json:"recent_captions,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -765,6 +775,20 @@ func (x *ParticipantRecord) GetRoom() uint32 {
 func (x *ParticipantRecord) GetRoomMoves() []*ParticipantRecord_RoomMove {
 	if x != nil {
 		return x.RoomMoves
+	}
+	return nil
+}
+
+func (x *ParticipantRecord) GetCaptioner() bool {
+	if x != nil {
+		return x.Captioner
+	}
+	return false
+}
+
+func (x *ParticipantRecord) GetRecentCaptions() []*ParticipantRecord_Caption {
+	if x != nil {
+		return x.RecentCaptions
 	}
 	return nil
 }
@@ -970,6 +994,7 @@ type ParticipantRecord_Session struct {
 	RefusedChatRequestId uint64                 `protobuf:"varint,13,opt,name=refused_chat_request_id,json=refusedChatRequestId,proto3" json:"refused_chat_request_id,omitempty"`
 	DeletedChatRequestId uint64                 `protobuf:"varint,14,opt,name=deleted_chat_request_id,json=deletedChatRequestId,proto3" json:"deleted_chat_request_id,omitempty"`
 	ChatRefusal          uint32                 `protobuf:"varint,60,opt,name=chat_refusal,json=chatRefusal,proto3" json:"chat_refusal,omitempty"`
+	LastCaptionRequestId uint64                 `protobuf:"varint,80,opt,name=last_caption_request_id,json=lastCaptionRequestId,proto3" json:"last_caption_request_id,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1105,6 +1130,13 @@ func (x *ParticipantRecord_Session) GetDeletedChatRequestId() uint64 {
 func (x *ParticipantRecord_Session) GetChatRefusal() uint32 {
 	if x != nil {
 		return x.ChatRefusal
+	}
+	return 0
+}
+
+func (x *ParticipantRecord_Session) GetLastCaptionRequestId() uint64 {
+	if x != nil {
+		return x.LastCaptionRequestId
 	}
 	return 0
 }
@@ -1274,11 +1306,135 @@ func (x *ParticipantRecord_Restriction) GetLiftedByTeacher() bool {
 	return false
 }
 
+type ParticipantRecord_Caption struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	SpeakerId     string                 `protobuf:"bytes,2,opt,name=speaker_id,json=speakerId,proto3" json:"speaker_id,omitempty"`
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Text          string                 `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
+	Automatic     bool                   `protobuf:"varint,5,opt,name=automatic,proto3" json:"automatic,omitempty"`
+	Room          uint32                 `protobuf:"varint,6,opt,name=room,proto3" json:"room,omitempty"`
+	StartUnixMs   int64                  `protobuf:"varint,7,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
+	DurationMs    int64                  `protobuf:"varint,8,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	Version       uint64                 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
+	UnixMs        int64                  `protobuf:"varint,10,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	TeacherSpeech bool                   `protobuf:"varint,11,opt,name=teacher_speech,json=teacherSpeech,proto3" json:"teacher_speech,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParticipantRecord_Caption) Reset() {
+	*x = ParticipantRecord_Caption{}
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParticipantRecord_Caption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParticipantRecord_Caption) ProtoMessage() {}
+
+func (x *ParticipantRecord_Caption) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParticipantRecord_Caption.ProtoReflect.Descriptor instead.
+func (*ParticipantRecord_Caption) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{5, 4}
+}
+
+func (x *ParticipantRecord_Caption) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ParticipantRecord_Caption) GetSpeakerId() string {
+	if x != nil {
+		return x.SpeakerId
+	}
+	return ""
+}
+
+func (x *ParticipantRecord_Caption) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ParticipantRecord_Caption) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *ParticipantRecord_Caption) GetAutomatic() bool {
+	if x != nil {
+		return x.Automatic
+	}
+	return false
+}
+
+func (x *ParticipantRecord_Caption) GetRoom() uint32 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
+func (x *ParticipantRecord_Caption) GetStartUnixMs() int64 {
+	if x != nil {
+		return x.StartUnixMs
+	}
+	return 0
+}
+
+func (x *ParticipantRecord_Caption) GetDurationMs() int64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *ParticipantRecord_Caption) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ParticipantRecord_Caption) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *ParticipantRecord_Caption) GetTeacherSpeech() bool {
+	if x != nil {
+		return x.TeacherSpeech
+	}
+	return false
+}
+
 var File_galemeet_cluster_v1_roster_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
-	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\x8c\t\n" +
+	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xbb\t\n" +
 	"\x10RosterHeadRecord\x12\x1f\n" +
 	"\vindex_limit\x18\x01 \x01(\rR\n" +
 	"indexLimit\x12&\n" +
@@ -1313,7 +1469,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x11rooms_end_unix_ms\x18> \x01(\x03R\x0eroomsEndUnixMs\x12)\n" +
 	"\x10recording_status\x18F \x01(\tR\x0frecordingStatus\x12'\n" +
 	"\x0frecording_scope\x18G \x01(\tR\x0erecordingScope\x125\n" +
-	"\x17recording_start_unix_ms\x18H \x01(\x03R\x14recordingStartUnixMsJ\x04\b\x0f\x10\x12J\x04\b\x1f\x10 J\x04\b!\x10$J\x04\b'\x10.\"\x92\x01\n" +
+	"\x17recording_start_unix_ms\x18H \x01(\x03R\x14recordingStartUnixMs\x12-\n" +
+	"\x12automatic_captions\x18P \x01(\bR\x11automaticCaptionsJ\x04\b\x0f\x10\x12J\x04\b\x1f\x10 J\x04\b!\x10$J\x04\b'\x10.\"\x92\x01\n" +
 	"\x12StopVersionsRecord\x12\x1e\n" +
 	"\n" +
 	"microphone\x18\x01 \x01(\x04R\n" +
@@ -1354,7 +1511,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\vrequest_key\x18\x03 \x01(\tR\n" +
 	"requestKey\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x16\n" +
-	"\x06option\x18\x05 \x01(\rR\x06option\"\x90\x0e\n" +
+	"\x06option\x18\x05 \x01(\rR\x06option\"\xf2\x11\n" +
 	"\x11ParticipantRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1383,7 +1540,9 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\vspotlighted\x18\x1d \x01(\bR\vspotlighted\x12\x12\n" +
 	"\x04room\x18< \x01(\rR\x04room\x12N\n" +
 	"\n" +
-	"room_moves\x18= \x03(\v2/.galemeet.cluster.v1.ParticipantRecord.RoomMoveR\troomMoves\x1a\xd1\x04\n" +
+	"room_moves\x18= \x03(\v2/.galemeet.cluster.v1.ParticipantRecord.RoomMoveR\troomMoves\x12\x1c\n" +
+	"\tcaptioner\x18P \x01(\bR\tcaptioner\x12W\n" +
+	"\x0frecent_captions\x18Q \x03(\v2..galemeet.cluster.v1.ParticipantRecord.CaptionR\x0erecentCaptions\x1a\x88\x05\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x13connection_sequence\x18\x02 \x01(\rR\x12connectionSequence\x12!\n" +
@@ -1403,7 +1562,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x0frefusal_message\x18\f \x01(\tR\x0erefusalMessage\x125\n" +
 	"\x17refused_chat_request_id\x18\r \x01(\x04R\x14refusedChatRequestId\x125\n" +
 	"\x17deleted_chat_request_id\x18\x0e \x01(\x04R\x14deletedChatRequestId\x12!\n" +
-	"\fchat_refusal\x18< \x01(\rR\vchatRefusal\x1aL\n" +
+	"\fchat_refusal\x18< \x01(\rR\vchatRefusal\x125\n" +
+	"\x17last_caption_request_id\x18P \x01(\x04R\x14lastCaptionRequestId\x1aL\n" +
 	"\x04Wait\x12#\n" +
 	"\rstart_version\x18\x01 \x01(\x04R\fstartVersion\x12\x1f\n" +
 	"\vend_version\x18\x02 \x01(\x04R\n" +
@@ -1415,7 +1575,22 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x1d\n" +
 	"\n" +
 	"imposed_by\x18\x02 \x01(\rR\timposedBy\x12*\n" +
-	"\x11lifted_by_teacher\x18\x03 \x01(\bR\x0fliftedByTeacherJ\x04\b\n" +
+	"\x11lifted_by_teacher\x18\x03 \x01(\bR\x0fliftedByTeacher\x1a\xb1\x02\n" +
+	"\aCaption\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
+	"\n" +
+	"speaker_id\x18\x02 \x01(\tR\tspeakerId\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
+	"\x04text\x18\x04 \x01(\tR\x04text\x12\x1c\n" +
+	"\tautomatic\x18\x05 \x01(\bR\tautomatic\x12\x12\n" +
+	"\x04room\x18\x06 \x01(\rR\x04room\x12\"\n" +
+	"\rstart_unix_ms\x18\a \x01(\x03R\vstartUnixMs\x12\x1f\n" +
+	"\vduration_ms\x18\b \x01(\x03R\n" +
+	"durationMs\x12\x18\n" +
+	"\aversion\x18\t \x01(\x04R\aversion\x12\x17\n" +
+	"\aunix_ms\x18\n" +
+	" \x01(\x03R\x06unixMs\x12%\n" +
+	"\x0eteacher_speech\x18\v \x01(\bR\rteacherSpeechJ\x04\b\n" +
 	"\x10\vJ\x04\b\x11\x10\x19B5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
 
 var (
@@ -1430,7 +1605,7 @@ func file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_roster_record_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_roster_record_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_galemeet_cluster_v1_roster_record_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_galemeet_cluster_v1_roster_record_proto_goTypes = []any{
 	(*RosterHeadRecord)(nil),              // 0: galemeet.cluster.v1.RosterHeadRecord
 	(*StopVersionsRecord)(nil),            // 1: galemeet.cluster.v1.StopVersionsRecord
@@ -1444,6 +1619,7 @@ var file_galemeet_cluster_v1_roster_record_proto_goTypes = []any{
 	(*ParticipantRecord_Wait)(nil),        // 9: galemeet.cluster.v1.ParticipantRecord.Wait
 	(*ParticipantRecord_RoomMove)(nil),    // 10: galemeet.cluster.v1.ParticipantRecord.RoomMove
 	(*ParticipantRecord_Restriction)(nil), // 11: galemeet.cluster.v1.ParticipantRecord.Restriction
+	(*ParticipantRecord_Caption)(nil),     // 12: galemeet.cluster.v1.ParticipantRecord.Caption
 }
 var file_galemeet_cluster_v1_roster_record_proto_depIdxs = []int32{
 	1,  // 0: galemeet.cluster.v1.RosterHeadRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
@@ -1455,11 +1631,12 @@ var file_galemeet_cluster_v1_roster_record_proto_depIdxs = []int32{
 	9,  // 6: galemeet.cluster.v1.ParticipantRecord.waits:type_name -> galemeet.cluster.v1.ParticipantRecord.Wait
 	11, // 7: galemeet.cluster.v1.ParticipantRecord.restrictions:type_name -> galemeet.cluster.v1.ParticipantRecord.Restriction
 	10, // 8: galemeet.cluster.v1.ParticipantRecord.room_moves:type_name -> galemeet.cluster.v1.ParticipantRecord.RoomMove
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	12, // 9: galemeet.cluster.v1.ParticipantRecord.recent_captions:type_name -> galemeet.cluster.v1.ParticipantRecord.Caption
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_roster_record_proto_init() }
@@ -1473,7 +1650,7 @@ func file_galemeet_cluster_v1_roster_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_roster_record_proto_rawDesc), len(file_galemeet_cluster_v1_roster_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,7 +32,7 @@ const (
 // ClientMessage has exactly one field set besides RequestID. Receivers ignore unknown fields.
 type ClientMessage struct {
 	// RequestID increases within a session. A retry repeats it and is applied at most once.
-	// Join, Leave, Change, Moderate, Chat, Vote and Offer are answered; the other messages have no RequestID.
+	// Join, Leave, Change, Moderate, Chat, Vote, Caption and Offer are answered; the other messages have no RequestID.
 	RequestID uint64 `json:"request_id,omitempty"`
 
 	Join      *Join      `json:"join,omitempty"`
@@ -41,6 +41,7 @@ type ClientMessage struct {
 	Moderate  *Moderate  `json:"moderate,omitempty"`
 	Chat      *Chat      `json:"chat,omitempty"`
 	Vote      *Vote      `json:"vote,omitempty"`
+	Caption   *Caption   `json:"caption,omitempty"`
 	Offer     *Offer     `json:"offer,omitempty"`
 	Subscribe *Subscribe `json:"subscribe,omitempty"`
 	// Resync asks for a roster snapshot after a gap between deltas.
@@ -89,6 +90,8 @@ type ServerMessage struct {
 	UnixMs int64 `json:"unix_ms,omitempty"`
 	// Poll is the lesson's latest one. It is sent with Joined and after each change that the receiver may see.
 	Poll *Poll `json:"poll,omitempty"`
+	// Captions follows the commit of captions of the receiver's room. With Joined, it repeats the session's recent ones.
+	Captions []CaptionMessage `json:"captions,omitempty"`
 	// ChatGap says that messages before those of Chat may be missing.
 	ChatGap bool `json:"chat_gap,omitempty"`
 	// Chat has chat messages in order, the receiver's own included.
@@ -164,6 +167,8 @@ type Joined struct {
 	GatewayZones []string `json:"gateway_zones,omitempty"`
 	// CanRecord says that the cluster has a storage for recordings.
 	CanRecord bool `json:"can_record,omitempty"`
+	// CanTranscribe says that the cluster has a speech-to-text server.
+	CanTranscribe bool `json:"can_transcribe,omitempty"`
 	// Forwarder is the incarnation that holds the reservation of a member without media.
 	Forwarder uint64 `json:"forwarder,omitempty"`
 }
@@ -189,7 +194,7 @@ type Change struct {
 	RosterVersion uint64 `json:"roster_version,omitempty"`
 }
 
-// Acknowledgement says that a Leave, Change, Moderate, Chat or Vote is durable.
+// Acknowledgement says that a Leave, Change, Moderate, Chat, Vote or Caption is durable.
 type Acknowledgement struct {
 	RosterVersion uint64 `json:"roster_version"`
 }

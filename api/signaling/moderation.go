@@ -20,6 +20,8 @@ type Settings struct {
 	// CamerasDisabled and ScreensDisabled restrict those sources to teachers.
 	CamerasDisabled bool `json:"cameras_disabled,omitempty"`
 	ScreensDisabled bool `json:"screens_disabled,omitempty"`
+	// AutomaticCaptions asks each member who speaks to send its utterances as Caption.Audio.
+	AutomaticCaptions bool `json:"automatic_captions,omitempty"`
 	// TeacherAbsence applies when the last teacher leaves the roster. Empty is AbsenceContinue.
 	TeacherAbsence AbsencePolicy `json:"teacher_absence,omitempty"`
 	// Recording is no part of a LessonPolicy, which has Record.

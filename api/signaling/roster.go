@@ -27,6 +27,8 @@ type Member struct {
 	AskedToSpeak bool `json:"asked_to_speak,omitempty"`
 	// Spotlighted asks every client to show the member's camera large. See ActionSpotlight.
 	Spotlighted bool `json:"spotlighted,omitempty"`
+	// Captioner lets a student or viewer type captions. See ActionAllowCaptions.
+	Captioner bool `json:"captioner,omitempty"`
 	// Room is the member's breakout room, or MainRoom. Media and chat stay within a room.
 	Room uint8 `json:"room,omitempty"`
 }

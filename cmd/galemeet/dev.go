@@ -31,12 +31,13 @@ const (
 func init() { registerCommand(newDevCommand) }
 
 type devOptions struct {
-	directory      string
-	forwarderCount int
-	recorderCount  int
-	nodeLease      time.Duration
-	runDemo        bool
-	printJSON      bool
+	directory        string
+	forwarderCount   int
+	recorderCount    int
+	transcriptionURL string
+	nodeLease        time.Duration
+	runDemo          bool
+	printJSON        bool
 }
 
 // devSummary is the output of --json.
@@ -71,6 +72,7 @@ func newDevCommand() *cobra.Command {
 	flags.StringVar(&options.directory, "directory", "", "new directory for the cluster's files and logs (default: temporary)")
 	flags.IntVar(&options.forwarderCount, "forwarders", 2, "number of forwarders")
 	flags.IntVar(&options.recorderCount, "recorders", 1, "number of recorders; 0 turns recording off")
+	flags.StringVar(&options.transcriptionURL, "transcription-url", "", "`URL` of a speech-to-text server's /v1/audio/transcriptions, for automatic captions")
 	flags.DurationVar(&options.nodeLease, "node-lease", config.NewCluster().Lease.NodeDuration, "node lease; raise it if the machine stalls for longer")
 	flags.BoolVar(&options.printJSON, "json", false, "print the links and processes as JSON")
 	return command
@@ -94,6 +96,7 @@ func runDev(ctx context.Context, output io.Writer, options devOptions) (err erro
 		Configure: func(cluster *config.Cluster) {
 			cluster.Lease.NodeDuration = options.nodeLease
 			cluster.Lease.ZoneDuration = max(cluster.Lease.ZoneDuration, 2*options.nodeLease)
+			cluster.Transcription.URL = options.transcriptionURL
 		},
 		PlainHTTP: true,
 	})

@@ -89,7 +89,7 @@ func formatSettings(settings signaling.Settings, otherFlags ...namedFlag) string
 		{"mute_all", settings.MuteAll}, {"locked", settings.Locked}, {"lobby", settings.Lobby},
 		{"chat_disabled", settings.ChatDisabled}, {"cameras_disabled", settings.CamerasDisabled},
 		{"screens_disabled", settings.ScreensDisabled}, {"teacher_absence=" + string(settings.TeacherAbsence), settings.TeacherAbsence != ""},
-		{"recording=" + string(settings.Recording.Status), settings.Recording.Status != ""},
+		{"recording=" + string(settings.Recording.Status), settings.Recording.Status != ""}, {"automatic_captions", settings.AutomaticCaptions},
 	}
 	return listSetFlags(append(flags, otherFlags...)...)
 }

@@ -23,6 +23,7 @@ var scheduleFieldsByFlag = map[string]string{
 	"lobby": "policy.lobby", "locked": "policy.locked", "mute-all": "policy.mute_all", "chat-disabled": "policy.chat_disabled",
 	"cameras-disabled": "policy.cameras_disabled", "screens-disabled": "policy.screens_disabled", "teacher-absence": "policy.teacher_absence",
 	"banned-ids": "policy.banned_ids", "open-without-teacher": "policy.open_without_teacher", "record": "policy.record", "recording-disabled": "policy.recording_disabled",
+	"automatic-captions": "policy.automatic_captions",
 }
 
 // addLessonFlag adds --lesson. It refuses zero, which would select another lesson or all of them.
@@ -64,6 +65,7 @@ func newScheduleCommand(adminFlags *adminFlags) *cobra.Command {
 	flags.BoolVar(&policy.ChatDisabled, "chat-disabled", false, "restrict the chat to teachers")
 	flags.BoolVar(&policy.CamerasDisabled, "cameras-disabled", false, "restrict cameras to teachers")
 	flags.BoolVar(&policy.ScreensDisabled, "screens-disabled", false, "restrict screen sharing to teachers")
+	flags.BoolVar(&policy.AutomaticCaptions, "automatic-captions", false, "send speech to the cluster's speech-to-text server for captions")
 	flags.BoolVar(&policy.OpenWithoutTeacher, "open-without-teacher", false, "let students and viewers join while no teacher is present")
 	flags.StringVar((*string)(&policy.TeacherAbsence), "teacher-absence", "", "what follows the last teacher's departure: continue, mute or end")
 	flags.StringVar((*string)(&policy.Record), "record", "", "record the lesson with this `SCOPE`: teachers or everyone")

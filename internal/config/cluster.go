@@ -29,6 +29,8 @@ type Cluster struct {
 	Placement Placement `yaml:"placement,omitempty"`
 	Recording Recording `yaml:"recording,omitempty"`
 
+	Transcription Transcription `yaml:"transcription,omitempty"`
+
 	// Path is that from which Load read the cluster file.
 	Path string `yaml:"-"`
 	// Directory contains the cluster file.

@@ -21,7 +21,8 @@ func ValidateName(name string) error {
 
 // Validate returns every inconsistency of the cluster.
 func (c *Cluster) Validate() error {
-	return errors.Join(c.Topology.Validate(), c.Forwarder.validate(), c.Gateway.validate(), c.History.validate(), c.Placement.Validate(), c.Recording.validate())
+	return errors.Join(c.Topology.Validate(), c.Forwarder.validate(), c.Gateway.validate(), c.History.validate(), c.Placement.Validate(), c.Recording.validate(),
+		c.Transcription.validate())
 }
 
 // Validate returns every inconsistency of the topology.

@@ -18,6 +18,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/captions"
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
@@ -146,6 +147,11 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		return err
 	}
 	defer stopFinisher()
+	if environment.Config.Transcription.URL != "" {
+		if g.registry.services.Transcriber, err = captions.NewTranscriber(environment.Config, environment.Logger); err != nil {
+			return err
+		}
+	}
 	return g.serve(ctx, clientListener, controlListener)
 }
 
@@ -255,7 +261,7 @@ func (g *gateway) newHandler(providers *providerexchange.Monitor) http.Handler {
 		Admin: g.admin, Providers: providers, Logger: g.environment.Logger,
 	}))
 	downloads := httpapi.NewTeacherDownloadHandler(g.admin, g.router.verifyToken)
-	for _, path := range []string{httpapi.TeacherAttendancePath, httpapi.TeacherPollsPath} {
+	for _, path := range []string{httpapi.TeacherAttendancePath, httpapi.TeacherPollsPath, httpapi.TeacherCaptionsPath} {
 		mux.Handle("GET "+path, downloads)
 		mux.Handle("OPTIONS "+path, downloads)
 	}

@@ -41,6 +41,7 @@ func ConvertPolicy(policy signaling.LessonPolicy) *clusterpb.LessonPolicy {
 		MuteAll: policy.MuteAll, Locked: policy.Locked, Lobby: policy.Lobby, ChatDisabled: policy.ChatDisabled,
 		CamerasDisabled: policy.CamerasDisabled, ScreensDisabled: policy.ScreensDisabled, TeacherAbsence: string(policy.TeacherAbsence),
 		BannedIds: policy.BannedIDs, OpenWithoutTeacher: policy.OpenWithoutTeacher, Record: string(policy.Record), RecordingDisabled: policy.RecordingDisabled,
+		AutomaticCaptions: policy.AutomaticCaptions,
 	}
 }
 
@@ -50,7 +51,7 @@ func RestorePolicy(record *clusterpb.LessonPolicy) signaling.LessonPolicy {
 		Settings: signaling.Settings{
 			MuteAll: record.GetMuteAll(), Locked: record.GetLocked(), Lobby: record.GetLobby(), ChatDisabled: record.GetChatDisabled(),
 			CamerasDisabled: record.GetCamerasDisabled(), ScreensDisabled: record.GetScreensDisabled(),
-			TeacherAbsence: signaling.AbsencePolicy(record.GetTeacherAbsence()),
+			TeacherAbsence: signaling.AbsencePolicy(record.GetTeacherAbsence()), AutomaticCaptions: record.GetAutomaticCaptions(),
 		},
 		BannedIDs: record.GetBannedIds(), OpenWithoutTeacher: record.GetOpenWithoutTeacher(), Record: signaling.RecordingScope(record.GetRecord()),
 		RecordingDisabled: record.GetRecordingDisabled(),

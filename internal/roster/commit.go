@@ -72,6 +72,7 @@ type Update struct {
 	MayRestrictMedia bool
 	// HasLobbyChange is set if the result of Roster.GetLobby may list other participants or names.
 	HasLobbyChange bool
+	Captions       []Caption
 }
 
 // RecordChange is one participant's record before and after a commit. Previous may be nil.
@@ -88,6 +89,7 @@ type pendingCommit struct {
 	commit Commit
 	// outcomes hold if the commit applies. A zero Version stands for the commit's.
 	outcomes   []Outcome
+	captions   []Caption
 	deadline   time.Duration
 	isInFlight bool
 	// isPriorityRaised is set until TakeRaisedPriority.
@@ -150,7 +152,7 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 	pending.commit = Commit{ExpectedVersion: r.version, Events: d.events, MemberCount: d.memberCount}
 	d.addChatWrites(&pending.commit)
 	d.recordDeletedChat(pending.commit.FirstChatID)
-	pending.commit.Participants = d.edited
+	pending.commit.Participants, pending.captions = d.edited, d.captions
 	if d.head.LessonNumber == r.head.LessonNumber {
 		pending.commit.Polls, pending.commit.Ballots = d.polls.polls, d.polls.ballots
 	} else {
@@ -202,6 +204,7 @@ var unrestrictiveActions = []signaling.Action{
 	signaling.ActionLock, signaling.ActionUnlock, signaling.ActionEnableLobby, signaling.ActionDisableLobby, signaling.ActionEnableChat, signaling.ActionDisableChat,
 	signaling.ActionEnableCameras, signaling.ActionEnableScreens, signaling.ActionSpotlight, signaling.ActionUnspotlight,
 	signaling.ActionSetRoomTimer, signaling.ActionOpenPoll, signaling.ActionClosePoll,
+	signaling.ActionAllowCaptions, signaling.ActionRevokeCaptions, signaling.ActionEnableAutomaticCaptions, signaling.ActionDisableAutomaticCaptions,
 }
 
 func mayRestrictMedia(event Event) bool {
@@ -211,7 +214,7 @@ func mayRestrictMedia(event Event) bool {
 func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version uint64) Update {
 	commit := &pending.commit
 	update := Update{Outcomes: pending.outcomes, HasModeration: slices.ContainsFunc(commit.Events, func(event Event) bool { return event.Kind == EventModerated })}
-	update.MayRestrictMedia = slices.ContainsFunc(commit.Events, mayRestrictMedia)
+	update.MayRestrictMedia, update.Captions = slices.ContainsFunc(commit.Events, mayRestrictMedia), pending.captions
 	r.presence.confirmedIDs = pending.unconfirmedIDs
 	if !commit.IsReadOnly() {
 		r.version = version
@@ -264,7 +267,7 @@ func (d *draft) pruneRecords() []string {
 	for element := r.history.Front(); element != nil && len(deletedIDs) < excessCount; element = element.Next() {
 		participant := element.Value.(*Participant)
 		if !participant.IsMember() && !participant.IsBanned() && participant.Permission != signaling.PermissionMuted && !r.head.isWaiting(participant) && d.editedByID[participant.ID] == nil {
-			hasDecision := participant.IsAdmitted || participant.Permission != "" || participant.hasRestriction() || participant.Room != signaling.MainRoom ||
+			hasDecision := participant.IsAdmitted || participant.Permission != "" || participant.Captioner || participant.hasRestriction() || participant.Room != signaling.MainRoom ||
 				participant.LobbyEntry.Version > d.head.Stops.Session
 			if hasDecision && formerCount-len(deletedIDs) <= maxAdmissionRecordCount {
 				break

@@ -27,6 +27,7 @@ type draft struct {
 	waitingCount              int
 	roomParticipantCount      int
 	polls                     pollLog
+	captions                  []Caption
 	// hasTeacherLeft is set if the batch has ended a teacher's session.
 	hasTeacherLeft bool
 }
@@ -103,6 +104,9 @@ func (d *draft) applyRequest(request *Request) (uint64, *signaling.Error) {
 		if request.Chat != nil {
 			return 0, d.applyOperatorChat(request)
 		}
+		if request.Caption != nil {
+			return 0, d.applyOperatorCaption(request)
+		}
 		if request.Moderate == nil {
 			return 0, nil
 		}
@@ -135,7 +139,7 @@ func (d *draft) applyRequest(request *Request) (uint64, *signaling.Error) {
 	case request.IsExpired:
 		d.endSession(d.editRecord(participant.ID), ReasonExpired)
 		return 0, nil
-	case request.Join != nil || (!request.Leave && request.Change == nil && request.Moderate == nil && request.Chat == nil && request.Vote == nil):
+	case request.Join != nil || (!request.Leave && request.Change == nil && request.Moderate == nil && request.Chat == nil && request.Vote == nil && request.Caption == nil):
 		return session.JoinVersion, nil
 	case request.ID == session.LastRequestID:
 		return session.LastRequestVersion, nil
@@ -149,6 +153,8 @@ func (d *draft) applyRequest(request *Request) (uint64, *signaling.Error) {
 		return 0, d.applyChat(participant, request)
 	case request.Vote != nil:
 		return 0, d.applyVote(participant, request)
+	case request.Caption != nil:
+		return 0, d.applyCaption(participant, request)
 	case request.ID < max(session.LastRequestID, session.Refusal.RequestID):
 		return 0, errOlderRequest
 	}
@@ -221,6 +227,7 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 		Permission:  participant.Permission,
 		HandOrder:   replaced.HandOrder,
 		Spotlighted: replaced.Spotlighted,
+		Captioner:   replaced.Captioner,
 		Room:        replaced.Room,
 	}
 	participant.MemberState = restrictState(&participant.Member, d.head.Settings)
@@ -296,8 +303,10 @@ func (d *draft) endSession(participant *Participant, reason EndReason) {
 	ended.EndReason, ended.SlotLayers, ended.Refusal = reason, nil, Refusal{}
 	sessions := append(participant.EndedSessions, ended)
 	participant.EndedSessions = sessions[max(0, len(sessions)-maxEndedSessionCount):]
-	participant.Session = Session{}
-	participant.Member = signaling.Member{ID: participant.ID, Name: participant.Name, Role: participant.Role, Permission: participant.Permission, Room: participant.Room}
+	participant.Session, participant.RecentCaptions = Session{}, nil
+	participant.Member = signaling.Member{
+		ID: participant.ID, Name: participant.Name, Role: participant.Role, Permission: participant.Permission, Captioner: participant.Captioner, Room: participant.Room,
+	}
 }
 
 func (d *draft) logSessionEvent(kind EventKind, participant *Participant, reason EndReason) {

@@ -31,7 +31,7 @@ func (r *Roster) HasLessonState() bool {
 		return true
 	}
 	for participant := range r.listRecords() {
-		if participant.Permission != "" || participant.hasRestriction() {
+		if participant.Permission != "" || participant.Captioner || participant.hasRestriction() {
 			return true
 		}
 	}

@@ -27,6 +27,8 @@ var participantActions = map[signaling.Action]func(*draft, *Participant, *Reques
 	signaling.ActionLowerHand:       func(_ *draft, p *Participant, _ *Request) { p.HandOrder = 0 },
 	signaling.ActionSpotlight:       func(_ *draft, p *Participant, _ *Request) { p.Spotlighted = true },
 	signaling.ActionUnspotlight:     func(_ *draft, p *Participant, _ *Request) { p.Spotlighted = false },
+	signaling.ActionAllowCaptions:   func(_ *draft, p *Participant, _ *Request) { p.Captioner = true },
+	signaling.ActionRevokeCaptions:  func(_ *draft, p *Participant, _ *Request) { p.Captioner = false },
 	signaling.ActionRemove:          func(d *draft, p *Participant, _ *Request) { d.evictParticipant(p, ReasonRemoved) },
 	signaling.ActionMoveToRoom:      func(d *draft, p *Participant, r *Request) { d.moveByAction(p, uint8(r.Moderate.Room)) },
 	signaling.ActionBan: func(d *draft, p *Participant, r *Request) {
@@ -67,6 +69,9 @@ var meetingActions = map[signaling.Action]func(*draft, *Request){
 	signaling.ActionSetRoomTimer:      (*draft).setRoomTimer,
 	signaling.ActionOpenPoll:          (*draft).openPoll,
 	signaling.ActionClosePoll:         (*draft).closePoll,
+
+	signaling.ActionEnableAutomaticCaptions:  func(d *draft, _ *Request) { d.head.Settings.AutomaticCaptions = true },
+	signaling.ActionDisableAutomaticCaptions: func(d *draft, _ *Request) { d.head.Settings.AutomaticCaptions = false },
 }
 
 // ValidateModeration checks what does not depend on the roster's content.

@@ -85,6 +85,7 @@ func listPolicyActions(policy *signaling.LessonPolicy) []signaling.Moderate {
 	addAction(policy.ChatDisabled, signaling.Moderate{Action: signaling.ActionDisableChat})
 	addAction(policy.CamerasDisabled, signaling.Moderate{Action: signaling.ActionDisableCameras})
 	addAction(policy.ScreensDisabled, signaling.Moderate{Action: signaling.ActionDisableScreens})
+	addAction(policy.AutomaticCaptions, signaling.Moderate{Action: signaling.ActionEnableAutomaticCaptions})
 	addAction(policy.TeacherAbsence != "", signaling.Moderate{Action: signaling.ActionSetTeacherAbsence, Policy: policy.TeacherAbsence})
 	addAction(policy.Record != "", signaling.Moderate{Action: signaling.ActionStartRecording, Scope: policy.Record})
 	for _, participantID := range policy.BannedIDs {

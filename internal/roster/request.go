@@ -14,8 +14,8 @@ type Origin struct {
 	ConnectionSequence uint32
 }
 
-// Request is one roster operation. At most one of Join, Leave, Change, Moderate, Chat and Vote is
-// set. A request with none changes nothing, and succeeds if the session is in the roster.
+// Request is one roster operation. At most one of Join, Leave, Change, Moderate, Chat, Vote and Caption
+// is set. A request with none changes nothing, and succeeds if the session is in the roster.
 type Request struct {
 	Origin
 	// ID increases within a session. A request with the last applied or refused ID gets its original outcome.
@@ -26,6 +26,8 @@ type Request struct {
 	Moderate *signaling.Moderate
 	Chat     *signaling.Chat
 	Vote     *signaling.Vote
+	// Caption has no Audio. With AudioFormat, its Text is the transcription.
+	Caption *signaling.Caption
 	// LeavesLobby is a Leave that has no effect on a member.
 	LeavesLobby bool
 	// LobbyVersion is the roster version whose lobby signaling.ActionAdmitAll admits.
@@ -123,6 +125,8 @@ const (
 	EventPoll EventKind = "poll"
 	// EventVoted is a vote in a poll that is not anonymous. Its Detail is the signaling.Vote as JSON.
 	EventVoted EventKind = "voted"
+	// EventCaption belongs to neither log. Its Detail is the signaling.CaptionMessage as JSON.
+	EventCaption EventKind = "caption"
 )
 
 // Event is one entry of the attendance or audit log. It is durable together with its change.

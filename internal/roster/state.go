@@ -76,6 +76,8 @@ type Participant struct {
 	LobbyEntry   LobbyEntry
 	// RoomMoves has the latest changes of Room, oldest first. Records share the array, so a change copies it.
 	RoomMoves []RoomMove
+	// RecentCaptions lets a new owner repeat what this session has sent. Records share the array.
+	RecentCaptions []Caption
 	// Stops has the actions on this participant.
 	Stops StopVersions
 	// LessonNumber is the Head.LessonNumber to which IsAdmitted, Restrictions, Permission and the rooms belong.
@@ -101,6 +103,8 @@ type Session struct {
 	// of a message that the lesson's history no longer has.
 	RefusedChatRequestID, DeletedChatRequestID uint64
 	ChatRefusal                                ChatRefusal
+	// LastCaptionRequestID is that of the last applied Caption.
+	LastCaptionRequestID uint64
 	// SlotLayers and HasMedia let a new owner restore the member's reservation.
 	SlotLayers []uint32
 	HasMedia   bool
@@ -195,7 +199,7 @@ func (s *Session) setVersion(version uint64) {
 func (p *Participant) moveToLesson(lessonNumber uint32) {
 	if p.LessonNumber < lessonNumber {
 		p.IsAdmitted, p.Permission, p.LessonNumber = false, "", lessonNumber
-		p.Room, p.RoomMoves = signaling.MainRoom, nil
+		p.Room, p.RoomMoves, p.Captioner = signaling.MainRoom, nil, false
 		clear(p.Restrictions[:])
 		if !p.IsMember() {
 			p.Role = ""

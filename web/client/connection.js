@@ -175,7 +175,7 @@ export class GatewayConnection {
    * @param {Error | null} cause
    */
   #settleEndedRequest(requestID, request, cause) {
-    const lastRequestID = cause instanceof SignalingError && !request.body.chat && !request.body.vote ? cause.lastRequestID : undefined;
+    const lastRequestID = cause instanceof SignalingError && !request.body.chat && !request.body.vote && !request.body.caption ? cause.lastRequestID : undefined;
     if (requestID === lastRequestID) {
       request.resolve({});
     } else if (lastRequestID !== undefined || request.uncertainAttemptCount === 0) {

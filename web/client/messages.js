@@ -10,6 +10,7 @@
  * @property {boolean} [camera]
  * @property {boolean} [screen]
  * @property {boolean} [spotlighted]
+ * @property {boolean} [captioner]
  * @property {boolean} [asked_to_speak]
  * @property {'speak' | 'muted'} [permission]
  * @property {number} [room] The breakout room, from 1. Absent in the main room.
@@ -24,6 +25,7 @@
  * @property {boolean} [chat_disabled]
  * @property {boolean} [cameras_disabled]
  * @property {boolean} [screens_disabled]
+ * @property {boolean} [automatic_captions]
  * @property {string} [teacher_absence]
  * @property {{status: 'waiting' | 'running' | 'paused', scope: RecordingScope}} [recording]
  */
@@ -33,6 +35,7 @@
 /** @typedef {{count: number, participants?: LobbyParticipant[], version?: number}} Lobby */
 /** @typedef {{id: string, participant_id: string, name?: string, text: string, unix_ms: number, to?: string, to_name?: string, all_rooms?: boolean, room?: number}} ChatMessage */
 /** @typedef {{to?: string, all_rooms?: boolean, room?: number}} ChatAudience Has one of its properties. */
+/** @typedef {{id: string, speaker_id?: string, name?: string, text: string, automatic?: boolean, room?: number, start_unix_ms: number, duration_ms?: number}} CaptionMessage */
 /** @typedef {{count: number, self_select?: boolean, end_unix_ms?: number}} Rooms */
 /** @typedef {{count: number, groups?: string[][], random?: boolean, self_select?: boolean}} RoomPlan */
 /** @typedef {{question: string, options: string[], anonymous?: boolean}} PollDefinition */
@@ -54,7 +57,7 @@
 /** @typedef {{epoch: number, zone: string, forwarders: {incarnation: number, name: string, zone: string}[] | null}} Assignment */
 /** @typedef {{code: string, message: string, retry_after_ms?: number, same_gateway?: boolean, last_request?: {request_id: number}}} ErrorBody */
 /** @typedef {{gateway_urls?: string[], gateway_zones?: string[]}} GatewayList */
-/** @typedef {Partial<Record<'change' | 'leave' | 'moderate' | 'chat' | 'vote' | 'offer', object>> & {lobby_version?: number}} RequestBody */
+/** @typedef {Partial<Record<'change' | 'leave' | 'moderate' | 'chat' | 'vote' | 'caption' | 'offer', object>> & {lobby_version?: number}} RequestBody */
 
 /**
  * @typedef {object} ServerMessage
@@ -62,7 +65,7 @@
  * @property {Assignment} [assignment]
  * @property {RosterSnapshot} [roster]
  * @property {RosterDelta} [delta]
- * @property {{participant_id: string, member_index: number, lesson_id: number, roster_version: number, can_record?: boolean} & GatewayList} [joined]
+ * @property {{participant_id: string, member_index: number, lesson_id: number, roster_version: number, can_record?: boolean, can_transcribe?: boolean} & GatewayList} [joined]
  * @property {{roster_version: number}} [acknowledgement]
  * @property {Answer} [answer]
  * @property {{transport_id: number, planned?: boolean}} [rehome]
@@ -78,6 +81,7 @@
  * @property {{pending?: boolean}} [enforcement]
  * @property {number} [unix_ms]
  * @property {Poll} [poll]
+ * @property {CaptionMessage[]} [captions]
  * @property {boolean} [chat_gap]
  * @property {ChatMessage[]} [chat]
  * @property {ChatPosition} [chat_position]

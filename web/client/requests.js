@@ -4,12 +4,12 @@
 import { createEndedError } from './connection.js';
 
 /**
- * Sends roster requests one at a time, and chat messages and votes likewise, because the gateway applies them in the order of arrival.
+ * Sends roster requests one at a time, and chat messages with votes, and captions, likewise, because the gateway applies them in the order of arrival.
  * A request belongs to the session in which it was made. Only a `change` that was not applied continues in the next one.
  */
 export class RequestQueues {
-  /** @type {Record<'roster' | 'chat', Promise<unknown>>} The last request of each queue. Muting never waits for the chat. */
-  #lastRequests = { roster: Promise.resolve(), chat: Promise.resolve() };
+  /** @type {Record<'roster' | 'chat' | 'caption', Promise<unknown>>} The last request of each queue. Muting never waits for the chat. */
+  #lastRequests = { roster: Promise.resolve(), chat: Promise.resolve(), caption: Promise.resolve() };
   #getConnection;
   #isRejoining;
 
@@ -24,7 +24,7 @@ export class RequestQueues {
 
   /** @param {RequestBody} body */
   queueRequest(body) {
-    const queueName = body.chat || body.vote ? 'chat' : 'roster';
+    const queueName = body.chat || body.vote ? 'chat' : body.caption ? 'caption' : 'roster';
     const firstConnection = this.#isRejoining() ? null : this.#getConnection();
     /** @returns {Promise<ServerMessage>} */
     const sendRequest = async () => {

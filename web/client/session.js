@@ -1,8 +1,10 @@
 /** @import { ActionParameters, ChatAudience, Lobby, LobbyParticipant, Member, Offer, Poll, ServerMessage, Timetable } from './messages.js' */
+/** @import { CaptionOptions } from './captions.js' */
 /** @import { ConnectionCounters } from './connection.js' */
 /** @import { SourceVersions } from './publications.js' */
 /** @import { SourceKind, TileRequest } from './sources.js' */
 
+import { buildCaption, CaptionReceiver } from './captions.js';
 import { ChatReceiver } from './chat.js';
 import { GatewayConnection, SignalingError } from './connection.js';
 import { buildHTTPURL, probeGateway, requestGateway } from './gateway_probe.js';
@@ -56,6 +58,7 @@ const UNCERTAIN_JOIN_LIFETIME_MS = 10_000;
  * One participant's stay in a meeting. Its events are:
  * - `change`: any property may have changed.
  * - `chat`: `detail` is a ChatMessage.
+ * - `caption`: `detail` is a CaptionMessage.
  * - `chatgap`: messages may be missing before the next one.
  * - `unpublished`: a teacher or a setting stopped the source whose kind is in `detail`. With `isAfterRestore`, a restore of the store may have done so.
  *   With `isAfterMove`, a change of room has.
@@ -77,6 +80,8 @@ export class MeetingSession extends EventTarget {
   timetable = {};
   /** The cluster has a storage for recordings. */
   canRecord = false;
+  /** The cluster has a speech-to-text server. */
+  canTranscribe = false;
   /** @type {Poll | undefined} The lesson's latest poll. */
   poll;
   /** True from the call of leave() on. */
@@ -104,6 +109,7 @@ export class MeetingSession extends EventTarget {
   #roster = new Roster();
   #isResyncPending = false;
   #chat = new ChatReceiver(this);
+  #captions = new CaptionReceiver(this);
   /** @type {GatewayConnection} */
   #connection;
   /** @type {MediaConnection} */
@@ -315,6 +321,15 @@ export class MeetingSession extends EventTarget {
     await this.#requests.queueRequest({ chat: { text, ...audience } });
   }
 
+  /**
+   * @param {string | {audio: Uint8Array, format: string}} content A text of at most MAX_CAPTION_BYTES, or one utterance for `settings.automatic_captions`.
+   * @param {CaptionOptions} [options]
+   * @returns {Promise<void>} Resolved once the caption is stored. Captions keep their order.
+   */
+  async sendCaption(content, options = {}) {
+    await this.#requests.queueRequest({ caption: buildCaption(content, { room: this.room, ...options }, this.#clockOffsetMs) });
+  }
+
   /** @param {number} room A student needs `rooms.self_select`. */
   async enterRoom(room) {
     await this.#requests.queueRequest({ change: { room } });
@@ -505,10 +520,12 @@ export class MeetingSession extends EventTarget {
     this.#seenVersion = Math.max(this.#seenVersion, this.#roster.version, message.joined?.roster_version ?? 0);
     if (this.self) this.#isHandRaised = Boolean(this.self.hand_order) && this.#pendingLoweringCount === 0;
     this.#chat.handleMessage(message);
+    this.#captions.handleMessage(message);
     if (message.joined) {
       this.#participantID = message.joined.participant_id;
       this.#lessonID = message.joined.lesson_id;
       this.canRecord = message.joined.can_record ?? false;
+      this.canTranscribe = message.joined.can_transcribe ?? false;
       this.#joinOffer = undefined;
       // The tiles may have changed since the join was sent.
       this.#media.sendSubscription();

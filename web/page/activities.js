@@ -3,6 +3,8 @@
 /** @import { TeacherControls } from './moderation.js' */
 /** @import { Panels } from './panels.js' */
 
+import { CaptionForm } from './caption_form.js';
+import { CaptionView } from './captions.js';
 import { findElement, setVisible } from './dom.js';
 import { PollView } from './poll.js';
 import { PollForm } from './poll_form.js';
@@ -10,7 +12,7 @@ import { RoomBanner } from './room_banner.js';
 import { RoomForm } from './room_form.js';
 import { RoomList } from './room_list.js';
 
-/** The panel with the breakout rooms and the poll, and their banners. */
+/** The panel with the breakout rooms, the poll and the captions, and their banners. */
 export class Activities {
   #views;
   #session;
@@ -34,6 +36,8 @@ export class Activities {
       new RoomForm(session, teacherControls, meetingID),
       new PollView(session, teacherControls, actions, () => showSection('#poll-section')),
       new PollForm(session, teacherControls),
+      new CaptionView(session),
+      new CaptionForm(session, actions),
     ];
   }
 

@@ -1,4 +1,4 @@
-// A teacher's downloads of the lesson's attendance and polls.
+// A teacher's downloads of the lesson's attendance, polls and captions.
 
 /** @import { MeetingSession } from '../client/galemeet.js' */
 
@@ -21,7 +21,15 @@ const ERROR_TEXTS = defineMessages({
     403: 'Only a teacher of this lesson can download its poll results, until one hour after leaving it.',
     404: 'A part of this lesson’s poll results may have been lost, so they were not downloaded. Ask your school for them.',
   },
+  captions: {
+    0: 'The captions are not available right now. Please try again.',
+    403: 'Only a teacher of this lesson can download its captions, until one hour after leaving it.',
+    404: 'A part of this lesson’s captions may have been lost, so they were not downloaded. Ask your school for them.',
+  },
 });
+
+/** @param {string} name A key of ERROR_TEXTS. */
+const getExtension = (name) => (name === 'captions' ? 'vtt' : 'csv');
 
 /** @param {string} name A key of ERROR_TEXTS. */
 const listButtonSelectors = (name) => [`#download-${name}`, `#download-final-${name}`];
@@ -38,7 +46,7 @@ async function fetchFile(name, token, { lessonID, gatewayURLs }) {
   // The gateway that served the page may be down.
   for (const gatewayURL of new Set([...gatewayURLs, location.origin])) {
     const options = { headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(DOWNLOAD_TIMEOUT_MS) };
-    response ??= await fetch(`${buildHTTPURL(gatewayURL, `/lesson-${name}.csv`)}?lesson_id=${lessonID}`, options).catch(() => null);
+    response ??= await fetch(`${buildHTTPURL(gatewayURL, `/lesson-${name}.${getExtension(name)}`)}?lesson_id=${lessonID}`, options).catch(() => null);
   }
   const content = response?.ok && (await response.blob().catch(() => null));
   const status = response?.status === 401 ? 403 : (response?.status ?? 0);
@@ -48,6 +56,7 @@ async function fetchFile(name, token, { lessonID, gatewayURLs }) {
 
 /** Offers the downloads in the panels, and on the screen that follows the meeting. */
 export class Downloads {
+  #hasCaptions = false;
   #session;
 
   /**
@@ -57,11 +66,12 @@ export class Downloads {
    */
   constructor(session, token, meetingID) {
     this.#session = session;
+    session.addEventListener('caption', () => (this.#hasCaptions = true));
     const downloadFile = async (/** @type {string} */ name) => {
       const href = URL.createObjectURL(await fetchFile(name, token, session));
       // This locale has the ISO order.
       const localTime = new Date().toLocaleString('sv', { dateStyle: 'short', timeStyle: 'short' }).replace(/\D/g, '-');
-      Object.assign(document.createElement('a'), { href, download: `${name}-${meetingID}-${localTime}.csv` }).click();
+      Object.assign(document.createElement('a'), { href, download: `${name}-${meetingID}-${localTime}.${getExtension(name)}` }).click();
       setTimeout(() => URL.revokeObjectURL(href), DOWNLOAD_TIMEOUT_MS);
     };
     for (const name of Object.keys(ERROR_TEXTS)) for (const selector of listButtonSelectors(name)) handleClick(selector, () => downloadFile(name));
@@ -71,6 +81,9 @@ export class Downloads {
     const { self, poll } = this.#session;
     // The buttons stay when the roster entry has gone.
     if (self?.role !== 'teacher') return;
-    for (const selector of (poll ? ['attendance', 'polls'] : ['attendance']).flatMap(listButtonSelectors)) setVisible(selector, true);
+    // A page that was reloaded has not received the earlier captions, so the panel always offers them.
+    setVisible('#download-captions', true);
+    const names = Object.entries({ attendance: true, polls: poll, captions: this.#hasCaptions }).filter(([, isOffered]) => isOffered).map(([name]) => name);
+    for (const selector of names.flatMap(listButtonSelectors)) setVisible(selector, true);
   }
 }

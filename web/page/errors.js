@@ -26,6 +26,7 @@ const TEXTS_BY_CODE = defineMessages({
   overloaded: 'The service is busy. Try again in a moment.',
   rate_limited: 'There were too many requests. Try again in a moment.',
   unavailable: 'The service cannot be reached. Try again in a moment.',
+  transcription_failed: 'Your speech gets no automatic captions at the moment.',
 });
 
 export function describeUnconfirmedAction() {

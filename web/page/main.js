@@ -6,6 +6,7 @@ import { MeetingSession } from '../client/galemeet.js';
 import { SOURCE_KINDS } from '../client/sources.js';
 import { ActionTracker } from './actions.js';
 import { Activities } from './activities.js';
+import { AutomaticCaptions } from './automatic_captions.js';
 import { ChatPanel } from './chat.js';
 import { startClickGuard, trackDisplacements } from './click_guard.js';
 import { Controls } from './controls.js';
@@ -106,6 +107,7 @@ async function runMeeting(token, devices, picker, saved, { meeting: meetingID, r
     teacherControls,
     new RecordingView(session, teacherControls),
     new Activities(session, panels, teacherControls, actions, meetingID),
+    new AutomaticCaptions(session, devices),
     new Downloads(session, token, meetingID),
   ];
   const render = () => {

@@ -19,6 +19,7 @@ const SETTING_ACTIONS = /** @type {const} */ ([
   ['chat_disabled', 'disable_chat', 'enable_chat'],
   ['cameras_disabled', 'disable_cameras', 'enable_cameras'],
   ['screens_disabled', 'disable_screens', 'enable_screens'],
+  ['automatic_captions', 'enable_automatic_captions', 'disable_automatic_captions'],
 ]);
 
 /** @type {Record<string, string>} */
@@ -60,6 +61,10 @@ const ACTION_LABELS = defineMessages({
   move_to_room: 'Move to another room',
   open_poll: 'Start poll',
   close_poll: 'End poll',
+  allow_captions: 'Allow typing captions',
+  revoke_captions: 'Stop their captions',
+  enable_automatic_captions: 'Turn on automatic captions',
+  disable_automatic_captions: 'Turn off automatic captions',
 });
 const DESTRUCTIVE_ACTIONS = ['remove', 'ban', 'end'];
 const KEY_PREFIX = 'moderate';
@@ -159,6 +164,8 @@ export class TeacherControls {
       mute: canModerate && member.permission !== 'muted',
       reset_permission: canModerate && member.permission === 'muted',
       stop_video: canModerate && (member.camera || member.screen),
+      allow_captions: canModerate && !member.captioner,
+      revoke_captions: canModerate && member.captioner,
       remove: canModerate,
       ban: canModerate,
     };

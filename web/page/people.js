@@ -80,6 +80,7 @@ export class PeoplePanel {
       member.room && getRoomName(member.room),
       handRank > 0 && translate('Hand {rank}', { rank: handRank }),
       member.spotlighted && translate('In the spotlight'),
+      member.captioner && translate('Types captions'),
       member.permission && translate(PERMISSION_TEXTS[member.permission]),
     ];
     setText('.detail', details.filter(Boolean).join(' · '), row);

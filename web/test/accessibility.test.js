@@ -87,7 +87,7 @@ test('a screen reader and a keyboard reach every control of the meeting page', a
 
   await context.test('Escape closes a dialog and then a panel, and returns the focus', async () => {
     await teacher.keyboard.press('Enter');
-    assert.deepEqual((await checkControls(teacher)).sort(), ['Ask to speak', 'Block microphone', 'Cancel', 'Lower hand', 'Remove', 'Remove and ban', 'Send a private message']);
+    assert.deepEqual((await checkControls(teacher)).sort(), ['Allow typing captions', 'Ask to speak', 'Block microphone', 'Cancel', 'Lower hand', 'Remove', 'Remove and ban', 'Send a private message']);
     await teacher.keyboard.press('Escape');
     assert.equal(await getFocusedName(teacher), 'Actions for Ada');
     await teacher.keyboard.press('Escape');

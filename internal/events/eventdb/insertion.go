@@ -56,6 +56,7 @@ type Batch struct {
 	lessons                              map[lessonKey]interval
 	endedRows                            map[SessionPosition][]any
 	closedKeys, auditRows, retractedKeys [][]any
+	captionRows                          [][]any
 	// webhookRows start with a sequence number, which is nil until writeWebhookRows assigns the next one.
 	webhookRows [][]any
 }
@@ -111,6 +112,9 @@ func appendColumn(rows [][]any, value any) [][]any {
 func (b *Batch) addEvent(event *events.StoredEvent) error {
 	switch {
 	case event.Origin == clusterpb.EventOrigin_EVENT_ORIGIN_WEBHOOK_IMPORT:
+	case event.Kind == roster.EventCaption:
+		b.captionRows = append(b.captionRows, buildCaptionRow(event))
+		return nil
 	case event.Kind == roster.EventJoined || event.Kind == roster.EventLeft:
 		b.addSessionEvent(event)
 	default:
@@ -191,6 +195,7 @@ func (b *Batch) writeRows(ctx context.Context, transaction *database.Transaction
 		transaction.InsertRows(ctx, "audit_events", auditKeyColumns+
 			", roster_version, lesson_id, event_ms, kind, action, participant_id, name, role, actor_id, token_id, recorded_ms", appendColumn(b.auditRows, cursor.Inserted.UnixMs)),
 		transaction.DeleteRows(ctx, "audit_events", auditKeyColumns, b.retractedKeys),
+		transaction.InsertRows(ctx, "captions", captionColumns, b.captionRows),
 		b.writeWebhookRows(ctx, transaction, cursor.Inserted.UnixMs),
 	)
 }

@@ -21,7 +21,7 @@ const (
 )
 
 // lessonTables have the columns meeting_id and lesson_id. Their rows expire with the lesson.
-var lessonTables = []string{"open_sessions", "ended_sessions", "quality_summaries"}
+var lessonTables = []string{"open_sessions", "ended_sessions", "quality_summaries", "captions"}
 
 // ReadRetention returns how long the cluster keeps a lesson after its last join or leave, and an audit event.
 func (t *Tables) ReadRetention(ctx context.Context) (time.Duration, error) {
@@ -59,7 +59,7 @@ func (t *Tables) DeleteBefore(ctx context.Context, horizon time.Time) (deletedCo
 	return deletedCount, nil
 }
 
-// EraseParticipant deletes a participant's sessions and webhook events, and removes the ID and name from the audit logs.
+// EraseParticipant deletes a participant's sessions, captions and webhook events, and removes the ID and name from the audit logs.
 // It returns the number of changed rows. After an error, a repetition completes it.
 func (t *Tables) EraseParticipant(ctx context.Context, participantID string) (rowCount int64, _ error) {
 	const deleteEvents, deleteRows = "DELETE FROM %s WHERE participant_id = $1 OR actor_id = $1", "DELETE FROM %s WHERE participant_id = $1"
@@ -77,6 +77,8 @@ func (t *Tables) EraseParticipant(ctx context.Context, participantID string) (ro
 	}
 	executeStatement("UPDATE audit_events SET participant_id = '" + ErasedID + "', name = '' WHERE participant_id = $1 AND action <> '" + ActionErase + "'")
 	executeStatement("UPDATE audit_events SET actor_id = '" + ErasedID + "' WHERE actor_id = $1")
+	executeStatement(fmt.Sprintf(deleteRows, "captions"))
+	executeStatement("UPDATE captions SET actor_id = '" + ErasedID + "' WHERE actor_id = $1")
 	// A write to derivedTable needs a row in sourceTable, and may have read that row before its deletion.
 	for _, deletion := range []struct{ template, sourceTable, derivedTable string }{
 		{deleteEvents, "webhook_events", "rejected_events"},

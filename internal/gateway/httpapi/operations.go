@@ -28,6 +28,8 @@ func (h *handler) listOperations() map[string]operation {
 		"POST /v1/meetings/{meeting_id}/chat":                         {meetings, h.sendChat},
 		"GET /v1/meetings/{meeting_id}/polls":                         {meetings, h.listPolls},
 		"GET /v1/meetings/{meeting_id}/polls.csv":                     {meetings, h.exportPolls},
+		"POST /v1/meetings/{meeting_id}/captions":                     {meetings, h.sendCaption},
+		"GET /v1/meetings/{meeting_id}/captions.vtt":                  {meetings, h.exportCaptions},
 		"GET /v1/meetings/{meeting_id}/attendance":                    {meetings, h.listAttendance},
 		"GET /v1/meetings/{meeting_id}/attendance.csv":                {meetings, h.exportAttendance},
 		"GET /v1/meetings/{meeting_id}/quality":                       {meetings, h.readQuality},

@@ -14,6 +14,7 @@ import (
 const (
 	TeacherAttendancePath = "/lesson-attendance.csv"
 	TeacherPollsPath      = "/lesson-polls.csv"
+	TeacherCaptionsPath   = "/lesson-captions.vtt"
 )
 
 type teacherDownloadHandler struct {
@@ -56,6 +57,10 @@ func (h *teacherDownloadHandler) readDocument(request *http.Request) (any, error
 	if request.URL.Path == TeacherPollsPath {
 		polls, err := h.admin.ListTeacherPolls(request.Context(), &claims, lessonID)
 		return encodePollsCSV(polls), err
+	}
+	if request.URL.Path == TeacherCaptionsPath {
+		cues, err := h.admin.ListTeacherCues(request.Context(), &claims, lessonID)
+		return encodeCaptions(cues), err
 	}
 	sessions, err := h.admin.ReadTeacherAttendance(request.Context(), &claims, lessonID)
 	return encodeAttendanceCSV(admin.Page[admin.Attendance]{Items: sessions}, true), err

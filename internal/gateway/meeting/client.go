@@ -62,6 +62,8 @@ type Client struct {
 	hasCompactHands    bool
 	hasReportedSilence bool
 	status             statusHold
+	// transcriptionRequestID is that of the caption whose audio is at the speech-to-text server, or zero.
+	transcriptionRequestID uint64
 	// unsentAssignment is the meeting's assignment while the client lacks it, else nil.
 	unsentAssignment *signaling.Assignment
 }
@@ -180,6 +182,8 @@ func (m *Meeting) handleMessage(client *Client, message *Message) {
 		}
 	case message.Vote != nil:
 		m.submitRequest(client, message)
+	case message.Caption != nil:
+		m.handleCaption(client, message)
 	case message.Subscribe != nil:
 		m.media.Subscribe(client.session.index, message.Subscribe)
 	case message.CloseTransport != nil:

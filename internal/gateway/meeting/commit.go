@@ -10,7 +10,7 @@ import (
 
 // The tag of a roster request says who gets its outcome. A join's tag is its *session.
 type (
-	// clientRequest tags a leave, a change, a vote or a teacher's moderation.
+	// clientRequest tags a leave, a change, a vote, a caption or a teacher's moderation.
 	clientRequest struct{ client *Client }
 	// resumeCheck tags the confirmation that a resumed session is not in the roster.
 	resumeCheck struct{ client *Client }
@@ -29,6 +29,7 @@ func (m *Meeting) submitRequest(client *Client, message *Message) {
 		Change:       message.Change,
 		Moderate:     message.Moderate,
 		Vote:         message.Vote,
+		Caption:      message.Caption,
 		LobbyVersion: cmp.Or(message.LobbyVersion, m.roster.GetVersion()),
 		Tag:          clientRequest{client},
 	}, func(err *signaling.Error) { m.sendError(client, message.RequestID, err) })
@@ -92,6 +93,7 @@ func (m *Meeting) finishCommit(status roster.CommitStatus, version uint64) {
 	}
 	m.broadcast.moveSpeakers(update.Changes)
 	m.broadcast.flushPoll()
+	m.broadcastCaptions(update.Captions)
 	// A teacher who ends the meeting gets the acknowledgement before the connection closes.
 	m.deliverOutcomes(update.Outcomes)
 	for client, reason := range sortClients(expelled) {

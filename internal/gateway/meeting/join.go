@@ -212,6 +212,7 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 		Assignment: describeAssignment(m.assignment),
 		Speaker:    m.broadcast.getSpeaker(participant.Room),
 		Poll:       m.broadcast.describePoll(participant),
+		Captions:   m.listMissedCaptions(client),
 		Timetable:  m.findFirstTimetable(client),
 		UnixMs:     m.services.System.ReadWallClock().UnixMilli(),
 		Joined: &signaling.Joined{
@@ -222,6 +223,7 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 			Gateway:       client.source.GatewayName,
 			OwnerGateway:  m.services.GatewayName,
 			CanRecord:     m.services.Recorders != nil,
+			CanTranscribe: m.services.Transcriber != nil,
 		},
 	}
 	reply.Joined.GatewayURLs, reply.Joined.GatewayZones = m.services.Cluster.GetGatewayURLs()

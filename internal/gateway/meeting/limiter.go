@@ -14,7 +14,7 @@ const (
 	tokensPerSecond = 100
 	maxTokenCount   = 400
 
-	// The costs allow 100 subscriptions, 10 changes, 4 joins or 2 chat messages per second.
+	// The costs allow 100 subscriptions, 10 changes, 4 joins or 2 chat messages or captions per second.
 	notificationCost = 1
 	requestCost      = 10
 	snapshotCost     = 25
@@ -42,7 +42,7 @@ func (l *identityLimiter) allowMessage(now time.Time, participantID string, mess
 
 func getMessageCost(message *Message) int {
 	switch {
-	case message.Chat != nil:
+	case message.Chat != nil || message.Caption != nil:
 		return chatCost
 	case message.Join != nil || message.Resync != nil || message.Offer != nil:
 		return snapshotCost

@@ -73,6 +73,7 @@ type Meeting struct {
 	ending        endingState
 	limiter       identityLimiter
 	recorder      recorderState
+	captions      captionState
 	// isEnforcing is what the teachers were last told.
 	isEnforcing bool
 }
@@ -177,6 +178,7 @@ func (m *Meeting) restoreState(state roster.State) {
 	m.forwarders = &forwarderDriver{executor: m.executor, ctx: m.ctx, services: m.services, media: m.media, listener: m}
 	m.forwarders.updateChannels(m.assignment)
 	m.chat = newChatRelay(m.services, m.roster)
+	m.captions.recent = m.roster.ListRecentCaptions()
 	m.broadcast = &broadcaster{executor: m.executor, services: m.services, roster: m.roster, clients: m.clients, chat: m.chat, speakers: map[uint8]speakerHistory{}}
 	if len(members) > 0 {
 		// The previous owner may have committed a moderation that no forwarder has confirmed.
@@ -206,6 +208,7 @@ func (m *Meeting) tick() {
 	m.redirectLobby()
 	m.reviewLobby()
 	m.expireRecorder()
+	m.expireCaptions()
 	m.checkEmptiness()
 }
 

@@ -72,7 +72,7 @@ func countTrue(conditions ...bool) int {
 }
 
 func (m *Message) validate() error {
-	requestCount := countTrue(m.Join != nil, m.Leave != nil, m.Change != nil, m.Moderate != nil, m.Chat != nil, m.Vote != nil, m.Offer != nil)
+	requestCount := countTrue(m.Join != nil, m.Leave != nil, m.Change != nil, m.Moderate != nil, m.Chat != nil, m.Vote != nil, m.Caption != nil, m.Offer != nil)
 	notificationCount := countTrue(m.Subscribe != nil, m.Resync != nil, m.CloseTransport != nil, m.ReportSilence != nil, m.Quality != nil, m.Heartbeat != nil)
 	switch {
 	case requestCount+notificationCount > 1:
@@ -93,6 +93,8 @@ func (m *Message) validate() error {
 		return ValidateModeration(m.Moderate)
 	case m.Chat != nil:
 		return ValidateChat(m.Chat)
+	case m.Caption != nil:
+		return ValidateCaption(m.Caption)
 	}
 	return nil
 }

@@ -10,12 +10,13 @@ import (
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
-// Call is an operator's request. With none of Moderate, Chat and ParticipantID it describes the meeting.
+// Call is an operator's request. With none of Moderate, Chat, Caption and ParticipantID it describes the meeting.
 type Call struct {
 	// CallerID is recorded in the audit log. It must not be empty.
 	CallerID string              `json:"caller_id"`
 	Moderate *signaling.Moderate `json:"moderate,omitempty"`
 	Chat     *signaling.Chat     `json:"chat,omitempty"`
+	Caption  *signaling.Caption  `json:"caption,omitempty"`
 	// LessonID, unless it is zero, makes the call fail with roster.ErrOtherLesson in any other lesson.
 	LessonID int64 `json:"lesson_id,omitempty"`
 	// ParticipantID asks for that member's downlink.
@@ -25,7 +26,7 @@ type Call struct {
 }
 
 // IsWrite reports whether a repetition of the call could have a second effect.
-func (c *Call) IsWrite() bool { return c.Moderate != nil || c.Chat != nil }
+func (c *Call) IsWrite() bool { return c.Moderate != nil || c.Chat != nil || c.Caption != nil }
 
 // Reply has Error, or the field that the Call asks for. Participant is nil if there is no such member.
 type Reply struct {
@@ -93,6 +94,7 @@ func (m *Meeting) RunCall(call *Call) *Reply {
 			OperatorLessonID: call.LessonID,
 			Moderate:         call.Moderate,
 			Chat:             call.Chat,
+			Caption:          call.Caption,
 			LobbyVersion:     m.roster.GetVersion(),
 			Tag:              operatorRequest{call, replies},
 		}

@@ -44,6 +44,8 @@ func (m *Meeting) submitToRoster(request *roster.Request, handleError func(*sign
 		}
 	}
 	switch {
+	case request.Moderate != nil && request.Moderate.Action == signaling.ActionEnableAutomaticCaptions && m.services.Transcriber == nil:
+		handleError(errTranscriptionDisabled)
 	case request.Moderate == nil || request.Moderate.Action != signaling.ActionStartRecording:
 		submitWithRefusal(nil)
 	case m.services.Recorders == nil:

@@ -46,6 +46,8 @@ type Services struct {
 	Quality *quality.Recorder
 	// Recorders is nil in a cluster that does not record.
 	Recorders Recorders
+	// Transcriber is nil in a cluster without a speech-to-text server.
+	Transcriber Transcriber
 }
 
 // RosterStore is implemented by rosterstore.Store.

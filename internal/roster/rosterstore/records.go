@@ -25,6 +25,7 @@ func convertHead(head *roster.Head, generation uint64) *clusterpb.RosterHeadReco
 
 		CamerasDisabled:   head.Settings.CamerasDisabled,
 		ScreensDisabled:   head.Settings.ScreensDisabled,
+		AutomaticCaptions: head.Settings.AutomaticCaptions,
 		LessonNumber:      head.LessonNumber,
 		ClosedLessonId:    head.ClosedLessonID,
 		LessonId:          head.Lesson.ID,
@@ -72,13 +73,14 @@ func decodeHead(value []byte, version uint64) (roster.Head, uint64, error) {
 			ActionDigests:   string(record.ActionDigests),
 		},
 		Settings: signaling.Settings{
-			MuteAll:         record.MuteAll,
-			Locked:          record.Locked,
-			Lobby:           record.Lobby,
-			ChatDisabled:    record.ChatDisabled,
-			CamerasDisabled: record.CamerasDisabled,
-			ScreensDisabled: record.ScreensDisabled,
-			TeacherAbsence:  signaling.AbsencePolicy(record.TeacherAbsence),
+			MuteAll:           record.MuteAll,
+			Locked:            record.Locked,
+			Lobby:             record.Lobby,
+			ChatDisabled:      record.ChatDisabled,
+			CamerasDisabled:   record.CamerasDisabled,
+			ScreensDisabled:   record.ScreensDisabled,
+			AutomaticCaptions: record.AutomaticCaptions,
+			TeacherAbsence:    signaling.AbsencePolicy(record.TeacherAbsence),
 			Recording: signaling.Recording{
 				Status: signaling.RecordingStatus(record.RecordingStatus), Scope: signaling.RecordingScope(record.RecordingScope), StartUnixMs: record.RecordingStartUnixMs,
 			},
@@ -125,6 +127,7 @@ func convertParticipant(participant *roster.Participant) *clusterpb.ParticipantR
 		HandOrder:    participant.HandOrder,
 		AskedToSpeak: participant.AskedToSpeak,
 		Spotlighted:  participant.Spotlighted,
+		Captioner:    participant.Captioner,
 		Room:         uint32(participant.Room),
 		Admitted:     participant.IsAdmitted,
 		LessonNumber: participant.LessonNumber,
@@ -133,6 +136,7 @@ func convertParticipant(participant *roster.Participant) *clusterpb.ParticipantR
 		LobbySessionId: participant.LobbyEntry.SessionID,
 		LobbyVersion:   participant.LobbyEntry.Version,
 		LobbyRejoin:    participant.LobbyEntry.IsRejoin,
+		RecentCaptions: convertCaptions(participant.RecentCaptions),
 	}
 	for _, wait := range participant.LobbyEntry.Waits {
 		record.Waits = append(record.Waits, &clusterpb.ParticipantRecord_Wait{StartVersion: wait.StartVersion, EndVersion: wait.EndVersion})
@@ -172,6 +176,7 @@ func decodeParticipant(participantID string, value []byte, version uint64) (*ros
 			HandOrder:    record.HandOrder,
 			AskedToSpeak: record.AskedToSpeak,
 			Spotlighted:  record.Spotlighted,
+			Captioner:    record.Captioner,
 			Room:         uint8(record.Room),
 		},
 		Session:      restoreSession(record.Session),
@@ -179,7 +184,8 @@ func decodeParticipant(participantID string, value []byte, version uint64) (*ros
 		Stops:        restoreStops(record.Stops),
 		LessonNumber: record.LessonNumber,
 
-		LobbyEntry: roster.LobbyEntry{SessionID: record.LobbySessionId, Version: record.LobbyVersion, IsRejoin: record.LobbyRejoin},
+		LobbyEntry:     roster.LobbyEntry{SessionID: record.LobbySessionId, Version: record.LobbyVersion, IsRejoin: record.LobbyRejoin},
+		RecentCaptions: restoreCaptions(record.RecentCaptions),
 	}
 	for _, wait := range record.Waits {
 		participant.LobbyEntry.Waits = append(participant.LobbyEntry.Waits, roster.Wait{StartVersion: wait.StartVersion, EndVersion: wait.EndVersion})
@@ -229,6 +235,7 @@ func convertSession(session *roster.Session) *clusterpb.ParticipantRecord_Sessio
 		RefusedChatRequestId: session.RefusedChatRequestID,
 		DeletedChatRequestId: session.DeletedChatRequestID,
 		ChatRefusal:          uint32(session.ChatRefusal),
+		LastCaptionRequestId: session.LastCaptionRequestID,
 	}
 }
 
@@ -248,5 +255,6 @@ func restoreSession(record *clusterpb.ParticipantRecord_Session) roster.Session 
 		RefusedChatRequestID: record.GetRefusedChatRequestId(),
 		DeletedChatRequestID: record.GetDeletedChatRequestId(),
 		ChatRefusal:          roster.ChatRefusal(record.GetChatRefusal()),
+		LastCaptionRequestID: record.GetLastCaptionRequestId(),
 	}
 }

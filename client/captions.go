@@ -1,0 +1,43 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+// maxRememberedCaptionCount exceeds the captions of one room that a resume repeats.
+const maxRememberedCaptionCount = 1000
+
+// CaptionEvent reports a caption of the member's room, once.
+type CaptionEvent struct{ signaling.CaptionMessage }
+
+func (CaptionEvent) isEvent() {}
+
+// SendCaption shows a text, or the transcription of an utterance, to the member's room. It returns once the caption is durable.
+func (c *Client) SendCaption(ctx context.Context, caption signaling.Caption) error {
+	if !utf8.ValidString(caption.Text) {
+		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: "caption.text is not valid UTF-8"}
+	}
+	return c.awaitRequest(ctx, func(now time.Duration) uint64 { return c.host.engine.SendCaption(now, caption) })
+}
+
+// SendCaption submits a caption and returns the request's ID. It shares the order of the chat messages, and is refused if the member moves before its commit.
+func (e *Engine) SendCaption(now time.Duration, caption signaling.Caption) uint64 {
+	if caption.Room == nil && e.meeting.memberIndex != 0 {
+		caption.Room = new(e.GetRoom())
+	}
+	return e.membership.submitRosterRequest(now, &signaling.ClientMessage{Caption: &caption})
+}
+
+func (m *meetingReplica) applyCaptions(now time.Duration, captions []signaling.CaptionMessage) {
+	for _, caption := range captions {
+		if !slices.Contains(m.captionIDs, caption.ID) {
+			m.captionIDs = append(m.captionIDs[max(0, len(m.captionIDs)+1-maxRememberedCaptionCount):], caption.ID)
+			m.emitEvent(now, CaptionEvent{caption})
+		}
+	}
+}

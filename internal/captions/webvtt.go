@@ -1,0 +1,53 @@
+package captions
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+const (
+	// ContentType is that of the result of EncodeWebVTT.
+	ContentType = "text/vtt; charset=utf-8"
+	// A cue lasts at least the time that a student needs to read it.
+	minCueDurationMs, readingMsPerCharacter = 2000, 60
+)
+
+var markupEscaper = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;")
+
+// Cue is a caption on the timeline of a lesson or of a recording.
+type Cue struct {
+	StartMs    int64  `json:"start_ms"`
+	DurationMs int64  `json:"duration_ms"`
+	Speaker    string `json:"speaker,omitempty"`
+	Text       string `json:"text"`
+}
+
+// EncodeWebVTT returns cues as a WebVTT file, in the order of their starts.
+func EncodeWebVTT(cues []Cue) []byte {
+	content := []byte("WEBVTT\n")
+	for _, cue := range slices.SortedStableFunc(slices.Values(cues), func(a, b Cue) int { return cmp.Compare(a.StartMs, b.StartMs) }) {
+		startMs, text := max(cue.StartMs, 0), escapeText(cue.Text)
+		endMs := startMs + max(cue.DurationMs, minCueDurationMs, readingMsPerCharacter*int64(utf8.RuneCountInString(cue.Text)))
+		if speaker := escapeText(cue.Speaker); speaker != "" {
+			text = "<v " + speaker + ">" + text
+		}
+		content = fmt.Appendf(content, "\n%s --> %s\n%s\n", formatTimestamp(startMs), formatTimestamp(endMs), text)
+	}
+	return content
+}
+
+func formatTimestamp(timeMs int64) string {
+	return fmt.Sprintf("%02d:%02d:%02d.%03d", timeMs/3_600_000, timeMs/60_000%60, timeMs/1000%60, timeMs%1000)
+}
+
+// escapeText keeps text from ending its cue or starting a tag.
+func escapeText(text string) string { return markupEscaper.Replace(joinLines(text)) }
+
+// joinLines replaces each run of white space and control characters with one space, and trims text.
+func joinLines(text string) string {
+	return strings.Join(strings.FieldsFunc(text, func(character rune) bool { return unicode.IsSpace(character) || unicode.IsControl(character) }), " ")
+}

@@ -1,0 +1,59 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/captions"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
+)
+
+// SendCaption adds a typed caption to a running lesson, and returns once it is durable.
+func (c *Client) SendCaption(ctx context.Context, callerID, meetingID string, lessonID int64, caption *signaling.Caption) (*signaling.Acknowledgement, error) {
+	if len(caption.Audio) > 0 || caption.AudioFormat != "" {
+		return nil, RejectInput(errors.New("only a member can send audio; expected text"))
+	}
+	if err := meeting.ValidateCaption(caption); err != nil {
+		return nil, RejectInput(err)
+	}
+	reply, err := c.callOwner(ctx, meetingID, lessonID, &meeting.Call{CallerID: callerID, Caption: caption})
+	return reply.Acknowledgement, err
+}
+
+// ListCues returns the captions of one room of a running or past lesson, timed from the lesson's first join.
+func (c *Client) ListCues(ctx context.Context, meetingID string, lessonID int64, room uint8) (cues []captions.Cue, _ error) {
+	if lessonID == 0 {
+		return nil, RejectInput(errors.New("lesson_id is required"))
+	}
+	sessions, err := c.ReadAttendance(ctx, meetingID, lessonID, PageRequest{Limit: 1})
+	if err != nil {
+		return nil, err
+	}
+	originUnixMs := lessonID
+	if len(sessions.Items) > 0 {
+		originUnixMs = sessions.Items[0].JoinedAt.UnixMilli()
+	}
+	var stored []signaling.CaptionMessage
+	err = c.callMeetingHistory(ctx, meetingID, func(ctx context.Context, tables *eventdb.Tables) (err error) {
+		stored, err = tables.ListCaptions(ctx, meetingID, lessonID)
+		return err
+	})
+	for _, caption := range stored {
+		if caption.Room == room {
+			cues = append(cues, captions.Cue{StartMs: caption.StartUnixMs - originUnixMs, DurationMs: caption.DurationMs, Speaker: cmp.Or(caption.Name, caption.SpeakerID), Text: caption.Text})
+		}
+	}
+	return cues, err
+}
+
+// ListTeacherCues is ListCues of the main room, for whoever may call ReadTeacherAttendance.
+func (c *Client) ListTeacherCues(ctx context.Context, claims *auth.Claims, lessonID int64) ([]captions.Cue, error) {
+	if _, err := c.ReadTeacherAttendance(ctx, claims, lessonID); err != nil {
+		return nil, err
+	}
+	return c.ListCues(ctx, claims.MeetingID, lessonID, signaling.MainRoom)
+}

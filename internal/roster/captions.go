@@ -1,0 +1,135 @@
+package roster
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+const (
+	// CaptionReplayMs covers a reconnection. A member who is absent for longer has expired.
+	CaptionReplayMs = 20_000
+	// maxRecentCaptionCount bounds Participant.RecentCaptions.
+	maxRecentCaptionCount = 8
+	// captionOverheadBytes bounds what the store adds to the texts of a caption.
+	captionOverheadBytes = 100
+)
+
+var (
+	errNoCaptioner         = &signaling.Error{Code: signaling.CodeForbidden, Message: "only a teacher, or a member after allow_captions, may send caption.text"}
+	errNoAutomaticCaptions = &signaling.Error{Code: signaling.CodeForbidden, Message: "caption.audio needs enable_automatic_captions and the permission to speak"}
+	errCaptionRoom         = &signaling.Error{Code: signaling.CodeForbidden, Message: "the sender is no longer in caption.room"}
+	errCaptionSpeaker      = &signaling.Error{Code: signaling.CodeForbidden, Message: "caption.speaker_id is no member of the caption's room"}
+)
+
+// Caption is a committed caption. The history keeps it as an EventCaption.
+type Caption struct {
+	signaling.CaptionMessage
+	// Version is its commit's ExpectedVersion, which decides its audience, and UnixMs that commit's time.
+	Version uint64
+	UnixMs  int64
+	// IsTeacherSpeech selects it for signaling.ScopeTeachers.
+	IsTeacherSpeech bool
+}
+
+// CanReadCaption reports whether the session of reader was in the room of caption at its commit.
+// A recorder gets only the speech that began during its session and that the recording's scope includes.
+func (r *Roster) CanReadCaption(reader *Participant, caption *Caption) bool {
+	if !reader.IsMember() || caption.Version < reader.Session.JoinVersion || caption.Room != reader.findRoomAt(caption.Version) {
+		return false
+	}
+	return reader.Role != signaling.RoleRecorder ||
+		caption.StartUnixMs >= reader.Session.JoinUnixMs && (caption.IsTeacherSpeech || r.head.Settings.Recording.Scope == signaling.ScopeEveryone)
+}
+
+// ListRecentCaptions returns the stored Participant.RecentCaptions in the order of their commits.
+func (r *Roster) ListRecentCaptions() (captions []Caption) {
+	for participant := range r.ListMembers() {
+		captions = append(captions, participant.RecentCaptions...)
+	}
+	slices.SortStableFunc(captions, func(a, b Caption) int { return cmp.Compare(a.Version, b.Version) })
+	return captions
+}
+
+// NeedsTranscription reports whether the commit of request, whose caption has audio, would add a caption now.
+// Otherwise its audio must not leave the gateway.
+func (r *Roster) NeedsTranscription(request *Request) bool {
+	sender := r.FindParticipant(request.ParticipantID)
+	return sender.HasSession(request.SessionID) && request.ID > sender.Session.LastCaptionRequestID && (&draft{roster: r, head: r.head}).checkCaption(sender, request.Caption) == nil
+}
+
+func (d *draft) checkCaption(sender *Participant, caption *signaling.Caption) *signaling.Error {
+	isAutomatic := caption.AudioFormat != ""
+	switch room := sender.findRoomAt(d.roster.version); {
+	case isAutomatic && (!d.head.Settings.AutomaticCaptions || !sender.CanSpeak(d.head.Settings)):
+		return errNoAutomaticCaptions
+	case !isAutomatic && !sender.isTeacher() && !sender.Captioner:
+		return errNoCaptioner
+	case caption.Room != nil && *caption.Room != room:
+		return errCaptionRoom
+	}
+	return nil
+}
+
+func (d *draft) applyCaption(sender *Participant, request *Request) *signaling.Error {
+	switch lastID := sender.Session.LastCaptionRequestID; {
+	case request.ID == lastID:
+		return nil
+	case request.ID < lastID:
+		return errOlderRequest
+	}
+	caption := *request.Caption
+	if err := d.checkCaption(sender, &caption); err != nil || caption.Text == "" {
+		return err
+	}
+	caption.SpeakerID = cmp.Or(caption.SpeakerID, sender.ID)
+	if err := d.addCaption(formatRequestKey(sender.Index, request.ID), sender.ID, &caption, sender.findRoomAt(d.roster.version)); err != nil {
+		return err
+	}
+	edited := d.editRecord(sender.ID)
+	recent := slices.DeleteFunc(slices.Clone(edited.RecentCaptions), func(older Caption) bool { return older.UnixMs < d.unixMs-CaptionReplayMs })
+	edited.RecentCaptions = append(recent[max(0, len(recent)+1-maxRecentCaptionCount):], d.captions[len(d.captions)-1])
+	edited.Session.LastCaptionRequestID = request.ID
+	return nil
+}
+
+func (d *draft) applyOperatorCaption(request *Request) *signaling.Error {
+	room := uint8(signaling.MainRoom)
+	if speaker := d.findRecord(request.Caption.SpeakerID); request.Caption.Room != nil {
+		room = *request.Caption.Room
+	} else if speaker != nil {
+		room = speaker.findRoomAt(d.roster.version)
+	}
+	switch {
+	case d.head.Lesson.ID == 0:
+		return rejectRequest("a caption requires a running lesson")
+	case room > d.roster.head.Rooms.Count:
+		return rejectRequest("room is %d; expected 0 to %d", room, d.roster.head.Rooms.Count)
+	}
+	return d.addCaption(fmt.Sprintf("api.%d.%d", d.roster.version, len(d.captions)), "api/"+request.OperatorID, request.Caption, room)
+}
+
+func (d *draft) addCaption(captionID, authorID string, caption *signaling.Caption, room uint8) *signaling.Error {
+	added := Caption{Version: d.roster.version, UnixMs: d.unixMs, CaptionMessage: signaling.CaptionMessage{
+		ID: captionID, SpeakerID: caption.SpeakerID, Text: caption.Text, Automatic: caption.AudioFormat != "", Room: room,
+		StartUnixMs: min(cmp.Or(caption.StartUnixMs, d.unixMs), d.unixMs-caption.DurationMs), DurationMs: caption.DurationMs,
+	}}
+	if speaker := d.findRecord(caption.SpeakerID); speaker.isListed() && speaker.findRoomAt(d.roster.version) == room {
+		added.Name, added.IsTeacherSpeech = speaker.Name, speaker.isTeacher()
+	} else if caption.SpeakerID != "" {
+		return errCaptionSpeaker
+	}
+	// The message type has no field that JSON cannot represent.
+	encoded, _ := json.Marshal(added.CaptionMessage)
+	d.events = append(d.events, Event{Kind: EventCaption, UnixMs: d.unixMs, LessonID: d.head.Lesson.ID, ParticipantID: added.SpeakerID, ActorID: authorID, Detail: string(encoded)})
+	d.captions = append(d.captions, added)
+	d.byteCount += eventOverheadBytes + len(encoded) + added.estimateBytes()
+	return nil
+}
+
+func (c *Caption) estimateBytes() int {
+	return captionOverheadBytes + len(c.SpeakerID) + len(c.Name) + len(c.Text)
+}

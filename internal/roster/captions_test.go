@@ -1,0 +1,110 @@
+package roster_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/roster"
+)
+
+func (w *writer) makeCaption(participantID string, caption signaling.Caption) *roster.Request {
+	return w.makeRequest(participantID, roster.Request{Caption: &caption})
+}
+
+func (w *writer) listCaptionTexts(readerID string) (texts []string) {
+	for _, caption := range w.ListRecentCaptions() {
+		if w.CanReadCaption(w.FindParticipant(readerID), &caption) {
+			texts = append(texts, caption.Text)
+		}
+	}
+	return texts
+}
+
+func TestCaptionNeedsPermissionAndIsAppliedOnce(t *testing.T) {
+	w := startClass(t)
+	w.requireCode(signaling.CodeForbidden, w.makeCaption("a", signaling.Caption{Text: "refused"}))
+	w.moderate(signaling.ActionAllowCaptions, "a")
+	w.requireCode(signaling.CodeForbidden, w.makeCaption("a", signaling.Caption{Text: "refused", SpeakerID: "absent"}))
+	first, second := w.makeCaption("a", signaling.Caption{Text: "first", SpeakerID: "teacher"}), w.makeCaption("a", signaling.Caption{Text: "second"})
+	w.requireCode("", first)
+	w.requireCode("", second)
+	w.takeOver()
+	w.requireCode("", second)
+	w.requireCode(signaling.CodeOutcomeUnknown, first)
+	require.Equal(t, []string{"first", "second"}, w.listCaptionTexts("b"))
+
+	w.leaveMeeting("a")
+	require.Empty(t, w.FindParticipant("a").RecentCaptions)
+	w.requireCode("", w.makeRejoin("a", "second"))
+	require.True(t, w.getReplica().Members["a"].Captioner)
+	w.moderate(signaling.ActionRevokeCaptions, "a")
+	require.False(t, w.getReplica().Members["a"].Captioner)
+}
+
+func TestRecordKeepsOnlyRecentCaptions(t *testing.T) {
+	w := startClass(t)
+	for index := range 20 {
+		w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: fmt.Sprint(index)}))
+	}
+	require.Equal(t, []string{"12", "13", "14", "15", "16", "17", "18", "19"}, w.listCaptionTexts("a"))
+	w.wallTime = w.wallTime.Add(time.Minute)
+	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "late"}))
+	require.Equal(t, []string{"late"}, w.listCaptionTexts("a"))
+}
+
+func TestAudioIsTranscribedOnlyForPermittedSpeakers(t *testing.T) {
+	w := startClass(t)
+	makeUtterance := func(participantID string) *roster.Request {
+		return w.makeCaption(participantID, signaling.Caption{AudioFormat: "webm", Text: "speech"})
+	}
+	require.False(t, w.NeedsTranscription(makeUtterance("teacher")))
+	w.moderate(signaling.ActionEnableAutomaticCaptions, "")
+	require.False(t, w.NeedsTranscription(makeUtterance("viewer")))
+	applied, overtaken := makeUtterance("a"), makeUtterance("b")
+	require.True(t, w.NeedsTranscription(overtaken))
+	w.requireCode("", applied)
+	require.False(t, w.NeedsTranscription(applied))
+	w.moderate(signaling.ActionMute, "b")
+	w.requireCode(signaling.CodeForbidden, overtaken)
+}
+
+func TestCaptionStaysInItsRoomAndSession(t *testing.T) {
+	w := startClass(t)
+	w.moderate(signaling.ActionAllowCaptions, "a")
+	w.requireCode("", w.makeOpening(signaling.RoomPlan{Count: 2, Groups: [][]string{{"a", "b"}}}))
+	w.requireCode(signaling.CodeForbidden, w.makeCaption("a", signaling.Caption{Text: "refused", SpeakerID: "teacher"}))
+	w.requireCode("", w.makeCaption("a", signaling.Caption{Text: "group"}))
+	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "main"}))
+	w.moderate(signaling.ActionCloseRooms, "")
+	w.requireCode(signaling.CodeForbidden, w.makeCaption("a", signaling.Caption{Text: "refused", Room: new(uint8(1))}))
+	w.addMembers(signaling.RoleStudent, "late")
+	w.takeOver()
+	for readerID, expected := range map[string][]string{"b": {"group"}, "teacher": {"main"}, "viewer": {"main"}, "late": nil} {
+		require.Equal(t, expected, w.listCaptionTexts(readerID), readerID)
+	}
+}
+
+func TestRecorderReadsOnlyCaptionsWithinConsent(t *testing.T) {
+	w := startRecordedLesson(t)
+	w.addMembers(signaling.RoleStudent, "a")
+	w.wallTime = w.wallTime.Add(time.Second)
+	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "before the start", DurationMs: 1001}))
+	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "student", SpeakerID: "a"}))
+	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "teacher", DurationMs: 1000}))
+	require.Equal(t, []string{"teacher"}, w.listCaptionTexts(signaling.RecorderID))
+
+	w.moderate(signaling.ActionPauseRecording, "")
+	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "pause"}))
+	require.Empty(t, w.listCaptionTexts(signaling.RecorderID))
+	w.requireCode("", w.makeRequest("teacher", roster.Request{Moderate: &signaling.Moderate{Action: signaling.ActionStartRecording, Scope: signaling.ScopeEveryone}}))
+	w.requireCode("", w.makeRecorderJoin())
+	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "included student", SpeakerID: "a"}))
+	w.requireCode("", w.makeOpening(signaling.RoomPlan{Count: 1}))
+	w.requireCode("", w.makeRoomChange("teacher", 1))
+	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "breakout room"}))
+	require.Equal(t, []string{"included student"}, w.listCaptionTexts(signaling.RecorderID))
+}

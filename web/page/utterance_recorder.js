@@ -1,0 +1,62 @@
+import { UtteranceDetector } from './utterance_detector.js';
+
+export const WORKLET_URL = new URL('level_worklet.js', import.meta.url);
+/** The audio is sent a second time, beside the media. */
+const BITS_PER_SECOND = 24_000;
+const FORMATS = ['webm', 'mp4'];
+
+/** @typedef {{file: Blob, format: string, startUnixMs: number, durationMs: number}} Utterance */
+
+/** Encodes each utterance of a track as a file of its own. */
+export class UtteranceRecorder {
+  #context = new AudioContext();
+  #format = FORMATS.find((format) => MediaRecorder.isTypeSupported(`audio/${format}`)) ?? FORMATS[0];
+  /** @type {{recorder: MediaRecorder, detector: UtteranceDetector} | null} */
+  #segment = null;
+  #isStopped = false;
+  #stream;
+  #onUtterance;
+
+  /**
+   * @param {MediaStreamTrack} track
+   * @param {(utterance: Utterance) => void} onUtterance
+   */
+  constructor(track, onUtterance) {
+    this.#stream = new MediaStream([track]);
+    this.#onUtterance = onUtterance;
+  }
+
+  async start() {
+    this.#startSegment();
+    await this.#context.audioWorklet.addModule(WORKLET_URL).catch((error) => this.#isStopped || Promise.reject(error));
+    if (this.#isStopped) return;
+    const meter = new AudioWorkletNode(this.#context, 'level', { numberOfOutputs: 0 });
+    meter.port.onmessage = ({ data: { level, durationMs } }) => this.#segment?.detector.addBlock(level, durationMs) && this.#startSegment();
+    this.#context.createMediaStreamSource(this.#stream).connect(meter);
+  }
+
+  /** An unfinished utterance is still reported. */
+  stop() {
+    this.#isStopped = true;
+    this.#startSegment();
+    this.#context.close();
+  }
+
+  /** The next recorder starts before the previous one stops, so that no sample is lost. */
+  #startSegment() {
+    const previous = this.#segment;
+    this.#segment = null;
+    if (!this.#isStopped && this.#stream.active) {
+      const recorder = new MediaRecorder(this.#stream, { mimeType: `audio/${this.#format}`, audioBitsPerSecond: BITS_PER_SECOND });
+      const detector = new UtteranceDetector();
+      // The end of the track also stops a recorder.
+      recorder.ondataavailable = ({ data: file }) => {
+        const { hasSpeech, utteranceMs, silenceMs } = detector;
+        if (hasSpeech && file.size > 0) this.#onUtterance({ file, format: this.#format, startUnixMs: Date.now() - utteranceMs, durationMs: utteranceMs - silenceMs });
+      };
+      recorder.start();
+      this.#segment = { recorder, detector };
+    }
+    previous?.recorder.stop();
+  }
+}
