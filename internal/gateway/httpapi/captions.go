@@ -20,7 +20,7 @@ func (h *handler) sendCaption(request *apiRequest) (any, error) {
 }
 
 func (h *handler) exportCaptions(request *apiRequest) (any, error) {
-	lessonID, err := request.parseLessonID()
+	lessonID, err := request.parseLessonID("room")
 	if err != nil {
 		return nil, err
 	}
