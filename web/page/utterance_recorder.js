@@ -4,6 +4,8 @@ export const WORKLET_URL = new URL('level_worklet.js', import.meta.url);
 /** The audio is sent a second time, beside the media. */
 const BITS_PER_SECOND = 24_000;
 const FORMATS = ['webm', 'mp4'];
+/** Firefox never starts an audio context on a computer without an output device. */
+const START_TIMEOUT_MS = 5000;
 
 /** @typedef {{file: Blob, format: string, startUnixMs: number, durationMs: number}} Utterance */
 
@@ -26,6 +28,7 @@ export class UtteranceRecorder {
     this.#onUtterance = onUtterance;
   }
 
+  /** @returns {Promise<void>} Rejected if the track's level cannot be measured. */
   async start() {
     this.#startSegment();
     await this.#context.audioWorklet.addModule(WORKLET_URL).catch((error) => this.#isStopped || Promise.reject(error));
@@ -33,6 +36,8 @@ export class UtteranceRecorder {
     const meter = new AudioWorkletNode(this.#context, 'level', { numberOfOutputs: 0 });
     meter.port.onmessage = ({ data: { level, durationMs } }) => this.#segment?.detector.addBlock(level, durationMs) && this.#startSegment();
     this.#context.createMediaStreamSource(this.#stream).connect(meter);
+    await Promise.race([this.#context.resume().catch(() => {}), new Promise((resolve) => setTimeout(resolve, START_TIMEOUT_MS))]);
+    if (!this.#isStopped && this.#context.state !== 'running') throw new Error(`the audio context is ${this.#context.state} after ${START_TIMEOUT_MS} ms`);
   }
 
   /** An unfinished utterance is still reported. */

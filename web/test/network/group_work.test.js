@@ -1,23 +1,17 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { checkAccessibility } from '../support/axe.js';
 import { getForwarderCandidate, getStatistics, joinMeeting, launchChromium, launchFirefox, pressButton, waitForAudio, waitForText, waitForVideo, waitUntil } from '../support/browser.js';
 import { waitForOtherForwarder } from '../support/rehoming.js';
+import { checkScreen, openSection, readDownload } from '../support/screens.js';
 import { createHomeNetwork, deploySite } from '../support/site.js';
+import { installToneMicrophone, startToneTranscriber } from '../support/speech.js';
 
-const SCREENSHOT_DIRECTORY = process.env.GALEMEET_TEST_SCREENSHOTS;
 const LINK = 'https://school.example/cells';
 
-const listTexts = (page, selector) => page.$$eval(selector, (elements) => elements.map(({ textContent }) => textContent));
+/** The transcription of each student's microphone. Firefox's own fake device has 1000 Hz. */
+const [SPEECH_A, SPEECH_B, SPEECH_C] = ['Student A 400 Hz', 'Student B 1000 Hz', 'Student C 700 Hz'];
 
-async function checkScreen(page, name) {
-  for (const [width, height] of [[360, 640], [1366, 650]]) {
-    await page.setViewport({ width, height });
-    await checkAccessibility(page);
-    assert.deepEqual(await page.$$eval('html, header, aside', (elements) => elements.filter((element) => element.scrollWidth > element.clientWidth).map(({ tagName }) => tagName)), []);
-    if (SCREENSHOT_DIRECTORY) await page.screenshot({ path: `${SCREENSHOT_DIRECTORY}/${name}-${width}.png` });
-  }
-}
+const listTexts = (page, selector) => page.$$eval(selector, (elements) => elements.map(({ textContent }) => textContent));
 
 async function openPanel(page, name) {
   if (await page.$(`#${name}-panel[hidden]`)) await pressButton(page, `#${name}`);
@@ -31,12 +25,14 @@ async function sendChat(page, recipient, text) {
   await waitForText(page, '#chat-log', text);
 }
 
-test('a lesson with breakout rooms, polls and private messages survives the loss of gateways and forwarders', async (context) => {
+test('a lesson with breakout rooms, captions, polls and private messages survives the loss of gateways and forwarders', async (context) => {
   const homePrefix = await createHomeNetwork(context);
-  const [site, chromium, firefox] = await Promise.all([deploySite(context, { gatewayCount: 3 }), launchChromium(context, homePrefix, 10), launchFirefox(context)]);
+  const siteOptions = { gatewayCount: 3, extraSettings: `transcription: {url: '${(await startToneTranscriber(context)).url}'}` };
+  const [site, chromium, firefox] = await Promise.all([deploySite(context, siteOptions), launchChromium(context, homePrefix, 10), launchFirefox(context, [], { 'media.cubeb.force_mock_context': true })]);
   const teacher = await joinMeeting(chromium, site.createLink({ id: 'teacher', role: 'teacher', name: 'Teacher' }));
-  const joinAsStudent = (browser, id) => joinMeeting(browser, site.createLink({ id, name: `Student ${id.toUpperCase()}` }));
-  const [a, b, c] = await Promise.all([joinAsStudent(chromium, 'a'), joinAsStudent(firefox, 'b'), joinAsStudent(chromium, 'c')]);
+  const joinAsStudent = (browser, id, frequency) =>
+    joinMeeting(browser, site.createLink({ id, name: `Student ${id.toUpperCase()}` }), (page) => frequency && page.evaluateOnNewDocument(installToneMicrophone, frequency));
+  const [a, b, c] = await Promise.all([joinAsStudent(chromium, 'a', 400), joinAsStudent(firefox, 'b'), joinAsStudent(chromium, 'c', 700)]);
   const pages = [teacher, a, b, c];
   await teacher.waitForFunction(() => globalThis.session?.members.length === 4);
   await waitForVideo(c, 'a');
@@ -63,7 +59,9 @@ test('a lesson with breakout rooms, polls and private messages survives the loss
     assert.deepEqual(await c.$$eval('.tile[data-member-id]', (tiles) => tiles.map(({ dataset }) => dataset.memberId)), ['c']);
   });
 
-  await context.test('media and chat stay within a room, also across a failover', async () => {
+  await context.test('media, captions and chat stay within a room, also across a failover', async () => {
+    await teacher.evaluate(() => session.moderate('enable_automatic_captions'));
+    await waitForText(b, '#transcript', SPEECH_A);
     // This client keeps requesting the cameras of the other rooms.
     await c.evaluate(() => {
       session.setTiles(session.members.filter((member) => member !== session.self).map(({ index }) => ({ sourceID: 4 * index + 1, maxLayer: 0 })));
@@ -76,6 +74,13 @@ test('a lesson with breakout rooms, polls and private messages survives the loss
     const received = (await getStatistics(c, 'inbound-rtp')).filter(({ packetsReceived }) => packetsReceived > 0);
     assert.deepEqual(received.map(({ ssrc }) => ssrc), []);
     await c.evaluate(() => delete session.setTiles);
+    for (const [page, speech] of [[a, SPEECH_B], [b, SPEECH_A], [c, SPEECH_C]]) {
+      const countCaptions = async () => (await listTexts(page, '#transcript .cue')).filter((text) => text === speech).length;
+      const initialCount = await countCaptions();
+      await waitUntil(`the new owner delivers ${speech}`, async () => (await countCaptions()) > initialCount);
+    }
+    await checkScreen(a, 'automatic-captions');
+    await teacher.evaluate(() => session.moderate('disable_automatic_captions'));
     await sendChat(teacher, '*', `Read ${LINK}.`);
     await waitForText(c, '#chat-log a', LINK);
     assert.deepEqual(await c.$eval('#chat-log a', ({ href, rel }) => [href, rel]), [LINK, 'noopener noreferrer']);
@@ -129,7 +134,14 @@ test('a lesson with breakout rooms, polls and private messages survives the loss
     await openPoll('Was it <b>clear</b>?');
     await checkScreen(c, 'poll-banner');
     await vote(a, 0);
-    await runDuringFailover(() => Promise.all([vote(b, 1), vote(c, 0)]));
+    await teacher.evaluate(() => session.moderate('allow_captions', { participantID: 'a' }));
+    await openSection(a, 'captions');
+    await a.waitForSelector('#caption-text', { visible: true });
+    await a.type('#caption-text', 'Vote <now>\n');
+    await runDuringFailover(() => Promise.all([vote(b, 1), vote(c, 0), a.type('#caption-text', 'One minute left\n')]));
+    await Promise.all(pages.map((page) => waitForText(page, '#transcript', 'One minute left')));
+    await checkScreen(a, 'typed-captions');
+    await openSection(a, 'poll');
     await waitForText(teacher, '#poll-state', 'Votes so far: 3');
     assert.deepEqual(await listTexts(teacher, '#poll-results .count'), ['', '']);
     await pressButton(teacher, '#close-poll');
@@ -159,19 +171,24 @@ test('a lesson with breakout rooms, polls and private messages survives the loss
       ['before', 'during', announcement],
       [announcement],
     ]);
-    for (const page of pages) assert.deepEqual(await listTexts(page, '#failed-actions li'), []);
+    for (const [page, expectedSpeech] of [[teacher, []], [a, [SPEECH_A, SPEECH_B]], [b, [SPEECH_A, SPEECH_B]], [c, [SPEECH_C]]]) {
+      const captions = await listTexts(page, '#transcript .cue');
+      assert.deepEqual(captions.splice(-2), ['Teacher Vote <now>', 'Teacher One minute left']);
+      // The teacher's fake microphone only clicks, but may be loud enough for a caption in the main room.
+      assert.deepEqual([...new Set(captions)].filter((text) => page !== teacher || !/^Teacher \d+ Hz$/.test(text)).sort(), expectedSpeech);
+      assert.deepEqual(await listTexts(page, '#failed-actions li'), []);
+    }
+    assert.deepEqual(await listTexts(a, '#transcript .cue'), await listTexts(b, '#transcript .cue'));
     await teacher.evaluate(() => session.moderate('end'));
-    await teacher.evaluate(() => {
-      URL.createObjectURL = (blob) => blob.text().then((text) => (globalThis.downloadedText = text));
-      HTMLAnchorElement.prototype.click = () => {};
-    });
-    await pressButton(teacher, '#download-final-polls');
-    const text = await waitUntil('the results are downloaded', () => teacher.evaluate(() => globalThis.downloadedText));
+    await teacher.waitForSelector('#download-final-polls', { visible: true });
+    const text = await readDownload(teacher, '#download-final-polls');
     assert.deepEqual(text.trim().split('\r\n').slice(1), [
       '1,Was it <b>clear</b>?,Yes,2,,',
       '1,Was it <b>clear</b>?,No,1,,',
       '2,Do plant cells have walls?,Yes,1,a,Student A',
       '2,Do plant cells have walls?,No,1,b,Student B',
     ]);
+    const cues = (await readDownload(teacher, '#download-final-captions')).match(/^<v .*/gm).filter((cue) => !/^<v Teacher>\d+ Hz$/.test(cue));
+    assert.deepEqual(cues, ['<v Teacher>Vote &lt;now&gt;', '<v Teacher>One minute left']);
   });
 });

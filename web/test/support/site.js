@@ -4,7 +4,7 @@
 import assert from 'node:assert/strict';
 import { execFileSync, spawn } from 'node:child_process';
 import { once } from 'node:events';
-import { mkdtempSync, openSync, readFileSync, rmSync } from 'node:fs';
+import { appendFileSync, mkdtempSync, openSync, readFileSync, rmSync } from 'node:fs';
 import { networkInterfaces, tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { findExecutable, waitUntil } from './browser.js';
@@ -59,13 +59,14 @@ export async function createHomeNetwork(context) {
 }
 
 // Follows docs/deployment.md, with the default ports. publicAddresses has the forwarders' addresses for clients.
-export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSES, mediaAddresses = FORWARDER_ADDRESSES, nodeLease = '2s', outageLease = '1m', listForwarderFlags = () => [], gatewayCount = 1 } = {}) {
+export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSES, mediaAddresses = FORWARDER_ADDRESSES, nodeLease = '2s', outageLease = '1m', listForwarderFlags = () => [], gatewayCount = 1, extraSettings = '' } = {}) {
   const directory = mkdtempSync(join(tmpdir(), 'galemeet-site-'));
   const configPath = join(directory, 'galemeet.yaml');
   const gatewayAddresses = GATEWAY_ADDRESSES.slice(0, gatewayCount);
   execFileSync(BINARY, ['init', directory, '--zone', `main=${CONTROLLER_ADDRESS}`, ...gatewayAddresses.flatMap((address) => ['--public-host', address])]);
   // Browsers can saturate a small machine.
   runShell(`sed -i 's/node_duration: .*/node_duration: ${nodeLease}/; s/outage_duration: .*/outage_duration: ${outageLease}/' ${configPath}`);
+  appendFileSync(configPath, `${extraSettings}\n`);
   const readinessURLs = [];
   const startNode = (role, name, ...flags) => {
     const metricsAddress = `127.0.0.1:${9900 + readinessURLs.length}`;
