@@ -27,10 +27,12 @@ func Join(ctx context.Context, config Config, httpClient *http.Client) (*Client,
 	}
 	host.engine = engine
 	if !config.DisableMedia {
-		if host.socket, err = net.ListenUDP("udp", nil); err != nil {
+		socket, err := net.ListenUDP("udp", nil)
+		if err != nil {
 			return nil, fmt.Errorf("client: open UDP socket: %w", err)
 		}
-		host.goroutines.Go(host.readDatagrams)
+		host.socket = socket
+		host.goroutines.Go(func() { host.readDatagrams(socket) })
 	}
 	client := &Client{host: host}
 	host.PostTask(engine.Start)
@@ -187,4 +189,16 @@ func (c *Client) GetSpeaker() signaling.Speaker {
 // GetMemberIndex returns the session's own Member.Index.
 func (c *Client) GetMemberIndex() uint32 {
 	return callEngine(c, func(_ time.Duration, e *Engine) uint32 { return e.GetMemberIndex() })
+}
+
+// GetTURNURL returns the server that relays the media, or "" for direct UDP.
+func (c *Client) GetTURNURL() string {
+	return callEngine(c, func(_ time.Duration, e *Engine) string {
+		if t := e.media.getNewestTransport(); t != nil {
+			if selected := c.host.paths.routes[t.remote]; selected != nil && selected.allocation != nil {
+				return selected.allocation.url
+			}
+		}
+		return ""
+	})
 }

@@ -2,10 +2,12 @@ package client_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync"
 	"testing"
 	"time"
@@ -27,6 +29,8 @@ const stepTimeout = 40 * time.Second
 type testCluster struct {
 	*localcluster.Cluster
 	keyring *auth.Keyring
+	// httpClient, unless nil, replaces the result of newHTTPClient.
+	httpClient *http.Client
 }
 
 func startTestCluster(t *testing.T, forwarderCount int) testCluster {
@@ -164,7 +168,7 @@ func (c testCluster) startClass(t *testing.T) (teacher, student *testMember) {
 // joinMeeting joins with the role as the participant's ID.
 func (c testCluster) joinMeeting(t *testing.T, meetingID string, role signaling.Role, sessionConfig client.Config) *testMember {
 	sessionConfig.GatewayURLs, sessionConfig.Token = c.GetGatewayURLs(""), c.issueToken(t, meetingID, role, time.Hour)
-	session, err := client.Join(createStepContext(t), sessionConfig, newHTTPClient())
+	session, err := client.Join(createStepContext(t), sessionConfig, cmp.Or(c.httpClient, newHTTPClient()))
 	require.NoError(t, err)
 	member := &testMember{Client: session, forwarderNames: map[uint64]string{}}
 	member.goroutines.Go(member.readEvents)

@@ -48,6 +48,8 @@ type Config struct {
 	DisableMedia bool
 	// DisableAdoption keeps the SRTP keys on one forwarder. Each failover or move then needs a new handshake.
 	DisableAdoption bool
+	// RequireTURN makes a Client send no direct UDP. It serves to test a service: a Client otherwise uses TURN when UDP fails.
+	RequireTURN bool
 	// ReportSenderClocks enables SenderClockEvent.
 	ReportSenderClocks bool
 

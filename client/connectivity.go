@@ -106,12 +106,16 @@ func (m *mediaConnection) renewSilenceReports(now time.Duration) {
 	}
 }
 
+func (t *transport) createTransactionID(now time.Duration) (id ice.TransactionID) {
+	binary.BigEndian.PutUint64(id[:], uint64(now)^t.checker.transactionMask)
+	binary.BigEndian.PutUint32(id[8:], t.media.random.Uint32())
+	return id
+}
+
 func (t *transport) sendCheck(now time.Duration) {
 	c := &t.checker
 	c.lastCheckTime, c.unansweredSince = now, min(c.unansweredSince, now)
-	var id ice.TransactionID
-	binary.BigEndian.PutUint64(id[:], uint64(now)^c.transactionMask)
-	binary.BigEndian.PutUint32(id[8:], t.media.random.Uint32())
+	id := t.createTransactionID(now)
 	codec, buffer := stunCodecs.Get().(*ice.Codec), datagramBuffers.Get().(*datagramBuffer)
 	request := codec.AppendRequest(buffer[:0], id, t.localCredentials.UsernameFragment, t.description.credentials)
 	for _, candidate := range t.description.candidates {

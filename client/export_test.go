@@ -1,6 +1,12 @@
 package client
 
-import "time"
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
 
 // GetDownlinkKey returns the SRTP master key of the newest transport.
 func (c *Client) GetDownlinkKey() []byte {
@@ -9,3 +15,19 @@ func (c *Client) GetDownlinkKey() []byte {
 
 // CloseMediaSocket cuts the client off from its forwarder.
 func (c *Client) CloseMediaSocket() error { return c.host.socket.Close() }
+
+// BlockUDP closes the media socket, and returns a function that opens another.
+func (c *Client) BlockUDP(t *testing.T) func() {
+	require.NoError(t, c.CloseMediaSocket())
+	return func() {
+		socket, err := net.ListenUDP("udp", nil)
+		require.NoError(t, err)
+		c.host.PostTask(func(time.Duration) { c.host.socket = socket })
+		c.host.goroutines.Go(func() { c.host.readDatagrams(socket) })
+	}
+}
+
+// CountAllocations includes those that are opening.
+func (c *Client) CountAllocations() int {
+	return callEngine(c, func(time.Duration, *Engine) int { return len(c.host.paths.allocations) })
+}

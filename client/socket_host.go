@@ -36,6 +36,7 @@ type socketHost struct {
 	mutex     sync.Mutex
 	engine    *Engine
 	timer     *time.Timer
+	paths     pathSelector
 	webSocket *WebSocket
 	// backup is nil, or has backupID.
 	backup     *WebSocket
@@ -47,7 +48,7 @@ type socketHost struct {
 }
 
 func newSocketHost(httpClient *http.Client) *socketHost {
-	return &socketHost{
+	host := &socketHost{
 		httpClient: httpClient,
 		startTime:  time.Now(),
 		events:     make(chan Event, eventQueueLength),
@@ -56,6 +57,8 @@ func newSocketHost(httpClient *http.Client) *socketHost {
 		waiters:    make(map[uint64]chan<- error),
 		assemblers: make(map[signaling.SourceID]*PictureAssembler),
 	}
+	host.paths = pathSelector{host: host, routes: make(map[netip.AddrPort]*route)}
+	return host
 }
 
 func (h *socketHost) PostTask(task func(now time.Duration)) {
@@ -105,8 +108,7 @@ func (h *socketHost) CloseConnection(connection ConnectionID) {
 }
 
 func (h *socketHost) SendDatagram(remote netip.AddrPort, datagram []byte) {
-	// A refused datagram is a lost one, which the protocols repair.
-	_, _ = h.socket.WriteToUDPAddrPort(datagram, remote)
+	h.paths.sendDatagram(time.Since(h.startTime), remote, datagram)
 }
 
 func (h *socketHost) ScheduleTimer(deadline time.Duration) {
@@ -118,18 +120,18 @@ func (h *socketHost) ScheduleTimer(deadline time.Duration) {
 	}
 }
 
-func (h *socketHost) readDatagrams() {
-	_ = h.socket.SetReadBuffer(receiveBufferBytes)
+func (h *socketHost) readDatagrams(socket *net.UDPConn) {
+	_ = socket.SetReadBuffer(receiveBufferBytes)
 	// One byte more than the limit lets the engine recognize a truncated datagram.
 	buffer := make([]byte, maxDatagramBytes+1)
 	for {
-		length, remote, err := h.socket.ReadFromUDPAddrPort(buffer)
+		length, remote, err := socket.ReadFromUDPAddrPort(buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err == nil {
 			remote = netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port())
-			h.PostTask(func(now time.Duration) { h.engine.HandleDatagram(now, remote, buffer[:length]) })
+			h.PostTask(func(now time.Duration) { h.paths.handleDatagram(now, nil, remote, buffer[:length]) })
 		}
 	}
 }
@@ -138,6 +140,7 @@ func (h *socketHost) ObserveEvent(_ time.Duration, event Event) {
 	h.enqueueEvent(event)
 	switch event := event.(type) {
 	case JoinedEvent:
+		h.paths.credentials = event.TURN
 		if !event.Resumed {
 			h.acknowledgement = *event.Joined
 			close(h.joined)
@@ -160,7 +163,8 @@ func (h *socketHost) releaseResources(cause error) {
 	for requestID, waiter := range h.waiters {
 		waiter <- h.engine.membership.requests.getAbandonedError(requestID, cause)
 	}
-	h.waiters, h.assemblers = nil, nil
+	h.waiters, h.assemblers, h.paths.credentials = nil, nil, nil
+	h.paths.closeAllocations()
 	if h.timer != nil {
 		h.timer.Stop()
 	}

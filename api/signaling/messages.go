@@ -169,6 +169,8 @@ type Joined struct {
 	CanRecord bool `json:"can_record,omitempty"`
 	// CanTranscribe says that the cluster has a speech-to-text server.
 	CanTranscribe bool `json:"can_transcribe,omitempty"`
+	// TURN is absent in a cluster without TURN servers. Each Joined renews it.
+	TURN *TURN `json:"turn,omitempty"`
 	// Forwarder is the incarnation that holds the reservation of a member without media.
 	Forwarder uint64 `json:"forwarder,omitempty"`
 }

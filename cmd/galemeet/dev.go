@@ -34,6 +34,7 @@ type devOptions struct {
 	directory        string
 	forwarderCount   int
 	recorderCount    int
+	turnCount        int
 	transcriptionURL string
 	nodeLease        time.Duration
 	runDemo          bool
@@ -73,6 +74,7 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&options.forwarderCount, "forwarders", 2, "number of forwarders")
 	flags.IntVar(&options.recorderCount, "recorders", 1, "number of recorders; 0 turns recording off")
 	flags.StringVar(&options.transcriptionURL, "transcription-url", "", "`URL` of a speech-to-text server's /v1/audio/transcriptions, for automatic captions")
+	flags.IntVar(&options.turnCount, "turn-servers", 1, "number of TURN servers, which use TCP without TLS")
 	flags.DurationVar(&options.nodeLease, "node-lease", config.NewCluster().Lease.NodeDuration, "node lease; raise it if the machine stalls for longer")
 	flags.BoolVar(&options.printJSON, "json", false, "print the links and processes as JSON")
 	return command
@@ -92,7 +94,7 @@ func runDev(ctx context.Context, output io.Writer, options devOptions) (err erro
 	defer cancel()
 	cluster, err := localcluster.Start(startContext, localcluster.Options{
 		Directory: options.directory,
-		Zones:     []localcluster.Zone{{Name: "local", ForwarderCount: options.forwarderCount, GatewayCount: 2, RecorderCount: options.recorderCount}},
+		Zones:     []localcluster.Zone{{Name: "local", ForwarderCount: options.forwarderCount, GatewayCount: 2, RecorderCount: options.recorderCount, TURNCount: options.turnCount}},
 		Configure: func(cluster *config.Cluster) {
 			cluster.Lease.NodeDuration = options.nodeLease
 			cluster.Lease.ZoneDuration = max(cluster.Lease.ZoneDuration, 2*options.nodeLease)

@@ -14,7 +14,7 @@ import (
 func init() { registerCommand(newInitCommand) }
 
 func newInitCommand() *cobra.Command {
-	var zoneSpecifications, overflowSpecifications, publicHosts []string
+	var zoneSpecifications, overflowSpecifications, turnSpecifications, publicHosts []string
 	var overflowCommand string
 	command := &cobra.Command{
 		Use:     "init DIRECTORY",
@@ -30,6 +30,13 @@ func newInitCommand() *cobra.Command {
 				if err := cluster.AddOverflowZone(specification, overflowCommand); err != nil {
 					return err
 				}
+			}
+			for _, specification := range turnSpecifications {
+				hosts, err := cluster.AddTURNServers(specification)
+				if err != nil {
+					return err
+				}
+				publicHosts = append(publicHosts, hosts...)
 			}
 			cluster.Directory = arguments[0]
 			cluster.EnableLocalRecording()
@@ -54,6 +61,9 @@ func newInitCommand() *cobra.Command {
 				"Run a galemeet recorder, or remove the key recording.\n"+
 				"Then start the global controllers, and run galemeet bootstrap once.\n",
 				configPath, secretsDirectory)
+			for _, server := range cluster.TURN.Servers {
+				fmt.Fprintf(command.OutOrStdout(), "For %s, run galemeet turn --name %s --address IP.\n", server.URL, server.Name)
+			}
 			return nil
 		},
 	}
@@ -61,6 +71,7 @@ func newInitCommand() *cobra.Command {
 	command.Flags().StringArrayVar(&overflowSpecifications, "overflow-zone", nil, "NAME=IP[,IP,IP]: the same for a zone that starts on demand (repeatable)")
 	command.Flags().StringVar(&overflowCommand, "overflow-command", "./overflow.sh",
 		"`PROGRAM` that the global leader runs in DIRECTORY with the argument start or stop, such as deploy/overflow.sh")
+	command.Flags().StringArrayVar(&turnSpecifications, "turn", nil, "ZONE=HOST[,HOST]: DNS names of a zone's TURN servers, for networks that permit only TLS (repeatable)")
 	command.Flags().StringSliceVar(&publicHosts, "public-host", []string{"localhost"}, "names or IP addresses at which clients reach the gateways")
 	cobra.CheckErr(command.MarkFlagRequired("zone"))
 	return command

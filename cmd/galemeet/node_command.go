@@ -45,8 +45,10 @@ func newNodeCommand(role pki.Role, summary string, run runFunc) *cobra.Command {
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	if role == pki.RoleForwarder || role == pki.RoleGateway {
 		flags.StringVar(&options.identity.Zone, "zone", "", "zone of this node")
-		flags.TextVar(&options.identity.Address, "address", netip.Addr{}, "IP address at which other nodes reach this one")
 		cobra.CheckErr(command.MarkFlagRequired("zone"))
+	}
+	if role == pki.RoleForwarder || role == pki.RoleGateway || role == pki.RoleTURN {
+		flags.TextVar(&options.identity.Address, "address", netip.Addr{}, "IP address at which other nodes reach this one")
 		cobra.CheckErr(command.MarkFlagRequired("address"))
 	}
 	return command

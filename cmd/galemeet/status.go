@@ -2,10 +2,13 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -16,6 +19,8 @@ import (
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
 	"github.com/galewood-learning/galemeet/internal/node"
 )
+
+const turnStatusTimeout = 5 * time.Second
 
 func init() { registerCommand(newStatusCommand) }
 
@@ -38,6 +43,9 @@ func newStatusCommand() *cobra.Command {
 				err = writeStatusTables(output, clusterStatus, *includeNodes)
 			}
 			problems := clusteradmin.ListProblems(command.Context(), environment, err == nil)
+			if err == nil {
+				problems = append(problems, writeTURNTable(command.Context(), output, environment)...)
+			}
 			for _, entry := range clusterStatus.GetNodes() {
 				if entry.UnavailableReason != "" {
 					problems = append(problems, entry.Node.Name+": "+entry.UnavailableReason)
@@ -105,6 +113,35 @@ func writeStatusTables(output io.Writer, clusterStatus *clusterpb.ClusterStatus,
 		}
 	}
 	return table.Flush()
+}
+
+// writeTURNTable writes nothing for a cluster without TURN servers.
+func writeTURNTable(ctx context.Context, output io.Writer, environment *node.Environment) (problems []string) {
+	if len(environment.Config.TURN.Servers) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, turnStatusTimeout)
+	defer cancel()
+	directory, err := clusterpb.NewMediaDirectoryClient(environment.GlobalLeader).GetMediaDirectory(ctx, &clusterpb.GetMediaDirectoryRequest{})
+	if err != nil {
+		return []string{"the leader did not list the TURN servers: " + err.Error()}
+	}
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	defer table.Flush()
+	fmt.Fprintln(table, "\nTURN SERVER\tZONE\tSTATE\tALLOCATIONS\tURL")
+	for _, server := range environment.Config.TURN.Servers {
+		state, allocations := "external", "-"
+		if index := slices.IndexFunc(directory.TurnServers, func(load *clusterpb.TurnLoad) bool { return load.Name == server.Name }); index >= 0 {
+			load := directory.TurnServers[index]
+			if state, allocations = "ready", fmt.Sprintf("%d of %d", load.AllocationCount, load.Capacity); load.Capacity == 0 {
+				state, allocations = "draining", fmt.Sprint(load.AllocationCount)
+			}
+		} else if server.Name != "" {
+			state, problems = "down", append(problems, server.Name+": the TURN server does not report to the leader")
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", cmp.Or(server.Name, "-"), cmp.Or(server.Zone, "-"), state, allocations, server.URL)
+	}
+	return problems
 }
 
 func formatVersion(version string) string { return cmp.Or(version, "unknown") }

@@ -234,6 +234,14 @@ groups:
           summary: The certificate of a {{ $labels.role }} expires within 30 days. Other nodes then refuse its connections.
           action: Run galemeet rotate certificates, and copy the files to the nodes.
 
+      - alert: GalemeetTURNServerFull
+        expr: galemeet_turn_allocations > 0.8 * galemeet_turn_capacity
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The TURN server {{ $labels.instance }} has used 80% of its allocations.
+          action: Add servers to turn.servers. A full one refuses members whose networks permit only TLS.
+
       - alert: GalemeetRecorderMissing
         expr: sum(increase(galemeet_gateway_recorder_placement_failures_total[5m])) > 0
         labels: {severity: warning}

@@ -20,3 +20,5 @@ scrape_configs:
         targets: ['192.0.2.7:9900', '192.0.2.8:9900']
       - labels: {role: forwarder, zone: north}
         targets: ['192.0.2.10:9900', '192.0.2.11:9900']
+      - labels: {role: turn, zone: north}
+        targets: ['192.0.2.20:9900', '192.0.2.21:9900']

@@ -28,6 +28,7 @@ type Cluster struct {
 	History   History   `yaml:"history,omitempty"`
 	Placement Placement `yaml:"placement,omitempty"`
 	Recording Recording `yaml:"recording,omitempty"`
+	TURN      TURN      `yaml:"turn,omitempty"`
 
 	Transcription Transcription `yaml:"transcription,omitempty"`
 

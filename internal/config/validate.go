@@ -22,7 +22,7 @@ func ValidateName(name string) error {
 // Validate returns every inconsistency of the cluster.
 func (c *Cluster) Validate() error {
 	return errors.Join(c.Topology.Validate(), c.Forwarder.validate(), c.Gateway.validate(), c.History.validate(), c.Placement.Validate(), c.Recording.validate(),
-		c.Transcription.validate())
+		c.Transcription.validate(), c.TURN.validate())
 }
 
 // Validate returns every inconsistency of the topology.

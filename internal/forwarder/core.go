@@ -16,6 +16,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/system"
 	"github.com/galewood-learning/galemeet/internal/transport/dtls"
 	"github.com/galewood-learning/galemeet/internal/transport/udp"
+	"github.com/galewood-learning/galemeet/internal/turn"
 )
 
 // Lease is the part of engine.Host that the node's membership implements.
@@ -90,6 +91,7 @@ func NewCore(options CoreOptions) *Core {
 		CutOffDetectionTime: lease.GetCutOffDetectionTime(options.Cluster.Lease.ZoneDuration),
 		OnOverload:          options.OnOverload,
 		FindBridgedClient:   options.FindBridgedClient,
+		TURNAddressKey:      turn.DeriveAddressKey(options.ClusterKey),
 		OnPanic:             options.OnPanic,
 		CloseBridgedClient:  options.CloseBridgedClient,
 	}

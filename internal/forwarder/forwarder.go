@@ -24,6 +24,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/providerexchange"
 	"github.com/galewood-learning/galemeet/internal/system"
 	"github.com/galewood-learning/galemeet/internal/transport/dtls"
+	"github.com/galewood-learning/galemeet/internal/turn/directory"
 )
 
 const (
@@ -90,7 +91,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	if err != nil {
 		return fmt.Errorf("measure the cost of sending: %w", err)
 	}
-	return newForwarder(environment, options, certificate, &sockets, providers, costFactor).serve(ctx, &sockets, options.DrainTimeout)
+	return newForwarder(environment, options, certificate, &sockets, providers, costFactor).serve(ctx, &sockets, options)
 }
 
 func newForwarder(
@@ -128,7 +129,7 @@ func newForwarder(
 	return f
 }
 
-func (f *forwarder) serve(ctx context.Context, sockets *ports, drainTimeout time.Duration) error {
+func (f *forwarder) serve(ctx context.Context, sockets *ports, options Options) error {
 	// The node keeps serving while it drains, so its goroutines outlive ctx.
 	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
@@ -144,11 +145,16 @@ func (f *forwarder) serve(ctx context.Context, sockets *ports, drainTimeout time
 	group.Go(func() error { f.collections.run(serveContext); return nil })
 	group.Go(func() error { f.providers.Run(serveContext); return nil })
 	group.Go(func() error { sockets.bridge.Run(serveContext); return nil })
+	group.Go(func() error {
+		leader := clusterpb.NewMediaDirectoryClient(f.environment.GlobalLeader)
+		directory.AnnounceForwarder(serveContext, leader, sockets.describeEndpoint(f.environment.Name, options.PublicAddresses))
+		return nil
+	})
 	group.Go(func() error { return f.Run(serveContext) })
 
 	select {
 	case <-ctx.Done():
-		f.drainMeetings(serveContext, drainTimeout)
+		f.drainMeetings(serveContext, options.DrainTimeout)
 	case <-serveContext.Done():
 	}
 	f.registry.stop()

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/transport/icetcp"
@@ -92,6 +93,17 @@ func (p *ports) open(environment *node.Environment, options Options) (err error)
 		return fmt.Errorf("open the TCP media port: %w", err)
 	}
 	return nil
+}
+
+func (p *ports) describeEndpoint(forwarderName string, publicAddresses []netip.Addr) *clusterpb.MediaEndpoint {
+	endpoint := &clusterpb.MediaEndpoint{ForwarderName: forwarderName, TcpPort: uint32(p.bridge.GetAddress().Port())}
+	for _, address := range publicAddresses {
+		endpoint.Addresses = append(endpoint.Addresses, address.String())
+	}
+	for _, socket := range p.media {
+		endpoint.UdpPorts = append(endpoint.UdpPorts, uint32(socket.LocalAddress().Port()))
+	}
+	return endpoint
 }
 
 func (p *ports) close() {

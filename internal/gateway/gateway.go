@@ -39,6 +39,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/system"
+	"github.com/galewood-learning/galemeet/internal/turn"
 	"github.com/galewood-learning/galemeet/web"
 )
 
@@ -96,6 +97,10 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	if err != nil {
 		return err
 	}
+	turnSecret, err := turn.LoadSecret(environment.Config, environment.Secrets.ClusterKey)
+	if err != nil {
+		return err
+	}
 	counters := newMetrics(environment.Metrics)
 	limits := computeConnectionLimits(environment.Config.Gateway.MaxConnectionCount, node.GetOpenFileLimit())
 	if limits.maxConnectionCount < environment.Config.Gateway.MaxConnectionCount {
@@ -128,6 +133,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	endpoint := &signalEndpoint{hub: socket.NewHub(clientListener.gate.IsCongested), metrics: counters, refusals: refusals, slots: &connectionSlots{limits: limits}}
 	g := newGateway(environment, options, keyring, endpoint, rosterstore.New(committer))
 	g.store, g.cluster.shards = storeClient, storeClient.GetShards()
+	g.registry.services.TURN = turn.Issuer{Servers: environment.Config.TURN.Servers, Secret: turnSecret}
 	g.nonces = &lti.NonceStore{Client: storeClient, Committer: committer}
 	environment.SetReadinessCheck(g.checkStoreIsolation)
 	stopHistoryWorkers, err := startHistoryWorkers(environment, storeClient)

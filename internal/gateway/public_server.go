@@ -45,10 +45,7 @@ type publicListener struct {
 
 func (l *publicListener) registerMetrics(registerer prometheus.Registerer) {
 	if l.certificate != nil {
-		registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "galemeet_public_certificate_expiry_timestamp_seconds",
-			Help: "When the gateway's certificate for clients expires, as a Unix time.",
-		}, func() float64 { return float64(l.certificate.GetExpiry().Unix()) }))
+		l.certificate.RegisterPublicExpiry(registerer)
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/diskprobe"
 	"github.com/galewood-learning/galemeet/internal/store/recovery"
+	"github.com/galewood-learning/galemeet/internal/turn/directory"
 )
 
 const (
@@ -107,14 +108,16 @@ func (r *replica) run(ctx context.Context, address string, options Options) erro
 	if shardNumber != sharding.GlobalGroup {
 		group, start, serve = r.environment.SelectShardGroup(shardNumber), storeManager.StartMember, r.serveShardMember
 	}
-	server := r.environment.Network.NewServer(pki.RoleGlobalController, pki.RoleGateway, pki.RoleForwarder, pki.RoleRecorder, pki.RoleOperator)
+	server := r.environment.Network.NewServer(pki.RoleGlobalController, pki.RoleGateway, pki.RoleForwarder, pki.RoleRecorder, pki.RoleTURN, pki.RoleOperator)
 	clusterpb.RegisterGlobalControllerServer(server, r)
 	clusterpb.RegisterWitnessDirectoryServer(server, witnessDirectory{replica: r})
 	clusterpb.RegisterShardReachabilityServer(server, shardReachability{replica: r})
-	clusterpb.RegisterRecorderPlacementServer(server, dispatch.NewServer(func(ctx context.Context, allowedRoles ...pki.Role) error {
+	authorizeCaller := func(ctx context.Context, allowedRoles ...pki.Role) error {
 		_, err := r.getTerm(ctx, allowedRoles...)
 		return err
-	}))
+	}
+	clusterpb.RegisterRecorderPlacementServer(server, dispatch.NewServer(authorizeCaller))
+	clusterpb.RegisterMediaDirectoryServer(server, directory.NewServer(authorizeCaller))
 	disk := &diskMonitor{environment: group, prober: diskprobe.Prober{Directory: options.DataDirectory}}
 	clusterpb.RegisterStoreDiskServer(server, disk)
 	storeManager.Register(server)

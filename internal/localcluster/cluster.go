@@ -35,6 +35,8 @@ type Zone struct {
 	GatewayCount           int
 	// RecorderCount, unless it is zero, also makes the cluster record to a directory.
 	RecorderCount int
+	// TURNCount servers use TLS unless Options.PlainHTTP is set.
+	TURNCount int
 }
 
 // Options describes a local cluster.
@@ -163,9 +165,9 @@ func (c *Cluster) writeFiles() error {
 	c.ConfigPath = filepath.Join(c.options.Directory, config.FileName)
 	c.Config.Directory = c.options.Directory
 	c.SecretsDirectory = c.Config.ResolvePath(c.Config.SecretsDirectory)
-	var gatewayHosts []string
-	for _, gateway := range c.SelectRole(pki.RoleGateway) {
-		gatewayHosts = append(gatewayHosts, gateway.Address.String())
+	var publicHosts []string
+	for _, process := range slices.Concat(c.SelectRole(pki.RoleGateway), c.SelectRole(pki.RoleTURN)) {
+		publicHosts = append(publicHosts, process.Address.String())
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(c.Config)
@@ -177,7 +179,7 @@ func (c *Cluster) writeFiles() error {
 	err := errors.Join(
 		c.Config.Validate(),
 		os.MkdirAll(filepath.Join(c.options.Directory, "logs"), 0o755),
-		pki.Generate(c.SecretsDirectory, gatewayHosts),
+		pki.Generate(c.SecretsDirectory, publicHosts),
 		writeClusterFile(c.Config, c.ConfigPath),
 	)
 	if err != nil {

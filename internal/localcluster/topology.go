@@ -24,7 +24,7 @@ func (c *Cluster) planTopology() error {
 	zones, shardCount := c.options.Zones, c.options.ShardCount+c.options.DeferredShardCount
 	var homeZoneIndexes []int
 	for index, zone := range zones {
-		if zone.ForwarderCount+zone.GatewayCount+zone.RecorderCount+config.ZoneControllerCount+globalControllerCount*(1+shardCount) > maxZoneProcessCount {
+		if zone.ForwarderCount+zone.GatewayCount+zone.RecorderCount+zone.TURNCount+config.ZoneControllerCount+globalControllerCount*(1+shardCount) > maxZoneProcessCount {
 			return fmt.Errorf("zone %s has more than %d processes", zone.Name, maxZoneProcessCount)
 		}
 		if !zone.Overflow && !zone.Spare {
@@ -49,6 +49,7 @@ func (c *Cluster) planTopology() error {
 		planner.addGateways(zoneIndex)
 		planner.addForwarders(zoneIndex)
 		planner.addRecorders(zoneIndex)
+		planner.addTURNServers(zoneIndex)
 		planner.addSpareControllers(zoneIndex)
 	}
 	// An unpinned forwarder would start one event loop per core of the machine.
@@ -211,5 +212,19 @@ func (p *topologyPlanner) addRecorders(zoneIndex int) {
 		process := p.addProcess(pki.RoleRecorder, fmt.Sprintf("%s-recorder-%d", zone.Name, index+1), zoneIndex)
 		process.arguments = append(process.arguments, "--data-directory", filepath.Join(p.options.Directory, "spools", process.Name))
 		p.Config.EnableLocalRecording()
+	}
+}
+
+func (p *topologyPlanner) addTURNServers(zoneIndex int) {
+	zone := p.options.Zones[zoneIndex]
+	for index := range zone.TURNCount {
+		process := p.addProcess(pki.RoleTURN, fmt.Sprintf("%s-turn-%d", zone.Name, index+1), zoneIndex)
+		process.arguments = append(process.arguments, "--address", process.Address.String())
+		urlFormat := "turns:%s"
+		if p.options.PlainHTTP {
+			urlFormat = "turn:%s?transport=tcp"
+		}
+		process.PublicURL = fmt.Sprintf(urlFormat, p.addresses.allocatePort(process.Address))
+		p.Config.TURN.Servers = append(p.Config.TURN.Servers, config.TURNServer{Name: process.Name, Zone: zone.Name, URL: process.PublicURL})
 	}
 }

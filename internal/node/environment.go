@@ -77,7 +77,7 @@ func NewEnvironment(identity Identity, cluster *config.Cluster, emulation *clust
 		if err := config.ValidateName(identity.Name); err != nil {
 			return nil, err
 		}
-		if identity.Role != pki.RoleRecorder && cluster.FindZone(identity.Zone) == nil {
+		if identity.Role != pki.RoleRecorder && identity.Role != pki.RoleTURN && cluster.FindZone(identity.Zone) == nil {
 			return nil, fmt.Errorf("zone %q is not in the cluster file", identity.Zone)
 		}
 	}

@@ -65,7 +65,7 @@ func validatePublicHosts(publicHosts []string) error {
 
 // RenewCertificates replaces the certificate and key of every role, using the authority in directory.
 func RenewCertificates(directory string) error {
-	for _, role := range []Role{RoleGlobalController, RoleZoneController, RoleGateway, RoleForwarder, RoleRecorder, RoleOperator} {
+	for _, role := range []Role{RoleGlobalController, RoleZoneController, RoleGateway, RoleForwarder, RoleRecorder, RoleTURN, RoleOperator} {
 		err := issueCertificate(directory, string(role), []string{ServerName}, x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
 		if err != nil {
 			return err

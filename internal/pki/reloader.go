@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 )
 
 // reloadInterval bounds both the file reads per process and the delay of a rotation.
@@ -54,4 +56,12 @@ func (r *CertificateReloader) load() error {
 	}
 	r.certificate = &certificate
 	return nil
+}
+
+// RegisterPublicExpiry exports the expiry of a certificate that clients see.
+func (r *CertificateReloader) RegisterPublicExpiry(registerer prometheus.Registerer) {
+	registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "galemeet_public_certificate_expiry_timestamp_seconds",
+		Help: "When the certificate for clients expires, as a Unix time.",
+	}, func() float64 { return float64(r.GetExpiry().Unix()) }))
 }

@@ -24,6 +24,7 @@ const (
 	RoleGateway          Role = "gateway"
 	RoleForwarder        Role = "forwarder"
 	RoleRecorder         Role = "recorder"
+	RoleTURN             Role = "turn"
 	RoleOperator         Role = "operator"
 )
 

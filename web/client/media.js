@@ -11,6 +11,7 @@ import { QualityReporter } from './quality_reporter.js';
 import { SlotHistory } from './slot_history.js';
 import { assignSlots, getMemberIndex, getSourceKind } from './sources.js';
 import { IS_FIREFOX, Transport } from './transport.js';
+import { TURNPolicy } from './turn_policy.js';
 import { VoiceActivity } from './voice_activity.js';
 
 /** A slot's change of source has no event, so it is polled. */
@@ -76,6 +77,7 @@ export class MediaConnection {
   #pollTimer;
   #pathTimer;
   #pathMonitor = new PathMonitor();
+  #turnPolicy = new TURNPolicy();
   #qualityMonitor = new QualityMonitor();
   #qualityReporter = new QualityReporter((quality) => {
     this.#listener.send({ quality });
@@ -168,7 +170,8 @@ export class MediaConnection {
 
   /** @returns {Promise<Offer>} The offer of a new transport, which becomes the newest. */
   async createOffer() {
-    const transport = this.#spareTransport ?? new Transport(this.#slotCount);
+    if (this.#turnPolicy.getServer() && !this.#spareTransport?.hasTURN) this.#discardSpareTransport();
+    const transport = this.#spareTransport ?? this.#createTransport();
     transport.id = ++this.lastTransportID;
     transport.setCPULimitLevel(this.cpuMonitor.level);
     this.#spareTransport = null;
@@ -182,7 +185,8 @@ export class MediaConnection {
   }
 
   /** @param {ServerMessage} message */
-  handleMessage({ assignment, answer, rehome, adopt, viewer_status: status, layer_demand: demand }) {
+  handleMessage({ joined, assignment, answer, rehome, adopt, viewer_status: status, layer_demand: demand }) {
+    if (joined) this.#turnPolicy.credentials = joined.turn;
     if (assignment && assignment.epoch >= (this.#assignment?.epoch ?? 0)) this.#applyAssignment(assignment);
     if (answer) this.#applyAnswer(answer);
     if (rehome) this.#applyRehome(rehome.transport_id, rehome.planned ?? false);
@@ -196,6 +200,11 @@ export class MediaConnection {
       this.reducedSourceIDs = new Set(status.reduced_frame_rate);
     }
     if (demand && getSourceKind(demand.source_id) === 'camera') this.transport?.setCameraLayerCount(demand.layer_count);
+  }
+
+  /** @param {NetworkFrame} [frame] */
+  #createTransport(frame) {
+    return new Transport(this.#slotCount, this.#turnPolicy.getServer(), frame);
   }
 
   #getTransports() {
@@ -245,6 +254,7 @@ export class MediaConnection {
     this.lastTransportID = adopt.transport_id;
     this.#transportStartTime = performance.now();
     this.#pathMonitor.reset();
+    this.#turnPolicy.expectResponse();
     transport.adopt(adopt).catch(() => this.#abandonTransport(transport));
   }
 
@@ -262,6 +272,7 @@ export class MediaConnection {
       return;
     }
     this.#transportStartTime = performance.now();
+    this.#turnPolicy.expectResponse();
     transport.applyAnswer(answer).catch((error) => this.#handleFailure(transport, error));
   }
 
@@ -312,10 +323,13 @@ export class MediaConnection {
 
   async #pollPath() {
     const [transport, monitor] = [this.transport, this.#pathMonitor];
-    if (!transport?.isConnected()) return;
+    if (!transport?.forwarder) return;
     const report = await transport.peerConnection.getStats().catch(() => null);
     if (!report || transport !== this.transport || transport.isFenced) return;
     const statistics = [.../** @type {Map<string, object>} */ (/** @type {unknown} */ (report)).values()];
+    const needsTURN = this.#turnPolicy.observeStatistics(statistics) && !transport.hasTURN;
+    if (needsTURN) transport.restartICE(this.#turnPolicy.getServer()).catch(() => this.#abandonTransport(transport));
+    if (!transport.isConnected()) return;
     if (this.voiceActivity.observeStatistics(statistics, (trackID) => transport.findAudioSourceID(trackID))) queueMicrotask(this.#listener.onChange);
     if (this.cpuMonitor.observeStatistics(statistics, performance.now())) {
       transport.setCPULimitLevel(this.cpuMonitor.level);
@@ -362,14 +376,15 @@ export class MediaConnection {
 
   /** @param {Transport} transport Has stopped delivering. */
   async #findPath(transport) {
-    const [frame] = await Promise.all([IS_FIREFOX ? null : NetworkFrame.openForNewAddress(transport.localAddresses), transport.restartICE()]);
+    this.#turnPolicy.handleInterruption(this.#pathMonitor.isUnresponsive());
+    const [frame] = await Promise.all([IS_FIREFOX ? null : NetworkFrame.openForNewAddress(transport.localAddresses), transport.restartICE(this.#turnPolicy.getServer())]);
     if (!frame) return;
     if (transport !== this.transport || !this.#pathMonitor.isInterrupted()) {
       frame.close();
       return;
     }
     this.#handleAddressChange();
-    this.#spareTransport = new Transport(this.#slotCount, frame);
+    this.#spareTransport = this.#createTransport(frame);
     this.#replaceTransport(false);
   }
 
@@ -398,7 +413,7 @@ export class MediaConnection {
     } else if (this.#requests.length > this.#slotCount && this.#slotCount < this.#maxSlotCount) {
       this.#addSlots();
     } else if (ageMs > SPARE_DELAY_MS) {
-      this.#spareTransport ??= new Transport(this.#slotCount);
+      this.#spareTransport ??= this.#createTransport();
     }
     if (this.#requests.length > this.tiles.length) this.setTiles(this.#requests);
   }

@@ -65,7 +65,7 @@
  * @property {Assignment} [assignment]
  * @property {RosterSnapshot} [roster]
  * @property {RosterDelta} [delta]
- * @property {{participant_id: string, member_index: number, lesson_id: number, roster_version: number, can_record?: boolean, can_transcribe?: boolean} & GatewayList} [joined]
+ * @property {{participant_id: string, member_index: number, lesson_id: number, roster_version: number, can_record?: boolean, can_transcribe?: boolean, turn?: {urls: string[], username: string, credential: string}} & GatewayList} [joined]
  * @property {{roster_version: number}} [acknowledgement]
  * @property {Answer} [answer]
  * @property {{transport_id: number, planned?: boolean}} [rehome]

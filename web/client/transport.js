@@ -15,6 +15,8 @@ import { limitSendRate, UPLINK_POLL_INTERVAL_MS, UplinkProber } from './uplink.j
 export const IS_FIREFOX = navigator.userAgent.includes('Firefox/');
 /** @type {RTCConfiguration} */
 const CONFIGURATION = { bundlePolicy: 'max-bundle' };
+/** An ICE restart discards unfinished allocations, which need about six round trips. */
+const TURN_RESTART_INTERVAL_MS = 3000;
 const AUDIO_SLOT_COUNT = 3;
 const MICROPHONE_BITRATE = 32_000;
 const SCREEN_BITRATE = 500_000;
@@ -46,6 +48,8 @@ export class Transport {
   /** The owner of peerConnection, unless that is the page. */
   frame;
   videoSlotCount;
+  /** The ICE agent also gathers relayed candidates. */
+  hasTURN;
   /** @type {Set<string>} */
   localAddresses = new Set();
   #audioTracks;
@@ -58,6 +62,7 @@ export class Transport {
   #stopScreenRepetition;
   #stopCameraRepetition;
   #hasConnected = false;
+  #turnRestartTimeMs = -Infinity;
   #camera;
   #uplinkProber = new UplinkProber();
   #uplinkProbeTimer;
@@ -73,12 +78,15 @@ export class Transport {
 
   /**
    * @param {number} videoSlotCount
+   * @param {RTCIceServer} [turnServer]
    * @param {NetworkFrame} [frame]
    */
-  constructor(videoSlotCount, frame) {
+  constructor(videoSlotCount, turnServer, frame) {
     this.frame = frame;
     this.videoSlotCount = videoSlotCount;
-    this.peerConnection = frame?.createPeerConnection(CONFIGURATION) ?? new RTCPeerConnection(CONFIGURATION);
+    this.hasTURN = turnServer !== undefined;
+    const configuration = { ...CONFIGURATION, iceServers: turnServer ? [turnServer] : [] };
+    this.peerConnection = frame?.createPeerConnection(configuration) ?? new RTCPeerConnection(configuration);
     this.peerConnection.onicecandidate = ({ candidate }) => candidate?.address && this.localAddresses.add(candidate.address);
     const buildEncodings = selectEncodingBuilder(IS_FIREFOX);
     const encodings = {
@@ -168,9 +176,18 @@ export class Transport {
     await this.#renegotiate(replaceForwarder(replaceSSRCs(this.#answerSDP, this.id), adopt));
   }
 
-  /** Checks the same forwarder from the current local addresses. It needs no signaling, because the forwarder is ICE-lite. */
-  restartICE() {
-    return this.#renegotiate(this.#answerSDP, true);
+  /**
+   * Checks the same forwarder from the current local addresses. It needs no signaling, because the forwarder is ICE-lite.
+   * @param {RTCIceServer} [turnServer] Adds relayed candidates.
+   */
+  async restartICE(turnServer) {
+    if (turnServer) {
+      if (performance.now() - this.#turnRestartTimeMs < TURN_RESTART_INTERVAL_MS) return;
+      this.#turnRestartTimeMs = performance.now();
+      this.hasTURN = true;
+      this.peerConnection.setConfiguration({ ...this.peerConnection.getConfiguration(), iceServers: [turnServer] });
+    }
+    await this.#renegotiate(this.#answerSDP, true);
   }
 
   /**

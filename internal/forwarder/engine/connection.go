@@ -30,6 +30,8 @@ type connection struct {
 	// addressChangeCount counts the new IP addresses that the client may not know of.
 	addressChangeCount uint32
 	consent            consentState
+	// relayedClients has the client's own address by that of each TURN server which has reported it.
+	relayedClients map[netip.Addr]netip.Addr
 
 	// isChecked is set by the first authenticated connectivity check.
 	isChecked bool
@@ -88,6 +90,7 @@ func (s *session) handleDatagram(protocol ice.Protocol, datagram []byte, origin 
 }
 
 func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool {
+	datagram, relayedClient := l.config.TURNAddressKey.SplitTrailer(datagram)
 	request, err := l.stunCodec.ParseRequest(datagram)
 	if err != nil {
 		return false
@@ -111,6 +114,12 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 	}
 	if consent := &s.connection.consent; consent.remoteFragment != string(request.RemoteFragment) {
 		consent.remoteFragment = string(request.RemoteFragment)
+	}
+	if relayedClient.IsValid() {
+		if s.connection.relayedClients == nil {
+			s.connection.relayedClients = map[netip.Addr]netip.Addr{}
+		}
+		s.connection.relayedClients[origin.Addr()] = relayedClient
 	}
 
 	s.registerAddress(origin)
@@ -161,8 +170,11 @@ func (s *session) selectAddress(address netip.AddrPort) {
 	s.noteAddressChange()
 }
 
-// findClientAddress returns the address from which the client reaches the forwarder, also through the ICE-TCP bridge.
+// findClientAddress returns the address from which the client reaches the forwarder, also through the ICE-TCP bridge or a TURN server.
 func (s *session) findClientAddress() netip.Addr {
+	if address, isRelayed := s.connection.relayedClients[s.address.Addr()]; isRelayed {
+		return address
+	}
 	if findBridged := s.loop.config.FindBridgedClient; findBridged != nil {
 		if address, isBridged := findBridged(s.address); isBridged {
 			return address

@@ -22,6 +22,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/transport/dtls"
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
 	"github.com/galewood-learning/galemeet/internal/transport/udp"
+	"github.com/galewood-learning/galemeet/internal/turn"
 )
 
 // Host is what the loops need from their process. Its methods are called from
@@ -62,6 +63,8 @@ type Config struct {
 	Providers ProviderExchange
 	// FindBridgedClient, unless nil, is icetcp.Bridge.FindClient.
 	FindBridgedClient func(origin netip.AddrPort) (netip.Addr, bool)
+	// TURNAddressKey authenticates the client addresses that TURN servers report.
+	TURNAddressKey turn.AddressKey
 	// CloseBridgedClient, unless nil, is icetcp.Bridge.CloseClient.
 	CloseBridgedClient func(origin netip.AddrPort)
 	// IsZoneCutOff, unless nil, is membership.Membership.IsZoneCutOff.

@@ -224,6 +224,7 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 			OwnerGateway:  m.services.GatewayName,
 			CanRecord:     m.services.Recorders != nil,
 			CanTranscribe: m.services.Transcriber != nil,
+			TURN:          m.services.TURN.IssueCredentials(client.claims.MeetingID, participant.ID, m.assignment.GetZone(), m.services.System.ReadWallClock()),
 		},
 	}
 	reply.Joined.GatewayURLs, reply.Joined.GatewayZones = m.services.Cluster.GetGatewayURLs()

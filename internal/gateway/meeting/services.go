@@ -15,6 +15,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/store/commitqueue"
 	"github.com/galewood-learning/galemeet/internal/system"
+	"github.com/galewood-learning/galemeet/internal/turn"
 )
 
 // Services is what the meetings of one gateway share. No function in it may block.
@@ -48,6 +49,8 @@ type Services struct {
 	Recorders Recorders
 	// Transcriber is nil in a cluster without a speech-to-text server.
 	Transcriber Transcriber
+	// TURN has no servers in a cluster without TURN.
+	TURN turn.Issuer
 }
 
 // RosterStore is implemented by rosterstore.Store.

@@ -6,6 +6,7 @@ package ice
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -81,6 +82,13 @@ func (c *Codec) AppendRequest(buffer []byte, id TransactionID, localFragment str
 	return c.appendSigned(buffer, remote.Password)
 }
 
+// AppendProbe is AppendRequest without the nomination. It tests a path that the controlled agent must not select.
+func (c *Codec) AppendProbe(buffer []byte, id TransactionID, localFragment string, remote Credentials) []byte {
+	c.startRequest(id, localFragment, remote)
+	c.outgoing.Add(stun.AttrICEControlling, id[:8])
+	return c.appendSigned(buffer, remote.Password)
+}
+
 // AppendConsentRequest appends a binding request from the controlled agent (RFC 7675).
 func (c *Codec) AppendConsentRequest(buffer []byte, id TransactionID, localFragment string, remote Credentials) []byte {
 	c.startRequest(id, localFragment, remote)
@@ -124,6 +132,11 @@ func (c *Codec) ParseRequest(datagram []byte) (Request, error) {
 // VerifyIntegrity checks the MESSAGE-INTEGRITY attribute of the last parsed message.
 func (c *Codec) VerifyIntegrity(password string) error {
 	return stun.NewShortTermIntegrity(password).Check(&c.incoming)
+}
+
+// IsBindingRequest reports whether datagram starts like a connectivity check.
+func IsBindingRequest(datagram []byte) bool {
+	return stun.IsMessage(datagram) && binary.BigEndian.Uint16(datagram) == stun.BindingRequest.Value()
 }
 
 // ParseResponse decodes and authenticates a binding success response, and returns its transaction ID.

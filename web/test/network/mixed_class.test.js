@@ -1,10 +1,10 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { getForwarderCandidate, launchChromium, launchFirefox, waitUntil } from '../support/browser.js';
+import { getForwarderCandidate, getLocalCandidate, launchChromium, launchFirefox, waitUntil } from '../support/browser.js';
 import { callFixture, openClientPage } from '../support/client_page.js';
 import { imitateChromebook, imitateSafari } from '../support/imitations.js';
 import { getConnectionCount, recordConnections, waitForOtherForwarder } from '../support/rehoming.js';
-import { createHomeNetwork, deploySite } from '../support/site.js';
+import { createHomeNetwork, createTLSOnlyNetwork, deploySite } from '../support/site.js';
 
 const FRAME_RATE = 10;
 // Firefox's base layer has 176 lines.
@@ -31,13 +31,14 @@ async function waitForSpeakers({ id, page }, speakerCount) {
 
 test('a class of different devices sees and hears each other at every layer, through a crash and a drain', async (context) => {
   const homePrefix = await createHomeNetwork(context);
-  const site = await deploySite(context);
+  const site = await deploySite(context, { turnCount: 2 });
   const chromium = await launchChromium(context, homePrefix);
   const members = [
     { id: 'chromium', browser: chromium, scalabilityMode: 'L3T1' },
     { id: 'firefox', browser: await launchFirefox(context) },
     { id: 'safari', browser: chromium, imitation: imitateSafari, scalabilityMode: 'L3T3_KEY' },
     { id: 'chromebook', browser: chromium, imitation: imitateChromebook, scalabilityMode: 'L3T1_KEY' },
+    { id: 'firewalled', browser: await launchChromium(context, await createTLSOnlyNetwork(context)), scalabilityMode: 'L3T1', isRelayed: true },
   ];
   for (const member of members) {
     member.page = await openClientPage(member.browser, site, (page) => Promise.all([recordConnections(page), member.imitation && page.evaluateOnNewDocument(member.imitation)]));
@@ -56,9 +57,10 @@ test('a class of different devices sees and hears each other at every layer, thr
       }
       context.diagnostic(`${phase}: layer ${layer} took ${Math.round(performance.now() - startTime)} ms`);
     }
-    for (const { id, page, scalabilityMode } of members) {
+    for (const { id, page, scalabilityMode, isRelayed = false } of members) {
       const hasMode = async () => (await callFixture(page, 'listStatistics', id, 'outbound-rtp', 'video')).some((video) => video.scalabilityMode === scalabilityMode);
       if (scalabilityMode) await waitUntil(`${id} sends ${scalabilityMode}`, hasMode);
+      await waitUntil(`${id} is relayed: ${isRelayed}`, async () => ((await getLocalCandidate(page))?.relayProtocol === 'tls') === isRelayed);
       assert.equal(await getConnectionCount(page), 1, `${id} has kept its connection`);
     }
   };

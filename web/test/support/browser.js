@@ -31,6 +31,8 @@ export async function launchChromiumWithCapture(context, commandPrefix, captureA
       '--disable-component-update',
       '--disable-gpu',
       '--disable-quic',
+      // acceptInsecureCerts does not apply to TURN.
+      '--ignore-certificate-errors',
       ...(process.getuid?.() === 0 ? ['--no-sandbox'] : []),
     ],
   });
@@ -161,11 +163,19 @@ export function getStatistics(page, type) {
 }
 
 // Returns the remote candidate of the path on which the page sends.
-export async function getForwarderCandidate(page) {
+export function getForwarderCandidate(page) {
+  return getSelectedCandidate(page, 'remoteCandidateId');
+}
+
+export function getLocalCandidate(page) {
+  return getSelectedCandidate(page, 'localCandidateId');
+}
+
+async function getSelectedCandidate(page, sideKey) {
   const entries = await page.evaluate(async () => [...((await session.getStats())?.values() ?? [])]);
   const selectedID = entries.find((entry) => entry.type === 'transport')?.selectedCandidatePairId;
   const pair = entries.find((entry) => entry.type === 'candidate-pair' && (entry.id === selectedID || entry.selected));
-  return entries.find((entry) => entry.id === pair?.remoteCandidateId);
+  return entries.find((entry) => entry.id === pair?.[sideKey]);
 }
 
 export async function waitForAudio(page) {

@@ -4,7 +4,7 @@
 import assert from 'node:assert/strict';
 import { execFileSync, spawn } from 'node:child_process';
 import { once } from 'node:events';
-import { appendFileSync, mkdtempSync, openSync, readFileSync, rmSync } from 'node:fs';
+import { appendFileSync, mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
 import { networkInterfaces, tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { findExecutable, waitUntil } from './browser.js';
@@ -14,6 +14,7 @@ export const CONTROLLER_ADDRESS = '192.0.2.1';
 const GATEWAY_ADDRESSES = ['192.0.2.2', '192.0.2.12', '192.0.2.13'];
 const [GATEWAY_ADDRESS] = GATEWAY_ADDRESSES;
 export const FORWARDER_ADDRESSES = ['192.0.2.3', '192.0.2.4'];
+export const TURN_ADDRESSES = ['192.0.2.5', '192.0.2.6'];
 export const FORWARDER_IPV6_ADDRESSES = ['2001:db8::3', '2001:db8::4'];
 
 // The commands are constant text of the tests.
@@ -31,15 +32,19 @@ function stopWithTest(context, child) {
   return child;
 }
 
+async function createNamespace(context) {
+  const { pid, stdout } = stopWithTest(context, spawn('unshare', ['--net', 'sh', '-c', 'echo; exec cat']));
+  await once(stdout, 'data');
+  return { pid, commandPrefix: [findExecutable('NSENTER', ['nsenter']), '--target', String(pid), '--net'] };
+}
+
 // Returns the command prefix that runs a program in the home network. The site's end of the link is named `site`.
 export async function createHomeNetwork(context) {
   assert.deepEqual(networkInterfaces(), {}, 'the test needs an empty network namespace');
-  const holder = stopWithTest(context, spawn('unshare', ['--net', 'sh', '-c', 'echo; exec cat']));
-  await once(holder.stdout, 'data');
-  const homePrefix = [findExecutable('NSENTER', ['nsenter']), '--target', String(holder.pid), '--net'];
+  const { pid, commandPrefix: homePrefix } = await createNamespace(context);
   runShell(`
     ip link set lo up
-    ip link add site type veth peer name home netns ${holder.pid}
+    ip link add site type veth peer name home netns ${pid}
     ${[CONTROLLER_ADDRESS, GATEWAY_ADDRESS, ...FORWARDER_ADDRESSES].map((address) => `ip address add ${address}/24 dev site`).join('\n')}
     ${FORWARDER_IPV6_ADDRESSES.map((address) => `ip address add ${address}/64 dev site nodad`).join('\n')}
     ip link set site up
@@ -58,12 +63,49 @@ export async function createHomeNetwork(context) {
   return homePrefix;
 }
 
+// Returns the command prefix of a further network, which needs createHomeNetwork. Its firewall passes only TLS to port 443.
+export async function createTLSOnlyNetwork(context) {
+  const { pid, commandPrefix } = await createNamespace(context);
+  runShell(`
+    ip link add school type veth peer name uplink netns ${pid}
+    ip address add 203.0.113.1/24 dev school
+    ip link set school up`);
+  runShell(
+    `ip link set lo up
+    echo 1 > /proc/sys/net/ipv6/conf/uplink/disable_ipv6
+    ip address add 203.0.113.100/24 dev uplink
+    ip link set uplink up
+    ip route add default via 203.0.113.1`,
+    commandPrefix,
+  );
+  // A connection is marked if its first payload starts a TLS handshake record. Until then, only segments without payload pass.
+  runShell(`nft 'add table ip school
+    add chain ip school input { type filter hook prerouting priority 0; }
+    add rule ip school input iifname != "school" accept
+    add rule ip school input ct mark 1 accept
+    add rule ip school input tcp dport 443 @ih,0,16 0x1603 ct mark set 1 accept
+    add rule ip school input tcp dport 443 @ih,0,8 >= 0 drop
+    add rule ip school input tcp dport 443 accept
+    add rule ip school input drop'`);
+  return commandPrefix;
+}
+
+// Firefox accepts a TURN server only by name, and Chromium appends a period to that. The test has its own mount namespace.
+function addTURNHosts(directory, turnCount) {
+  assert.match(readFileSync('/proc/self/uid_map', 'utf8'), / 1\n$/, 'the test needs a user namespace, in which no mount can affect the host');
+  const hosts = TURN_ADDRESSES.slice(0, turnCount).map((address, index) => ({ address, name: `turn-${index + 1}.galemeet.test` }));
+  writeFileSync(join(directory, 'hosts'), ['127.0.0.1 localhost\n', ...hosts.map(({ address, name }) => `${address} ${name} ${name}.\n`)].join(''));
+  runShell(`mount --bind ${join(directory, 'hosts')} /etc/hosts\n${hosts.map(({ address }) => `ip address add ${address}/24 dev site`).join('\n')}`);
+  return ['--turn', `main=${hosts.map(({ name }) => name).join(',')}`];
+}
+
 // Follows docs/deployment.md, with the default ports. publicAddresses has the forwarders' addresses for clients.
-export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSES, mediaAddresses = FORWARDER_ADDRESSES, nodeLease = '2s', outageLease = '1m', listForwarderFlags = () => [], gatewayCount = 1, extraSettings = '' } = {}) {
+export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSES, mediaAddresses = FORWARDER_ADDRESSES, nodeLease = '2s', outageLease = '1m', listForwarderFlags = () => [], gatewayCount = 1, turnCount = 0, extraSettings = '' } = {}) {
   const directory = mkdtempSync(join(tmpdir(), 'galemeet-site-'));
   const configPath = join(directory, 'galemeet.yaml');
   const gatewayAddresses = GATEWAY_ADDRESSES.slice(0, gatewayCount);
-  execFileSync(BINARY, ['init', directory, '--zone', `main=${CONTROLLER_ADDRESS}`, ...gatewayAddresses.flatMap((address) => ['--public-host', address])]);
+  const turnFlags = turnCount > 0 ? addTURNHosts(directory, turnCount) : [];
+  execFileSync(BINARY, ['init', directory, '--zone', `main=${CONTROLLER_ADDRESS}`, ...turnFlags, ...gatewayAddresses.flatMap((address) => ['--public-host', address])]);
   // Browsers can saturate a small machine.
   runShell(`sed -i 's/node_duration: .*/node_duration: ${nodeLease}/; s/outage_duration: .*/outage_duration: ${outageLease}/' ${configPath}`);
   appendFileSync(configPath, `${extraSettings}\n`);
@@ -84,6 +126,8 @@ export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSE
     return [`gateway-${index + 1}`, startNode('gateway', `gateway-${index + 1}`, '--zone', 'main', '--address', address, '--listen', `${address}:443`)];
   }));
   const killGateway = (name) => gateways.get(name).kill('SIGKILL');
+  const turnServers = new Map(TURN_ADDRESSES.slice(0, turnCount).map((address, index) => [address, startNode('turn', `turn-${index + 1}`, '--address', address)]));
+  const killTURNServer = (address, signal) => turnServers.get(address).kill(signal);
   const forwarderURLs = [];
   const startForwarder = (address, index) => {
     const mediaFlags = ['--media-address', mediaAddresses[index], '--public-address', publicAddresses[index], ...listForwarderFlags(index)];
@@ -123,5 +167,5 @@ export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSE
       storeMembers = startStore();
     };
   };
-  return { ...operator, configPath, gatewayURL: `https://${GATEWAY_ADDRESS}`, killGateway, killForwarder, restartForwarder, sumMetric, createBackup };
+  return { ...operator, configPath, gatewayURL: `https://${GATEWAY_ADDRESS}`, killGateway, killTURNServer, killForwarder, restartForwarder, sumMetric, createBackup };
 }

@@ -1,0 +1,63 @@
+import { PATH_POLL_INTERVAL_MS } from './path_monitor.js';
+
+/** signaling.DirectPathTimeout, after the poll in which the checks began. Polls are counted, so that a stalled page does not blame the path. */
+const DIRECT_PATH_POLL_COUNT = 1000 / PATH_POLL_INTERVAL_MS + 1;
+
+/** Decides when a session uses TURN, and in which order. A session with a direct path opens no allocation. It has no I/O. */
+export class TURNPolicy {
+  /** @type {(RTCIceServer & {urls: string[]}) | undefined} That of the last `joined`. */
+  credentials;
+  /** The last path was relayed or unanswered, so the next transport starts with TURN. */
+  #needsTURN = false;
+  /** The URL that the statistics give for the selected path, or an empty string. */
+  #selectedURL = '';
+  /** @type {string[]} The servers whose paths have gone silent, the latest last. */
+  #demotedURLs = [];
+  /** @type {number | null} Null unless a new forwarder has yet to answer a check. */
+  #unansweredPollCount = null;
+  /** @type {Set<string>} The candidate pairs that had succeeded at the previous poll. */
+  #succeededPairIDs = new Set();
+
+  /** @returns {RTCIceServer | undefined} Undefined unless the session needs TURN, and the cluster has it. */
+  getServer() {
+    if (!this.#needsTURN || !this.credentials) return undefined;
+    return { ...this.credentials, urls: [...this.credentials.urls].sort((first, second) => this.#demotedURLs.indexOf(first) - this.#demotedURLs.indexOf(second)) };
+  }
+
+  /** Starts the timeout for the forwarder of an answer or adoption. */
+  expectResponse() {
+    this.#unansweredPollCount = 0;
+  }
+
+  /**
+   * @param {any[]} statistics The entries of an RTCStatsReport.
+   * @returns {boolean} True once, when a new forwarder has not answered in time.
+   */
+  observeStatistics(statistics) {
+    const pairs = statistics.filter((entry) => entry.type === 'candidate-pair' && entry.state === 'succeeded');
+    if (pairs.some((pair) => !this.#succeededPairIDs.has(pair.id))) this.#unansweredPollCount = null;
+    this.#succeededPairIDs = new Set(pairs.map((pair) => pair.id));
+    const selectedID = statistics.find((entry) => entry.type === 'transport')?.selectedCandidatePairId;
+    const selectedPair = pairs.find((pair) => pair.id === selectedID || pair.selected);
+    const local = selectedPair && statistics.find((entry) => entry.id === selectedPair.localCandidateId);
+    if (local) {
+      // Behind a NAT, a relayed candidate has the type prflx.
+      this.#needsTURN = local.candidateType === 'relay' || Boolean(local.relayProtocol);
+      this.#selectedURL = local.url ?? '';
+    }
+    if (this.#unansweredPollCount === null || ++this.#unansweredPollCount !== DIRECT_PATH_POLL_COUNT) return false;
+    this.#needsTURN = true;
+    return this.credentials !== undefined;
+  }
+
+  /**
+   * Prepares the ICE restart of a path that has stopped delivering.
+   * @param {boolean} isUnresponsive False for the first restart, which stays direct so that the viewers of a crashed forwarder open no allocations.
+   */
+  handleInterruption(isUnresponsive) {
+    this.#needsTURN ||= isUnresponsive;
+    // Chromium keeps a silent path for 3 s, unless a newer one has at least its priority, which follows the order of the URLs.
+    const silentURL = this.credentials?.urls.find((url) => this.#selectedURL.startsWith(url.toLowerCase().split('?')[0]));
+    if (silentURL) this.#demotedURLs = [...this.#demotedURLs.filter((url) => url !== silentURL), silentURL];
+  }
+}
