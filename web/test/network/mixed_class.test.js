@@ -37,8 +37,8 @@ test('a class of different devices sees and hears each other at every layer, thr
     { id: 'chromium', browser: chromium, scalabilityMode: 'L3T1' },
     { id: 'firefox', browser: await launchFirefox(context) },
     { id: 'safari', browser: chromium, imitation: imitateSafari, scalabilityMode: 'L3T3_KEY' },
-    { id: 'chromebook', browser: chromium, imitation: imitateChromebook, scalabilityMode: 'L3T1_KEY' },
-    { id: 'firewalled', browser: await launchChromium(context, await createTLSOnlyNetwork(context)), scalabilityMode: 'L3T1', isRelayed: true },
+    // Its firewall passes only TLS to port 443. A fifth member would exceed the three audio slots.
+    { id: 'chromebook', browser: await launchChromium(context, await createTLSOnlyNetwork(context)), imitation: imitateChromebook, scalabilityMode: 'L3T1_KEY', isRelayed: true },
   ];
   for (const member of members) {
     member.page = await openClientPage(member.browser, site, (page) => Promise.all([recordConnections(page), member.imitation && page.evaluateOnNewDocument(member.imitation)]));
