@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -37,7 +38,7 @@ const (
 
 func TestMonitorRealCluster(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{
-		Zones:          []localcluster.Zone{{Name: "north", ForwarderCount: 2, GatewayCount: 2, RecorderCount: 1}},
+		Zones:          []localcluster.Zone{{Name: "north", ForwarderCount: 2, GatewayCount: 2, RecorderCount: 1, TURNCount: 1}},
 		Configure:      func(c *config.Cluster) { c.Lease.NodeDuration = 1500 * time.Millisecond },
 		ExtraArguments: func(*localcluster.Process) []string { return []string{"--log-level", "debug"} },
 	})
@@ -75,6 +76,18 @@ func TestMonitorRealCluster(t *testing.T) {
 		output, err := executeCommand(t, "status --nodes --config "+cluster.ConfigPath)
 		require.NoError(t, err)
 		require.Equal(t, 4, strings.Count(output, " "+version+"\n"), output)
+	})
+
+	t.Run("StatusShowsTURNServer", func(t *testing.T) {
+		waitForStatus := func(pattern string) {
+			require.EventuallyWithT(t, func(collector *assert.CollectT) {
+				output, _ := executeCommand(t, "status --config "+cluster.ConfigPath)
+				assert.Regexp(collector, pattern, output)
+			}, time.Minute, 100*time.Millisecond)
+		}
+		waitForStatus(`north-turn-1 +north +ready +0 of \d+ +turns:`)
+		require.True(t, cluster.Find("north-turn-1").Terminate(time.Minute))
+		waitForStatus(`(?s)north-turn-1 +north +down .*PROBLEMS.*north-turn-1: the TURN server does not report`)
 	})
 
 	t.Run("LossOfAllGatewaysAndForwardersMeetsTheirAlerts", func(t *testing.T) {
