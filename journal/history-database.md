@@ -55,6 +55,25 @@ The tail rose with the load while the median stayed. So 284fcb6 ran again on an 
 
 The attendance target of 50 ms is met. Ingestion does not sustain 25,000: three of the six figures with `fsync` are below it. A whole run averaged under 2 busy cores, and even without `fsync` and full-page writes the rate is only a fifth above that of run 1, which suggests that the serial steps are the limit. The decline from run to run was not investigated.
 
+### Building the next batch during a commit
+
+A profile put 16 of 88 s of ingestion into decoding records and building rows, of which 12.6 s held the database's lock. `eventdb.Batch` now lacks the cursor's values, so a goroutine builds it during the previous commit. At 1.6 million sessions, live ingestion rose from 24,805 to 29,271 events/s, and that from a full outbox from 24,085 to 24,354, although the load average rose from 22 to 55 between those two runs.
+
+7d88a184 then ran as above, with `GOMAXPROCS=8`, but on a shared 32-vCPU VM at a load average of 40 to 73, and without an alternating baseline.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Million sessions afterwards | 52.2 | 53.3 | 54.4 |
+| Events/s while they are committed | 29,161 | 29,052 | 29,787 |
+| Events/s from a full outbox | 26,217 | 27,811 | 24,650 |
+| A lesson, p50 and p99 in ms | 12, 44 | 11, 37 | 11, 35 |
+| A student | 12, 32 | 12, 20 | 11, 19 |
+| The slowest p99 of a page by school or date | 265 | 259 | 851 |
+
+Live ingestion sustains 25,000. What remains serial is the main transaction's server process: webhook rows, open sessions and lessons. The next idea is to upsert the lessons on a further connection.
+
+### A long outage
+
 An outbox of 2.52 million events, over six hours of lessons, made a store file of 631 MB, and all were inserted in 160 s. That run was stopped during the deletion, which five passes with an old position had delayed. They are now skipped.
 
 A first benchmark did not finish: a store client in the member's process counts the whole range for each page.
