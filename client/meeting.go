@@ -84,7 +84,7 @@ func (m *meetingReplica) applySnapshot(now time.Duration, snapshot *signaling.Ro
 	if snapshot.Version < m.rosterVersion {
 		return
 	}
-	m.rosterVersion, m.members = snapshot.Version, append(m.members[:0], snapshot.Members...)
+	m.rosterVersion, m.members = snapshot.Version, snapshot.Students.AppendMembers(append(m.members[:0], snapshot.Members...))
 	m.settings, m.rooms = snapshot.Settings, snapshot.Rooms
 	slices.SortFunc(m.members, compareMembers)
 	m.idHashes = m.idHashes[:0]
@@ -102,7 +102,7 @@ func (m *meetingReplica) applyDelta(now time.Duration, delta *signaling.RosterDe
 		m.requestSnapshot()
 		return
 	}
-	delta = m.expandHands(delta)
+	delta = m.expandDelta(delta)
 	removedIDs := slices.Clone(delta.Removed)
 	for _, member := range delta.Updated {
 		// A new session of a participant replaces the old one under a new index.
@@ -121,13 +121,13 @@ func (m *meetingReplica) applyDelta(now time.Duration, delta *signaling.RosterDe
 	m.emitEvent(now, RosterEvent{Version: delta.Version, Delta: delta})
 }
 
-// expandHands returns a delta in which Updated also has the members of Hands.
-func (m *meetingReplica) expandHands(delta *signaling.RosterDelta) *signaling.RosterDelta {
-	if len(delta.Hands) == 0 {
+// expandDelta returns a delta in which Updated also has the members of Students and Hands.
+func (m *meetingReplica) expandDelta(delta *signaling.RosterDelta) *signaling.RosterDelta {
+	if len(delta.Hands) == 0 && delta.Students == nil {
 		return delta
 	}
 	expanded := *delta
-	expanded.Hands, expanded.Updated = nil, slices.Clone(delta.Updated)
+	expanded.Hands, expanded.Students, expanded.Updated = nil, nil, delta.Students.AppendMembers(slices.Clone(delta.Updated))
 	for _, hand := range delta.Hands {
 		if index, isPresent := m.findMember(signaling.Member{Index: hand[0]}); isPresent {
 			member := m.members[index]

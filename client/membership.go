@@ -148,6 +148,7 @@ func (m *membership) sendJoin(now time.Duration) {
 		SlotLayers:         m.config.SlotLayers,
 		State:              m.config.State,
 		CompactHands:       true,
+		CompactStudents:    true,
 		ChatPosition:       new(m.meeting.chat.position),
 	}
 	if m.meeting.memberIndex != 0 {

@@ -138,6 +138,8 @@ type Join struct {
 	Subscribe *Subscribe `json:"subscribe,omitempty"`
 	// CompactHands permits RosterDelta.Hands, whose entries have an eighth of the size of those in Updated.
 	CompactHands bool `json:"compact_hands,omitempty"`
+	// CompactStudents permits StudentColumns in snapshots and deltas.
+	CompactStudents bool `json:"compact_students,omitempty"`
 	// ChatPosition asks for the lesson's chat messages after it. The zero position precedes all.
 	ChatPosition *ChatPosition `json:"chat_position,omitempty"`
 	// LessonID is Joined.LessonID, for a client that resumes, or replaces an expired session on its own. Such a rejoin is

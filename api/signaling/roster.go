@@ -43,10 +43,12 @@ type MemberState struct {
 // RosterSnapshot is the whole roster at one version, except for a preview, which has version 0.
 // A preview has the receiver and the members that a first layout needs. A snapshot follows it.
 type RosterSnapshot struct {
-	Version  uint64   `json:"version"`
-	Members  []Member `json:"members"`
-	Settings Settings `json:"settings,omitzero"`
-	Rooms    Rooms    `json:"rooms,omitzero"`
+	Version uint64   `json:"version"`
+	Members []Member `json:"members"`
+	// Students has further members, for a client that set Join.CompactStudents.
+	Students *StudentColumns `json:"students,omitempty"`
+	Settings Settings        `json:"settings,omitzero"`
+	Rooms    Rooms           `json:"rooms,omitzero"`
 }
 
 // RosterDelta turns the roster at FromVersion into the roster at Version. It may span
@@ -58,6 +60,8 @@ type RosterDelta struct {
 	Removed []string `json:"removed,omitempty"`
 	// Updated has new and changed members.
 	Updated []Member `json:"updated,omitempty"`
+	// Students continues Updated, for a client that set Join.CompactStudents.
+	Students *StudentColumns `json:"students,omitempty"`
 	// Hands has the Index and HandOrder of members with no other change, for a client that set Join.CompactHands.
 	Hands [][2]uint32 `json:"hands,omitempty"`
 	// Settings, if present, replaces all settings.

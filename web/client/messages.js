@@ -46,8 +46,9 @@
 /** @typedef {{id: number, title?: string, start_unix_ms?: number, end_unix_ms?: number, record?: RecordingScope}} Lesson */
 /** @typedef {{lesson?: Lesson, previous?: Lesson, next?: Lesson, next_is_open?: boolean, previous_is_open?: boolean}} Timetable */
 
-/** @typedef {{version: number, members: Member[] | null, settings?: Settings, rooms?: Rooms}} RosterSnapshot */
-/** @typedef {{from_version: number, version: number, removed?: string[], updated?: Member[], hands?: [number, number][], settings?: Settings, rooms?: Rooms}} RosterDelta */
+/** @typedef {{ids: string[], indexes: number[], names: string[]}} StudentColumns */
+/** @typedef {{version: number, members: Member[] | null, students?: StudentColumns, settings?: Settings, rooms?: Rooms}} RosterSnapshot */
+/** @typedef {{from_version: number, version: number, removed?: string[], updated?: Member[], students?: StudentColumns, hands?: [number, number][], settings?: Settings, rooms?: Rooms}} RosterDelta */
 /** @typedef {{slot: number, source_id: number, max_layer: number}} Tile */
 /** @typedef {{transport_id: number, sdp: string, subscribe: {tiles: Tile[]}, estimate_kbps: number, supports_adoption: boolean}} Offer */
 /** @typedef {{transport_id: number, sdp: string, forwarder: number}} Answer */

@@ -1,4 +1,4 @@
-/** @import { Member, Rooms, RosterDelta, RosterSnapshot, Settings } from './messages.js' */
+/** @import { Member, Rooms, RosterDelta, RosterSnapshot, Settings, StudentColumns } from './messages.js' */
 
 const GENERATION_SHIFT = 40;
 
@@ -7,6 +7,17 @@ const GENERATION_SHIFT = 40;
  * @returns {number} The cluster generation, which starts at 1 and grows with each restore of the store, or zero.
  */
 export const getGeneration = (version) => Math.floor(version / 2 ** GENERATION_SHIFT);
+
+/**
+ * @param {Member[] | null | undefined} members
+ * @param {StudentColumns | undefined} students
+ * @returns {Member[]} The entries of both.
+ */
+function listMembers(members, students) {
+  /** @type {Member[]} */
+  const expanded = students?.ids.map((id, row) => ({ id, index: students.indexes[row], name: students.names[row] || undefined, role: 'student' })) ?? [];
+  return [...(members ?? []), ...expanded];
+}
 
 /** The client's replica of the roster. Its version never decreases. */
 export class Roster {
@@ -24,7 +35,7 @@ export class Roster {
     this.version = snapshot.version;
     this.settings = snapshot.settings ?? {};
     this.rooms = snapshot.rooms;
-    this.members = new Map(snapshot.members?.map((member) => [member.id, member]));
+    this.members = new Map(listMembers(snapshot.members, snapshot.students).map((member) => [member.id, member]));
   }
 
   /**
@@ -35,7 +46,7 @@ export class Roster {
     if (delta.version <= this.version) return true;
     if (delta.from_version !== this.version) return false;
     for (const id of delta.removed ?? []) this.members.delete(id);
-    for (const member of delta.updated ?? []) this.members.set(member.id, member);
+    for (const member of listMembers(delta.updated, delta.students)) this.members.set(member.id, member);
     const handOrders = new Map(delta.hands);
     for (const member of handOrders.size > 0 ? this.members.values() : []) {
       if (handOrders.has(member.index)) this.members.set(member.id, { ...member, hand_order: handOrders.get(member.index) || undefined });

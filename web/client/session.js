@@ -475,6 +475,7 @@ export class MeetingSession extends EventTarget {
       connection_sequence: connectionSequence,
       slot_layers: this.#options.slotLayers,
       compact_hands: true,
+      compact_students: true,
       chat_position: this.#chat.position,
       offer: this.#joinOffer,
       lesson_id: this.#lessonID,

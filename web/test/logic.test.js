@@ -95,3 +95,16 @@ test('equal names get their participant IDs', () => {
   indexNames([...participants, participants[2]]);
   assert.deepEqual(participants.map(getDisplayName), ['Sam (s1)', 'Sam (s2)', 'Kim']);
 });
+
+test('the roster expands the student columns of a snapshot and a delta', () => {
+  const roster = new Roster();
+  const teacher = { id: 'teacher', index: 1, role: 'teacher' };
+  roster.applySnapshot({ version: 1, members: [teacher], students: { ids: ['a', 'b'], indexes: [2, 3], names: ['Ada', ''] } });
+  roster.applyDelta({ from_version: 1, version: 2, removed: ['a'], students: { ids: ['a', 'c'], indexes: [4, 5], names: ['Ada', 'Cem'] } });
+  assert.deepEqual([...roster.members.values()], [
+    teacher,
+    { id: 'b', index: 3, name: undefined, role: 'student' },
+    { id: 'a', index: 4, name: 'Ada', role: 'student' },
+    { id: 'c', index: 5, name: 'Cem', role: 'student' },
+  ]);
+});

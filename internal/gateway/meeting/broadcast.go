@@ -162,6 +162,11 @@ func (b *broadcaster) addUpdateFrom(key updateKey, message *signaling.ServerMess
 	if message.Delta = b.roster.GetDelta(key.fromVersion, key.hasCompactHands); message.Delta == nil {
 		message.Roster = b.roster.GetSnapshot()
 	}
+	if key.hasCompactStudents && message.Delta != nil {
+		message.Delta.Students, message.Delta.Updated = signaling.ExtractStudents(message.Delta.Updated)
+	} else if key.hasCompactStudents {
+		message.Roster.Students, message.Roster.Members = signaling.ExtractStudents(message.Roster.Members)
+	}
 	return message
 }
 

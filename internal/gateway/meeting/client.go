@@ -59,7 +59,7 @@ type Client struct {
 	isClosed  bool
 	// sentVersion is the roster version that the client has after the queued messages.
 	sentVersion        uint64
-	hasCompactHands    bool
+	encoding           rosterEncoding
 	hasReportedSilence bool
 	status             statusHold
 	// transcriptionRequestID is that of the caption whose audio is at the speech-to-text server, or zero.
@@ -141,11 +141,14 @@ func (c *Client) DetachAfterSilence(silence time.Duration) {
 
 // updateKey is equal for clients that get the same roster update.
 type updateKey struct {
-	fromVersion     uint64
-	hasCompactHands bool
+	fromVersion uint64
+	rosterEncoding
 }
 
-func (c *Client) getUpdateKey() updateKey { return updateKey{c.sentVersion, c.hasCompactHands} }
+// rosterEncoding has the options of a client's join.
+type rosterEncoding struct{ hasCompactHands, hasCompactStudents bool }
+
+func (c *Client) getUpdateKey() updateKey { return updateKey{c.sentVersion, c.encoding} }
 
 func (c *Client) send(message *signaling.ServerMessage) {
 	if c.unsentAssignment != nil {

@@ -244,7 +244,7 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 		}
 	}
 	// A version from before the session belongs to another meeting with the same ID.
-	client.sentVersion, client.hasCompactHands = 0, join.CompactHands
+	client.sentVersion, client.encoding = 0, rosterEncoding{join.CompactHands, join.CompactStudents}
 	if join.Resume && join.RosterVersion >= participant.Session.JoinVersion {
 		client.sentVersion = join.RosterVersion
 	}

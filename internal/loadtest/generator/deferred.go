@@ -33,8 +33,8 @@ func (s *session) runInOrder(isCostly bool, task func(now time.Duration)) {
 }
 
 func isCostlyMessage(message *signaling.ServerMessage) bool {
-	return message.RequestID == 0 && (message.Roster != nil && len(message.Roster.Members) >= minDeferredMemberCount ||
-		message.Delta != nil && len(message.Delta.Updated)+len(message.Delta.Removed) >= minDeferredMemberCount)
+	return message.RequestID == 0 && (message.Roster != nil && len(message.Roster.Members)+message.Roster.Students.GetCount() >= minDeferredMemberCount ||
+		message.Delta != nil && len(message.Delta.Updated)+message.Delta.Students.GetCount()+len(message.Delta.Removed) >= minDeferredMemberCount)
 }
 
 // runDeferredTasks runs tasks until deadline, and at least one.

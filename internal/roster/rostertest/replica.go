@@ -2,6 +2,7 @@ package rostertest
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
@@ -17,7 +18,7 @@ type Replica struct {
 // NewReplica returns the roster of snapshot.
 func NewReplica(snapshot *signaling.RosterSnapshot) Replica {
 	replica := Replica{Version: snapshot.Version, Members: map[string]signaling.Member{}, Settings: snapshot.Settings, Rooms: snapshot.Rooms}
-	for _, member := range snapshot.Members {
+	for _, member := range snapshot.Students.AppendMembers(slices.Clip(snapshot.Members)) {
 		replica.Members[member.ID] = member
 	}
 	return replica
@@ -32,7 +33,7 @@ func (r *Replica) ApplyDelta(delta *signaling.RosterDelta) error {
 	for _, participantID := range delta.Removed {
 		delete(r.Members, participantID)
 	}
-	for _, member := range delta.Updated {
+	for _, member := range delta.Students.AppendMembers(slices.Clip(delta.Updated)) {
 		r.Members[member.ID] = member
 	}
 	handOrders := map[uint32]uint32{}
