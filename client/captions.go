@@ -13,7 +13,11 @@ import (
 const maxRememberedCaptionCount = 1000
 
 // CaptionEvent reports a caption of the member's room, once.
-type CaptionEvent struct{ signaling.CaptionMessage }
+type CaptionEvent struct {
+	signaling.CaptionMessage
+	// Age is the time since the start of the speech. It does not depend on the local wall clock.
+	Age time.Duration
+}
 
 func (CaptionEvent) isEvent() {}
 
@@ -33,11 +37,14 @@ func (e *Engine) SendCaption(now time.Duration, caption signaling.Caption) uint6
 	return e.membership.submitRosterRequest(now, &signaling.ClientMessage{Caption: &caption})
 }
 
-func (m *meetingReplica) applyCaptions(now time.Duration, captions []signaling.CaptionMessage) {
-	for _, caption := range captions {
+func (m *meetingReplica) applyCaptions(now time.Duration, message *signaling.ServerMessage) {
+	if message.UnixMs != 0 {
+		m.ownerClockOffset = time.Duration(message.UnixMs)*time.Millisecond - now
+	}
+	for _, caption := range message.Captions {
 		if !slices.Contains(m.captionIDs, caption.ID) {
 			m.captionIDs = append(m.captionIDs[max(0, len(m.captionIDs)+1-maxRememberedCaptionCount):], caption.ID)
-			m.emitEvent(now, CaptionEvent{caption})
+			m.emitEvent(now, CaptionEvent{caption, now + m.ownerClockOffset - time.Duration(caption.StartUnixMs)*time.Millisecond})
 		}
 	}
 }

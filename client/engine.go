@@ -156,7 +156,7 @@ func (e *Engine) applyNotifications(now time.Duration, message *signaling.Server
 		e.environment.emitEvent(now, PollEvent{message.Poll})
 	}
 	e.meeting.applyChat(now, message)
-	e.meeting.applyCaptions(now, message.Captions)
+	e.meeting.applyCaptions(now, message)
 	if message.Rehome != nil {
 		e.environment.emitEvent(now, RehomeEvent{*message.Rehome})
 		e.media.applyRehome(now, *message.Rehome)

@@ -28,6 +28,8 @@ type meetingReplica struct {
 	chat          chatState
 	// captionIDs has those of the latest captions.
 	captionIDs []string
+	// ownerClockOffset is the owner gateway's Unix time minus the engine's time.
+	ownerClockOffset time.Duration
 	// memberIndex is zero until the join is acknowledged.
 	memberIndex uint32
 	// lessonID is that of the acknowledged join, and before it that of the last timetable or Config.LessonID.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/client"
+	"github.com/galewood-learning/galemeet/internal/captions"
 	"github.com/galewood-learning/galemeet/internal/media/opus"
 	"github.com/galewood-learning/galemeet/internal/recording"
 )
@@ -35,6 +36,7 @@ type capture struct {
 	videoTracks []*videoTrack
 	audioTracks []*audioTrack
 	freezes     []recording.Span
+	captions    []captions.Cue
 	lastMediaMs int64
 	// isFailingOver lasts from the loss of a transport until the next one is connected.
 	isFailingOver bool
@@ -110,11 +112,21 @@ func (c *capture) acceptFrame(now time.Duration, source signaling.SourceID, time
 	if !isPermitted {
 		return 0, false
 	}
-	if !slices.Contains(c.participantIDs, participantID) {
-		c.participantIDs = append(c.participantIDs, participantID)
-	}
+	c.addParticipant(participantID)
 	c.lastMediaMs = now.Milliseconds()
 	return c.clocks.computeTimeMs(now, source, timestamp), true
+}
+
+func (c *capture) addParticipant(participantID string) {
+	if participantID != "" && !slices.Contains(c.participantIDs, participantID) {
+		c.participantIDs = append(c.participantIDs, participantID)
+	}
+}
+
+// addCaption needs no check of the scope, because the gateway sends a recorder only the captions that it may store.
+func (c *capture) addCaption(now time.Duration, event *client.CaptionEvent) {
+	c.addParticipant(event.SpeakerID)
+	c.captions = append(c.captions, captions.Cue{StartMs: (now - event.Age).Milliseconds(), DurationMs: event.DurationMs, Speaker: cmp.Or(event.Name, event.SpeakerID), Text: event.Text})
 }
 
 // addPicture reports whether the source should send a keyframe.
@@ -176,7 +188,7 @@ func (c *capture) takeLastSegment(now time.Duration, isFinal bool) *recording.Se
 
 func (c *capture) takeSegment(endMs int64) *recording.SegmentHeader {
 	segment := c.header
-	segment.EndMs, segment.Freezes = endMs, c.freezes
+	segment.EndMs, segment.Freezes, segment.Captions, c.captions = endMs, c.freezes, c.captions, nil
 	c.header.StartMs, c.freezes, c.clocks.closedTime = endMs, nil, time.Duration(endMs)*time.Millisecond
 	for _, track := range c.videoTracks {
 		if part := track.takePart(segment.Span); len(part.Spans) > 0 {

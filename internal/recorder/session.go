@@ -96,6 +96,8 @@ func (s *session) handleEvent(now time.Duration, event client.Event) error {
 		}
 	case client.AudioEvent:
 		s.capture.addAudio(now, &event)
+	case client.CaptionEvent:
+		s.capture.addCaption(now, &event)
 	case client.SenderClockEvent:
 		s.capture.clocks.observeSenderClock(event)
 	case client.RosterEvent, client.SpeakerEvent:

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/galewood-learning/galemeet/internal/captions"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 	insetDivisor = 5
 )
 
-// ExportMP4 composes all tracks into a new H.264 and AAC file at outputPath, with the ffmpeg on PATH.
+// ExportMP4 composes all tracks into a new H.264 and AAC file with subtitles at outputPath, with the ffmpeg on PATH.
 func (m *Media) ExportMP4(ctx context.Context, outputPath string) error {
 	ffmpegPath, err := exec.LookPath("ffmpeg")
 	if err != nil {
@@ -41,6 +43,13 @@ func (m *Media) ExportMP4(ctx context.Context, outputPath string) error {
 		// A change of the picture size would otherwise restart all filters.
 		arguments = append(arguments, "-reinit_filter", "0", "-i", fileName)
 	}
+	if len(m.Captions) > 0 {
+		const subtitlesName = "subtitles.vtt"
+		if err := os.WriteFile(filepath.Join(workDirectory, subtitlesName), m.encodeSubtitles(), 0o600); err != nil {
+			return err
+		}
+		arguments = append(arguments, "-i", subtitlesName, "-c:s", "mov_text")
+	}
 	const resultName = "result.mp4"
 	command := exec.CommandContext(ctx, ffmpegPath, append(arguments, "-filter_complex", m.buildVideoFilters()+m.buildAudioFilter(), "-t", formatSeconds(m.DurationMs),
 		"-c:v", "libx264", "-preset", "veryfast", "-pix_fmt", "yuv420p", "-c:a", "aac", "-movflags", "+faststart", resultName)...)
@@ -49,6 +58,17 @@ func (m *Media) ExportMP4(ctx context.Context, outputPath string) error {
 		return fmt.Errorf("ffmpeg: %w: %.2000s", err, output)
 	}
 	return os.Rename(filepath.Join(workDirectory, resultName), outputPath)
+}
+
+// encodeSubtitles puts each speaker into the text, because MP4 subtitles have no voice tags.
+func (x *Index) encodeSubtitles() []byte {
+	cues := slices.Clone(x.Captions)
+	for index, cue := range cues {
+		if cue.Speaker != "" {
+			cues[index].Speaker, cues[index].Text = "", cue.Speaker+": "+cue.Text
+		}
+	}
+	return captions.EncodeWebVTT(cues)
 }
 
 func (m *Media) copyTrack(ctx context.Context, track *IndexedTrack, path string) error {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"slices"
 
+	"github.com/galewood-learning/galemeet/internal/captions"
 	"github.com/galewood-learning/galemeet/internal/recording/storage"
 )
 
@@ -33,8 +34,9 @@ type Gap struct {
 type Index struct {
 	DurationMs int64 `json:"duration_ms"`
 	// Tracks has TrackFirstAudio and every track that has had a source, by name. It is empty if none has.
-	Tracks []*IndexedTrack `json:"tracks"`
-	Gaps   []Gap           `json:"gaps"`
+	Tracks   []*IndexedTrack `json:"tracks"`
+	Gaps     []Gap           `json:"gaps"`
+	Captions []captions.Cue  `json:"captions,omitempty"`
 }
 
 // IndexedTrack describes the WebM file of one track.
@@ -81,7 +83,7 @@ func (x *Index) FindTrack(name TrackName) *IndexedTrack {
 }
 
 func (h *SegmentHeader) hasSource() bool {
-	return slices.ContainsFunc(h.Tracks, func(part TrackPart) bool { return len(part.Spans) > 0 })
+	return len(h.Captions) > 0 || slices.ContainsFunc(h.Tracks, func(part TrackPart) bool { return len(part.Spans) > 0 })
 }
 
 // buildIndex joins segments, which are in the order of their names. It omits the empty ones at both ends.
@@ -96,9 +98,15 @@ func buildIndex(segments []*SegmentHeader) *Index {
 		segments = segments[:len(segments)-1]
 	}
 	var previous *SegmentHeader
+	var continuousSinceMs int64
 	for _, segment := range segments[firstIndex:] {
 		if previous != nil && (previous.Session != segment.Session || previous.EndMs != segment.StartMs) {
 			index.addDiscontinuity(previous, segment)
+			continuousSinceMs = index.DurationMs
+		}
+		for _, cue := range segment.Captions {
+			cue.StartMs = max(cue.StartMs+index.DurationMs-segment.StartMs, continuousSinceMs)
+			index.Captions = append(index.Captions, cue)
 		}
 		index.addSegment(segment)
 		previous = segment

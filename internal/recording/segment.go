@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/galewood-learning/galemeet/internal/captions"
 	"github.com/galewood-learning/galemeet/internal/recording/storage"
 	"github.com/galewood-learning/galemeet/internal/recording/webm"
 )
@@ -85,6 +86,8 @@ type SegmentHeader struct {
 	Tracks  []TrackPart `json:"tracks"`
 	// Freezes has the intervals in which media did not arrive.
 	Freezes []Span `json:"freezes,omitempty"`
+	// Captions arrive after their speech, so they can start in an earlier segment.
+	Captions []captions.Cue `json:"captions,omitempty"`
 }
 
 // TrackPart is one track's part of a segment.

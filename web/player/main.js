@@ -5,6 +5,7 @@
 import { takeToken } from '../page/credential.js';
 import { findElement, setText, setVisible } from '../page/dom.js';
 import { defineMessages, formatTime, localizePage, translate } from '../page/localization.js';
+import { startCaptions } from './captions.js';
 import { Player } from './player.js';
 
 /** @typedef {{cause: keyof typeof GAP_TEXTS, time_ms: number, duration_ms: number}} Gap */
@@ -69,6 +70,7 @@ function startPlayer({ title, start_time: startTime, tracks, gaps }, baseURL) {
   container.addEventListener('error', () => setText('#problem', translate(ERROR_TEXTS.default)), { capture: true });
   setVisible('#full-screen', document.fullscreenEnabled);
   findElement('#full-screen', HTMLElement).addEventListener('click', () => (document.fullscreenElement ? document.exitFullscreen() : container.requestFullscreen()));
+  startCaptions(clock, `${baseURL}captions.vtt`);
   renderGaps(gaps, clock);
   container.hidden = false;
 }

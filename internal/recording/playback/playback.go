@@ -15,6 +15,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/captions"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
 	"github.com/galewood-learning/galemeet/internal/recording"
@@ -24,6 +25,7 @@ const (
 	// Pattern has the token in the path, because a media element sets no header. A file is manifestName or TRACK.webm.
 	Pattern      = "GET /playback/{token}/{file}"
 	manifestName = "manifest.json"
+	captionsName = "captions.vtt"
 	// maxRequestCount bounds the memory of a gateway's playbacks. Each request holds an index and one segment.
 	maxRequestCount = 1024
 	// stallTimeout frees the request of a player whose buffer is full. The player continues with another.
@@ -119,7 +121,13 @@ func (h *Handler) serveFile(writer http.ResponseWriter, request *http.Request) e
 	if err != nil {
 		return err
 	}
+	if request.PathValue("file") == captionsName {
+		writer.Header().Set("Content-Type", captions.ContentType)
+		_, err := writer.Write(captions.EncodeWebVTT(media.Captions))
+		return err
+	}
 	if request.PathValue("file") == manifestName {
+		media.Captions = nil
 		for _, track := range media.Tracks {
 			track.Extents = nil
 		}

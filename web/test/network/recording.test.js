@@ -4,10 +4,10 @@ import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSy
 import { tmpdir } from 'node:os';
 import { dirname, join } from 'node:path';
 import { test } from 'node:test';
-import { checkAccessibility } from '../support/axe.js';
 import { getForwarderCandidate, joinMeeting, launchChromium, launchFirefox, openPage, pressButton, waitForText, waitUntil } from '../support/browser.js';
 import { startCluster } from '../support/cluster.js';
 import { waitForOtherForwarder } from '../support/rehoming.js';
+import { checkScreen, preferLanguage } from '../support/screens.js';
 import { createHomeNetwork } from '../support/site.js';
 
 const FRAME_RATE = 10;
@@ -58,6 +58,7 @@ function installSignalSources(frameRate) {
     // After a late first frame, libwebrtc's TimestampAligner dates all frames too early. A timestamp that is off by over 300 ms resets it.
     writersByKind.video?.write(new VideoFrame(canvas, { timestamp: 1e6 * frameCount, alpha: 'discard' }));
     writeDueAudio();
+    if (isWhite && !isOn) globalThis.onToneStart?.();
     isOn = isWhite;
   }, 1000 / frameRate);
   // The fake screen's audio has a beep every 500 ms, which the page would mix into the microphone's.
@@ -95,6 +96,7 @@ test('a lesson is recorded across failures, and plays in Chromium and Firefox', 
   await pressButton(teacher, '#screen');
   await pressButton(teacher, '#people');
   await teacher.$eval('#teacher-controls', (details) => (details.open = true));
+  await teacher.evaluate(() => session.sendCaption('before the start'));
   await pressButton(teacher, '#start-recording');
   await pressButton(teacher, 'dialog button[value="teachers"]');
   await waitForText(teacher, '#recording', 'Recording only the teachers');
@@ -107,6 +109,11 @@ test('a lesson is recorded across failures, and plays in Chromium and Firefox', 
   const { address } = await getForwarderCandidate(teacher);
   cluster.killForwarder(address);
   await waitForOtherForwarder(teacher, address);
+  await teacher.evaluate(async () => {
+    await session.sendCaption('spoken before the start', { startUnixMs: 1 });
+    // Each caption is sent a while after the start of its tone, as a transcription is.
+    globalThis.onToneStart = () => setTimeout((startUnixMs) => session.sendCaption('<b>tone</b>', { startUnixMs }).catch(() => {}), 1000, Date.now());
+  });
   await waitForSegments(cluster, 3);
   await waitUntil('a recorder has kept its session for three segments', () => listSegments(cluster).some((segment) => segment.start_ms >= 6000));
   cluster.runCommand('meeting', 'moderate', 'biology', 'end');
@@ -135,15 +142,25 @@ test('a lesson is recorded across failures, and plays in Chromium and Firefox', 
     .map((flashTimeMs) => toneTimesMs.map((toneTimeMs) => Math.round(toneTimeMs - flashTimeMs)).sort((a, b) => Math.abs(a) - Math.abs(b))[0]);
   context.diagnostic(`audio offsets in ms: ${offsetsMs}`);
   assert.ok(offsetsMs.map(Math.abs).sort((a, b) => a - b)[Math.floor(offsetsMs.length / 2)] < 100, `audio offsets in ms: ${offsetsMs}`);
+  assert.deepEqual(new Set((await (await fetch(`${baseURL}/captions.vtt`)).text()).match(/^<v .*/gm)), new Set(['<v teacher>&lt;b&gt;tone&lt;/b&gt;']));
   const fullSizeTime = camera.offset_ms / 1000 + Number(framesByTrack['camera-1'].find(({ height }) => height === 720).pts_time);
 
   // Without an output device, Firefox fails every element that has only audio.
   const firefox = await launchFirefox(context, [], { 'media.cubeb.force_mock_context': true });
   for (const [browserName, browser] of [['Chromium', chromium], ['Firefox', firefox]]) {
     await context.test(`${browserName} seeks, plays in sync at full size, and reaches the end at double speed`, async () => {
-      const page = await openPage(browser, link);
+      const page = await openPage(browser, link, preferLanguage(browser === chromium ? 'ar' : 'en'));
       await page.waitForFunction(() => document.querySelector('#clock').duration > 0, { polling: 100 });
-      if (browser === chromium) await checkAccessibility(page);
+      await page.waitForSelector('#caption-controls', { visible: true });
+      const cueTimesMs = await page.$eval('#clock track', ({ track }) => [...track.cues].map(({ startTime }) => 1000 * startTime));
+      const cueOffsetsMs = cueTimesMs.map((cueTimeMs) => Math.round(Math.min(...toneTimesMs.map((toneTimeMs) => Math.abs(toneTimeMs - cueTimeMs)))));
+      context.diagnostic(`caption offsets in ms: ${cueOffsetsMs}`);
+      // The time of its arrival would put a caption 1 s from any tone.
+      assert.ok(Math.min(...cueOffsetsMs) < 500, `caption offsets in ms: ${cueOffsetsMs}`);
+      assert.equal(await page.$eval('#caption-overlay', ({ textContent }) => textContent), '');
+      await page.$eval('#clock', (clock, time) => (clock.currentTime = time), cueTimesMs[0] / 1000 + 0.1);
+      await waitForText(page, '#caption-overlay', 'teacher <b>tone</b>');
+      if (browser === chromium) await checkScreen(page, 'ar-player');
       await page.click('#stage');
       for (const track of [camera, screen]) {
         await waitUntil(`${track.name} plays at full size within 100 ms of the audio`, async () => {
