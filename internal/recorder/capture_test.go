@@ -16,6 +16,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/client"
+	"github.com/galewood-learning/galemeet/internal/captions"
 	"github.com/galewood-learning/galemeet/internal/recording"
 	"github.com/galewood-learning/galemeet/internal/recording/storage"
 	"github.com/galewood-learning/galemeet/internal/recording/webm"
@@ -231,6 +232,10 @@ func TestSessionsAreJoinedWithMarkedGapsAndExported(t *testing.T) {
 	for frameIndex, hasPicture := range map[int]bool{15: false, 60: true, 135: false, 180: true} {
 		require.Equal(t, hasPicture, brightness[4*frameIndex] > 8, "frame %d", frameIndex)
 	}
+	media.Captions = []captions.Cue{{StartMs: 1000, DurationMs: 3000, Speaker: "Zoë", Text: "a < b"}, {StartMs: 2000, Text: "overlapping"}}
+	path = filepath.Join(t.TempDir(), "captions.mp4")
+	require.NoError(t, media.ExportMP4(t.Context(), path))
+	require.Regexp(t, `(?s)00:00:01,000 --> .*Zoë: a < b.*00:00:02,000 --> .*overlapping`, runProgram(t, "ffmpeg", "-i", path, "-f", "srt", "-"))
 
 	storeSession(t, objects, 3, 1, true)
 	expectedGaps := []recording.Gap{{Cause: recording.GapRecorder, TimeMs: 4020, DurationMs: 5980}, {Cause: recording.GapPause, TimeMs: 8040, DurationMs: 5980}}

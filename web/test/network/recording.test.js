@@ -110,7 +110,7 @@ test('a lesson is recorded across failures, and plays in Chromium and Firefox', 
   cluster.killForwarder(address);
   await waitForOtherForwarder(teacher, address);
   await teacher.evaluate(async () => {
-    await session.sendCaption('spoken before the start', { startUnixMs: 1 });
+    await session.sendCaption('spoken before the start', { startUnixMs: Date.now() - 600_000 });
     // Each caption is sent a while after the start of its tone, as a transcription is.
     globalThis.onToneStart = () => setTimeout((startUnixMs) => session.sendCaption('<b>tone</b>', { startUnixMs }).catch(() => {}), 1000, Date.now());
   });
