@@ -31,7 +31,15 @@ Real processes with media on an idle 32-core AMD EPYC VM, at 8c10a363. All runs 
 | 7103 | 12,117 | 186, 267 ms | 593 ms | 68 ms | All |
 | `breakout-faults.yaml`, 7101 | 273 | 182, 194 ms | 705 ms | 4,825 ms | 63% |
 
-The last run's longest main freeze was 2.9 s. Its history was not examined. The score follows the schedule, so a close that the partition delays counts as a freeze.
+The last run's score is that of its partition, not of the rooms. The first guess had been that closes are late, which explains only the classes. Seed 7101 again, on real processes and four cores of a busy VM, all valid and without a violation:
+
+| `breakout-faults.yaml` | Smooth |
+|---|---|
+| Unchanged | 48% |
+| Without the rooms | 49% |
+| Without the partition: the gateway and the forwarder still die during the rooms | 100% |
+
+The isolated zone had 148 of the 222 viewers, with the lecture. Their media continued until the zone was fenced, 4.8 s after the start of the partition. The move to another zone then froze it for up to 2.3 s, most of it in resumes that were refused as `unavailable`. `fault_exclusion_ms` counts from the fault and had ended, and 1% of a run this short is under 0.5 s. Until the fence the zone could commit nothing, so its classes also returned from their rooms up to 5 s late.
 
 Single runs on four cores of a busy AMD EPYC VM.
 
