@@ -42,7 +42,7 @@ func startTestCluster(t *testing.T, forwarderCount int) testCluster {
 	})
 }
 
-func startClusterWithOptions(t *testing.T, options localcluster.Options) testCluster {
+func startClusterWithOptions(t testing.TB, options localcluster.Options) testCluster {
 	cluster := clustertest.Start(t, options)
 	keyring, err := auth.LoadClusterKeyring(cluster.SecretsDirectory)
 	require.NoError(t, err)

@@ -20,7 +20,7 @@ import (
 	"time"
 )
 
-//go:embed *.html *.css *.svg service_worker.js client dashboard locales page player
+//go:embed *.html *.css *.svg service_worker.js client connection_test dashboard locales page player
 var files embed.FS
 
 // contentSecurityPolicy allows only the embedded scripts. Clients may connect to any gateway, probe it, send it a beacon and download from it.
@@ -33,9 +33,10 @@ const contentSecurityPolicy = "default-src 'self'; connect-src 'self' ws: wss: h
 const assetPrefix = "assets/"
 
 const (
-	tokenFragment = "#token="
-	dashboardPath = "/dashboard.html"
-	playbackPath  = "/playback.html"
+	tokenFragment      = "#token="
+	dashboardPath      = "/dashboard.html"
+	playbackPath       = "/playback.html"
+	connectionTestPath = "/connection-test.html"
 	// joinPageName takes the token from a form, because a browser's history database keeps every link that was opened.
 	joinPageName     = "join"
 	maxJoinFormBytes = 16 << 10
@@ -62,7 +63,7 @@ func NewHandler() http.Handler {
 	assets, version := getAssets()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// Some mail programs encode a link's "#" as "%23".
-		if page, token, isEncoded := strings.Cut(request.URL.Path, tokenFragment); isEncoded && (page == "/" || page == dashboardPath || page == playbackPath) {
+		if page, token, isEncoded := strings.Cut(request.URL.Path, tokenFragment); isEncoded && (page == "/" || page == dashboardPath || page == playbackPath || page == connectionTestPath) {
 			writer.Header().Set("Cache-Control", "no-store")
 			http.Redirect(writer, request, page+tokenFragment+url.PathEscape(token), http.StatusSeeOther)
 			return
@@ -184,4 +185,9 @@ func GetDashboardLink(gatewayURL, apiToken string) string {
 // GetPlaybackLink returns the page that plays the recording of playbackToken.
 func GetPlaybackLink(gatewayURL, playbackToken string) string {
 	return gatewayURL + playbackPath + tokenFragment + playbackToken
+}
+
+// GetConnectionTestLink returns the page that tests a school's network and devices.
+func GetConnectionTestLink(gatewayURL, token string) string {
+	return gatewayURL + connectionTestPath + tokenFragment + token
 }

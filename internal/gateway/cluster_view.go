@@ -108,6 +108,15 @@ func (v *clusterView) GetGatewayURLs() (urls, zones []string) {
 	return v.gatewayURLs, v.gatewayZones
 }
 
+func (v *clusterView) listAllGatewayURLs() (urls []string) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for _, gateway := range v.gateways {
+		urls = append(urls, gateway.PublicUrl)
+	}
+	return urls
+}
+
 func (v *clusterView) setGateways(gateways []*clusterpb.Node) {
 	var zoneURLs, otherZoneURLs, otherZones []string
 	for _, index := range rand.Perm(len(gateways)) {

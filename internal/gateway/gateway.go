@@ -21,6 +21,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/captions"
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
+	"github.com/galewood-learning/galemeet/internal/gateway/connectiontest"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
 	"github.com/galewood-learning/galemeet/internal/gateway/httpapi"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
@@ -272,6 +273,10 @@ func (g *gateway) newHandler(providers *providerexchange.Monitor) http.Handler {
 		mux.Handle("OPTIONS "+path, downloads)
 	}
 	mux.HandleFunc("POST /check-token", g.router.checkToken)
+	mux.Handle(connectiontest.Pattern, connectiontest.NewHandler(connectiontest.Services{
+		Keyring: g.router.keyring, VerifyToken: g.router.verifyToken, ListGatewayURLs: func() []string { return append(g.cluster.listAllGatewayURLs(), g.options.PublicURL) },
+		Directory: clusterpb.NewMediaDirectoryClient(g.environment.GlobalLeader), TURNServers: g.environment.Config.TURN.Servers,
+	}))
 	mux.Handle(playback.Pattern, playback.NewHandler(g.admin, g.router.keyring, g.revocations.CheckMeetingToken, g.environment.Logger))
 	platforms := &platform.Services{
 		TokenIssuer: admin.TokenIssuer{Client: g.admin, GetCluster: g.environment.GetCluster, Keyring: g.router.keyring},

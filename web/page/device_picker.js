@@ -67,7 +67,7 @@ export class DevicePicker {
 }
 
 /** Shows the microphone's peak level. */
-class LevelMeter {
+export class LevelMeter {
   #meter = findElement('#microphone-level', HTMLMeterElement);
   /** @type {MediaStreamTrack | null} */
   #track = null;
