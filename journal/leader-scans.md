@@ -34,6 +34,6 @@ No change aimed at the start of a term, so that difference is unexplained.
 
 ## Still linear
 
-- The start of a term decodes and restores every assignment. For a constant time, followers must maintain the model.
+- The restoration of the assignments, which [no longer delays a term's start](term-start.md).
 - A meeting that fits no single forwarder sorts the eligible ones.
 - Each tick visits all forwarders a few times, and each second visits the due schedules and all meetings.

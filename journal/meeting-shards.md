@@ -78,13 +78,11 @@ A first attempt kept four clusters running on those VMs and reused their stores.
 
 Every replica now decodes and sorts assignments as they arrive, and a term sizes its maps once. `BenchmarkTermStart`, with 115,000 meetings on four overloaded vCPUs, fell from 1.47, 1.57 and 1.74 s to 0.74, 0.76 and 0.83 s in alternating runs. In a profile, decoding had been 31% of the time, sorting 7%, and the growth of all maps 13%.
 
-The rest builds the placement model. Restoring meetings on demand was not built: in a storm, requests reach every partition at once, and new meetings would be placed on a partial model. For a constant time, followers must maintain that model.
+The rest builds the placement model. Restoring meetings on demand was not built: in a storm, requests reach every partition at once, and new meetings would be placed on a partial model. [It was built later](term-start.md).
 
 ## Open
 
-- Placement counts only meetings that the leader has read. The forwarders' reports could supply the load of the others.
 - `closure-day-twentieth.yaml` with three shards fails on one 32-vCPU VM [as it does without](roster-churn.md): the generator is 32 s late at p99, so the run is invalid. 45,008 of 72,033 sessions are admitted and 566 evicted. The checker reports 225,717 violations. [Two smaller reproductions](overload-violations.md#the-closure-day-on-three-shards) have only missed deadlines. With `media_mode: none` and seed 977, it admits all 72,033 with no violation or eviction, and joins take 1,851 ms at p99. That run is invalid too, with a generator that is 22 ms late.
-- `galemeet simulate` models one group, and ignores `shard_count`.
 
 ## Independent fault test
 

@@ -1,0 +1,40 @@
+# The closure day in the simulator
+
+## Problem
+
+`galemeet simulate` modelled one etcd group, so `closure-day.yaml` could only fail on the store's capacity. It had never run to its end with roster traffic.
+
+## The model
+
+Each shard now has its own thread, and each committer one production queue per shard. Shards take commits during the global election, and a term starts with their fences. All groups share one sequence of versions, and a shard's faults are not simulated; `failovertest` covers both. The merging of groups is not credited. The scenario has 8 shards, the number calculated for 53,000 commits per second.
+
+The runs below are `closure-day.yaml --scale 0.05 --fleet-scale 0.05 --control-factor 20`, which keeps all 96 gateways and takes a minute. `closure-day-twentieth.yaml` has one gateway per zone, which hides the first defect.
+
+## Two defects, both at the loss of the zone
+
+**Resumes overloaded the leader.** Each waiting resume asked for its meeting's owner every 50 ms. Calls are shared only per gateway and meeting, and a report of silence is not shared at all. The leader had 2.3 s of queued work, and the longest admission took 9.7 s.
+
+| Option | Assessment |
+|---|---|
+| A longer interval | Not built: it slows every small failover |
+| The leader holds each call until the owner changes | Not built: the first calls alone are 3 s of its time, if 260,000 members resume |
+| The leader pushes the next assignment to gateways that have asked | Not built: it needs state per gateway and meeting, and a repetition after each election |
+| **Lookups share calls, with four in flight per gateway** | Built. The queue at the leader is bounded by the number of gateways, and a lone lookup starts at once. A lookup holds the mutex for 4 µs with cold caches (`BenchmarkTermStart`); the first guess was 2 |
+
+A batch waits at most 100 ms for assignments that are being written, so that a slow shard does not hold the lookups of the others.
+
+**Newcomers waited for the zone's lease**, which is 5 s like their deadline. A meeting leaves a silent zone once most of its members report silence. That never happens if only its owner is there, or if its first members are just joining. Now any request replaces a silent owner if no forwarder is silent. A new join moves the meeting if at most one member has not reported: one member has nobody to be separated from. Counting newcomers as votes was rejected, because in a partition they could outvote a running class.
+
+Flow mode's members also never reported silence. They now do, 550 ms after losing a connection.
+
+The three changes were measured only together: 0.8 s of queued work at 2 µs per lookup, and a longest admission of 1.8 s.
+
+## Result
+
+Simulation, on one core of a shared AMD EPYC VM: about 20 minutes and 17 GB per run.
+
+| Seed | Admitted | Longest admission | Joins, changes at p99 | Longest queue of the leader, of a shard | Violations |
+|---|---|---|---|---|---|
+| 41 | All 1,446,548 | 1.7 s | 87, 50 ms | 184, 21 ms | 0 |
+
+The busiest shard was 45% busy. The leader is saturated for about a second after the zone's loss, by the polls. Gateways have unlimited CPU in this model, so it says nothing about 260,000 TLS handshakes.
