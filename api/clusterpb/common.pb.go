@@ -858,11 +858,9 @@ type ForwarderLoad struct {
 	// Several admitted members have not reached the forwarder, and no client has since.
 	Unreachable bool `protobuf:"varint,40,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	// Set with unreachable if no client has reached the process at all.
-	NeverReached bool `protobuf:"varint,41,opt,name=never_reached,json=neverReached,proto3" json:"never_reached,omitempty"`
-	// A transport has completed its handshake, and its client still sends.
-	HasConnectedClient bool `protobuf:"varint,42,opt,name=has_connected_client,json=hasConnectedClient,proto3" json:"has_connected_client,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	NeverReached  bool `protobuf:"varint,41,opt,name=never_reached,json=neverReached,proto3" json:"never_reached,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForwarderLoad) Reset() {
@@ -965,13 +963,6 @@ func (x *ForwarderLoad) GetNeverReached() bool {
 	return false
 }
 
-func (x *ForwarderLoad) GetHasConnectedClient() bool {
-	if x != nil {
-		return x.HasConnectedClient
-	}
-	return false
-}
-
 type MeetingLoad struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	MeetingId string                 `protobuf:"bytes,1,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
@@ -992,10 +983,10 @@ type MeetingLoad struct {
 	HasUnconnectedMajority bool `protobuf:"varint,44,opt,name=has_unconnected_majority,json=hasUnconnectedMajority,proto3" json:"has_unconnected_majority,omitempty"`
 	// Members that keep replacing their transport and complete no handshake.
 	UnconnectedMemberIndexes []uint32 `protobuf:"varint,45,rep,packed,name=unconnected_member_indexes,json=unconnectedMemberIndexes,proto3" json:"unconnected_member_indexes,omitempty"`
-	// The relay between the meeting's fallback and another of its forwarders fails. The fallback should be replaced.
-	HasFailedFallbackRelay bool `protobuf:"varint,46,opt,name=has_failed_fallback_relay,json=hasFailedFallbackRelay,proto3" json:"has_failed_fallback_relay,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// A member is connected, or was so recently that it may be reconnecting.
+	HasRecentConnection bool `protobuf:"varint,47,opt,name=has_recent_connection,json=hasRecentConnection,proto3" json:"has_recent_connection,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *MeetingLoad) Reset() {
@@ -1105,9 +1096,9 @@ func (x *MeetingLoad) GetUnconnectedMemberIndexes() []uint32 {
 	return nil
 }
 
-func (x *MeetingLoad) GetHasFailedFallbackRelay() bool {
+func (x *MeetingLoad) GetHasRecentConnection() bool {
 	if x != nil {
-		return x.HasFailedFallbackRelay
+		return x.HasRecentConnection
 	}
 	return false
 }
@@ -1275,7 +1266,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\xb1\x03\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\xff\x02\n" +
 	"\rForwarderLoad\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12#\n" +
 	"\rcapacity_kbps\x18\x02 \x01(\x04R\fcapacityKbps\x12%\n" +
@@ -1286,8 +1277,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\bdraining\x18\a \x01(\bR\bdraining\x12<\n" +
 	"\bmeetings\x18\b \x03(\v2 .galemeet.cluster.v1.MeetingLoadR\bmeetings\x12 \n" +
 	"\vunreachable\x18( \x01(\bR\vunreachable\x12#\n" +
-	"\rnever_reached\x18) \x01(\bR\fneverReached\x120\n" +
-	"\x14has_connected_client\x18* \x01(\bR\x12hasConnectedClientJ\x04\b\x05\x10\x06\"\xb0\x04\n" +
+	"\rnever_reached\x18) \x01(\bR\fneverReachedJ\x04\b\x05\x10\x06\"\xa9\x04\n" +
 	"\vMeetingLoad\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x14\n" +
@@ -1302,8 +1292,8 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\x1areconnected_member_indexes\x18* \x03(\rR\x18reconnectedMemberIndexes\x120\n" +
 	"\x14signaling_only_count\x18+ \x01(\rR\x12signalingOnlyCount\x128\n" +
 	"\x18has_unconnected_majority\x18, \x01(\bR\x16hasUnconnectedMajority\x12<\n" +
-	"\x1aunconnected_member_indexes\x18- \x03(\rR\x18unconnectedMemberIndexes\x129\n" +
-	"\x19has_failed_fallback_relay\x18. \x01(\bR\x16hasFailedFallbackRelay\"\xf3\x01\n" +
+	"\x1aunconnected_member_indexes\x18- \x03(\rR\x18unconnectedMemberIndexes\x122\n" +
+	"\x15has_recent_connection\x18/ \x01(\bR\x13hasRecentConnection\"\xf3\x01\n" +
 	"\vGatewayLoad\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10connection_count\x18\x02 \x01(\rR\x0fconnectionCount\x12.\n" +

@@ -236,7 +236,7 @@ type VoterReport struct {
 	BootGrantRemainingNs int64                      `protobuf:"varint,5,opt,name=boot_grant_remaining_ns,json=bootGrantRemainingNs,proto3" json:"boot_grant_remaining_ns,omitempty"`
 	FencedGrants         []*VoterReport_FencedGrant `protobuf:"bytes,6,rep,name=fenced_grants,json=fencedGrants,proto3" json:"fenced_grants,omitempty"`
 	Suspicions           []*VoterReport_Suspicion   `protobuf:"bytes,7,rep,name=suspicions,proto3" json:"suspicions,omitempty"`
-	Complaints           []*VoterReport_Complaint   `protobuf:"bytes,8,rep,name=complaints,proto3" json:"complaints,omitempty"`
+	PathFailures         []*VoterReport_PathFailure `protobuf:"bytes,8,rep,name=path_failures,json=pathFailures,proto3" json:"path_failures,omitempty"`
 	Zones                []*VoterReport_ZoneStatus  `protobuf:"bytes,9,rep,name=zones,proto3" json:"zones,omitempty"`
 	SilentIncarnations   []uint64                   `protobuf:"varint,10,rep,packed,name=silent_incarnations,json=silentIncarnations,proto3" json:"silent_incarnations,omitempty"`
 	ConfigVersion        uint64                     `protobuf:"varint,11,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
@@ -323,9 +323,9 @@ func (x *VoterReport) GetSuspicions() []*VoterReport_Suspicion {
 	return nil
 }
 
-func (x *VoterReport) GetComplaints() []*VoterReport_Complaint {
+func (x *VoterReport) GetPathFailures() []*VoterReport_PathFailure {
 	if x != nil {
-		return x.Complaints
+		return x.PathFailures
 	}
 	return nil
 }
@@ -701,29 +701,31 @@ func (x *VoterReport_Suspicion) GetOverdue() bool {
 	return false
 }
 
-type VoterReport_Complaint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reporter      uint64                 `protobuf:"varint,1,opt,name=reporter,proto3" json:"reporter,omitempty"`
-	Suspect       uint64                 `protobuf:"varint,2,opt,name=suspect,proto3" json:"suspect,omitempty"`
-	DurationNs    int64                  `protobuf:"varint,3,opt,name=duration_ns,json=durationNs,proto3" json:"duration_ns,omitempty"`
+type VoterReport_PathFailure struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Source     uint64                 `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
+	Target     uint64                 `protobuf:"varint,2,opt,name=target,proto3" json:"target,omitempty"`
+	DurationNs int64                  `protobuf:"varint,3,opt,name=duration_ns,json=durationNs,proto3" json:"duration_ns,omitempty"`
+	// A lease.PathKind.
+	Kind          uint32 `protobuf:"varint,4,opt,name=kind,proto3" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *VoterReport_Complaint) Reset() {
-	*x = VoterReport_Complaint{}
+func (x *VoterReport_PathFailure) Reset() {
+	*x = VoterReport_PathFailure{}
 	mi := &file_galemeet_cluster_v1_zone_controller_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *VoterReport_Complaint) String() string {
+func (x *VoterReport_PathFailure) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*VoterReport_Complaint) ProtoMessage() {}
+func (*VoterReport_PathFailure) ProtoMessage() {}
 
-func (x *VoterReport_Complaint) ProtoReflect() protoreflect.Message {
+func (x *VoterReport_PathFailure) ProtoReflect() protoreflect.Message {
 	mi := &file_galemeet_cluster_v1_zone_controller_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -735,28 +737,35 @@ func (x *VoterReport_Complaint) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use VoterReport_Complaint.ProtoReflect.Descriptor instead.
-func (*VoterReport_Complaint) Descriptor() ([]byte, []int) {
+// Deprecated: Use VoterReport_PathFailure.ProtoReflect.Descriptor instead.
+func (*VoterReport_PathFailure) Descriptor() ([]byte, []int) {
 	return file_galemeet_cluster_v1_zone_controller_proto_rawDescGZIP(), []int{3, 2}
 }
 
-func (x *VoterReport_Complaint) GetReporter() uint64 {
+func (x *VoterReport_PathFailure) GetSource() uint64 {
 	if x != nil {
-		return x.Reporter
+		return x.Source
 	}
 	return 0
 }
 
-func (x *VoterReport_Complaint) GetSuspect() uint64 {
+func (x *VoterReport_PathFailure) GetTarget() uint64 {
 	if x != nil {
-		return x.Suspect
+		return x.Target
 	}
 	return 0
 }
 
-func (x *VoterReport_Complaint) GetDurationNs() int64 {
+func (x *VoterReport_PathFailure) GetDurationNs() int64 {
 	if x != nil {
 		return x.DurationNs
+	}
+	return 0
+}
+
+func (x *VoterReport_PathFailure) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
 	}
 	return 0
 }
@@ -851,7 +860,7 @@ const file_galemeet_cluster_v1_zone_controller_proto_rawDesc = "" +
 	"\x11SuperviseResponse\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x128\n" +
 	"\x06report\x18\x02 \x01(\v2 .galemeet.cluster.v1.VoterReportR\x06report\x123\n" +
-	"\x05loads\x18\x03 \x03(\v2\x1d.galemeet.cluster.v1.NodeLoadR\x05loads\"\xdf\a\n" +
+	"\x05loads\x18\x03 \x03(\v2\x1d.galemeet.cluster.v1.NodeLoadR\x05loads\"\xf6\a\n" +
 	"\vVoterReport\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12!\n" +
 	"\fview_version\x18\x02 \x01(\x04R\vviewVersion\x12\x1c\n" +
@@ -861,10 +870,8 @@ const file_galemeet_cluster_v1_zone_controller_proto_rawDesc = "" +
 	"\rfenced_grants\x18\x06 \x03(\v2,.galemeet.cluster.v1.VoterReport.FencedGrantR\ffencedGrants\x12J\n" +
 	"\n" +
 	"suspicions\x18\a \x03(\v2*.galemeet.cluster.v1.VoterReport.SuspicionR\n" +
-	"suspicions\x12J\n" +
-	"\n" +
-	"complaints\x18\b \x03(\v2*.galemeet.cluster.v1.VoterReport.ComplaintR\n" +
-	"complaints\x12A\n" +
+	"suspicions\x12Q\n" +
+	"\rpath_failures\x18\b \x03(\v2,.galemeet.cluster.v1.VoterReport.PathFailureR\fpathFailures\x12A\n" +
 	"\x05zones\x18\t \x03(\v2+.galemeet.cluster.v1.VoterReport.ZoneStatusR\x05zones\x12/\n" +
 	"\x13silent_incarnations\x18\n" +
 	" \x03(\x04R\x12silentIncarnations\x12%\n" +
@@ -874,12 +881,13 @@ const file_galemeet_cluster_v1_zone_controller_proto_rawDesc = "" +
 	"\fremaining_ns\x18\x02 \x01(\x03R\vremainingNs\x1aG\n" +
 	"\tSuspicion\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
-	"\aoverdue\x18\x02 \x01(\bR\aoverdue\x1ab\n" +
-	"\tComplaint\x12\x1a\n" +
-	"\breporter\x18\x01 \x01(\x04R\breporter\x12\x18\n" +
-	"\asuspect\x18\x02 \x01(\x04R\asuspect\x12\x1f\n" +
+	"\aoverdue\x18\x02 \x01(\bR\aoverdue\x1ar\n" +
+	"\vPathFailure\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\x04R\x06source\x12\x16\n" +
+	"\x06target\x18\x02 \x01(\x04R\x06target\x12\x1f\n" +
 	"\vduration_ns\x18\x03 \x01(\x03R\n" +
-	"durationNs\x1a\x9a\x01\n" +
+	"durationNs\x12\x12\n" +
+	"\x04kind\x18\x04 \x01(\rR\x04kind\x1a\x9a\x01\n" +
 	"\n" +
 	"ZoneStatus\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\x12#\n" +
@@ -932,7 +940,7 @@ var file_galemeet_cluster_v1_zone_controller_proto_goTypes = []any{
 	nil,                             // 8: galemeet.cluster.v1.FenceView.ZoneFencesEntry
 	(*VoterReport_FencedGrant)(nil), // 9: galemeet.cluster.v1.VoterReport.FencedGrant
 	(*VoterReport_Suspicion)(nil),   // 10: galemeet.cluster.v1.VoterReport.Suspicion
-	(*VoterReport_Complaint)(nil),   // 11: galemeet.cluster.v1.VoterReport.Complaint
+	(*VoterReport_PathFailure)(nil), // 11: galemeet.cluster.v1.VoterReport.PathFailure
 	(*VoterReport_ZoneStatus)(nil),  // 12: galemeet.cluster.v1.VoterReport.ZoneStatus
 	(*TopologyRecord)(nil),          // 13: galemeet.cluster.v1.TopologyRecord
 	(*ForwarderLoad)(nil),           // 14: galemeet.cluster.v1.ForwarderLoad
@@ -946,7 +954,7 @@ var file_galemeet_cluster_v1_zone_controller_proto_depIdxs = []int32{
 	5,  // 4: galemeet.cluster.v1.SuperviseResponse.loads:type_name -> galemeet.cluster.v1.NodeLoad
 	9,  // 5: galemeet.cluster.v1.VoterReport.fenced_grants:type_name -> galemeet.cluster.v1.VoterReport.FencedGrant
 	10, // 6: galemeet.cluster.v1.VoterReport.suspicions:type_name -> galemeet.cluster.v1.VoterReport.Suspicion
-	11, // 7: galemeet.cluster.v1.VoterReport.complaints:type_name -> galemeet.cluster.v1.VoterReport.Complaint
+	11, // 7: galemeet.cluster.v1.VoterReport.path_failures:type_name -> galemeet.cluster.v1.VoterReport.PathFailure
 	12, // 8: galemeet.cluster.v1.VoterReport.zones:type_name -> galemeet.cluster.v1.VoterReport.ZoneStatus
 	14, // 9: galemeet.cluster.v1.LoadReport.forwarder:type_name -> galemeet.cluster.v1.ForwarderLoad
 	15, // 10: galemeet.cluster.v1.LoadReport.gateway:type_name -> galemeet.cluster.v1.GatewayLoad

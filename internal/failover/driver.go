@@ -47,6 +47,8 @@ type Callbacks struct {
 	OnAbandoned func(incarnations []uint64)
 	// OnExpired receives Effects.Expired.
 	OnExpired func(incarnations []uint64)
+	// OnFailedPaths receives Effects.FailedPaths.
+	OnFailedPaths func(paths []FailedPath)
 	// OnProbeTargets receives Effects.ProbeTargets.
 	OnProbeTargets func(incarnations []uint64)
 	// OnResignation receives Effects.ResignationCause.
@@ -218,6 +220,9 @@ func (d *Driver) applyEffects(ctx context.Context, effects Effects) {
 	if effects.Silent != nil {
 		d.callbacks.OnSilent(effects.Silent)
 	}
+	if effects.FailedPaths != nil {
+		d.callbacks.OnFailedPaths(effects.FailedPaths)
+	}
 	if len(effects.Abandoned) > 0 {
 		d.environment.Logger.Warn("fenced leases have not expired yet; moving their meetings", "incarnations", effects.Abandoned)
 		d.callbacks.OnAbandoned(effects.Abandoned)
@@ -286,7 +291,6 @@ func (d *Driver) handleResponse(controller lease.ControllerID, response *cluster
 	for _, load := range response.GetLoads() {
 		if incarnation := load.GetIncarnation(); load.GetSequenceNumber() > d.loadSequences[incarnation] && !d.machine.isFenced(incarnation) {
 			d.loadSequences[incarnation] = load.GetSequenceNumber()
-			d.machine.SetHasConnectedClient(incarnation, load.GetReport().GetForwarder().GetHasConnectedClient())
 			loads = append(loads, load)
 		}
 	}

@@ -38,8 +38,6 @@ type memberState struct {
 	// fence is nil while the member is active and after it has expired.
 	fence                  *pendingFence
 	isAbandoned, isExpired bool
-	// hasConnectedClient is from a forwarder's latest load report.
-	hasConnectedClient bool
 }
 
 type controllerState struct {
@@ -91,7 +89,7 @@ type Machine struct {
 	unavailable map[uint64]bool
 	silent      map[uint64]bool
 	draining    map[uint64]bool
-	complaints  complaintState
+	paths       pathMonitor
 	isolation   isolationState
 	// quarantines is indexed by node name.
 	quarantines      map[string]quarantine
@@ -117,7 +115,7 @@ func NewMachine(now time.Duration, config lease.Config) *Machine {
 	machine := &Machine{
 		resumedAt: now, lastTickAt: now, nextReadAt: now,
 		members: map[uint64]*memberState{}, quarantines: map[string]quarantine{}, witnesses: newWitnessPool(now, config),
-		complaints: newComplaintState(),
+		paths: newPathMonitor(),
 	}
 	machine.SetConfig(now, config)
 	return machine
@@ -262,8 +260,8 @@ func (m *Machine) AdvanceClock(now time.Duration) Effects {
 		m.silent, effects.Silent = silent, silent
 	}
 	maps.Copy(unavailable, silent)
-	m.assessComplaints(now, unavailable, &effects)
-	if incarnations := m.listComplaintFences(now); len(incarnations) > 0 && fence == nil {
+	m.assessPaths(now, unavailable, &effects)
+	if incarnations := m.listPathFences(now); len(incarnations) > 0 && fence == nil {
 		fence = &Fence{Incarnations: incarnations}
 	}
 	effects.ResignationCause = m.findResignationCause(now)

@@ -24,6 +24,7 @@ type scriptedCluster struct {
 	unavailable map[uint64]bool
 
 	demoted, probeTargets []uint64
+	failedPaths           []FailedPath
 	resignationCause      error
 }
 
@@ -51,6 +52,9 @@ func (c *scriptedCluster) advanceClock(duration time.Duration) {
 		c.demoted, c.resignationCause = append(c.demoted, effects.Demoted...), cmp.Or(c.resignationCause, effects.ResignationCause)
 		if effects.ProbeTargets != nil {
 			c.probeTargets = effects.ProbeTargets
+		}
+		if effects.FailedPaths != nil {
+			c.failedPaths = effects.FailedPaths
 		}
 		if effects.Unavailable != nil {
 			c.unavailable = effects.Unavailable
@@ -159,62 +163,6 @@ func TestReportsThatArriveLongAfterTheirQueryCauseNoFence(t *testing.T) {
 	c.advanceClock(10 * time.Millisecond)
 	require.Empty(t, c.listFenced())
 	require.Empty(t, c.unavailable, "the leader's own stall is no evidence against a zone")
-}
-
-func TestComplaintsFenceOnlyANodeThatIsSingledOutPersistently(t *testing.T) {
-	const brief, persistent = sharedComplaintDuration, singleComplaintDuration
-	for name, test := range map[string]struct {
-		complaints     []lease.Complaint
-		expectedFenced []uint64
-	}{
-		"one brief":                  {[]lease.Complaint{{Reporter: 1, Suspect: 4, Duration: brief}}, nil},
-		"one persistent":             {[]lease.Complaint{{Reporter: 1, Suspect: 4, Duration: persistent}}, []uint64{4}},
-		"two brief":                  {[]lease.Complaint{{Reporter: 1, Suspect: 4, Duration: brief}, {Reporter: 2, Suspect: 4, Duration: brief}}, []uint64{4}},
-		"reporter reaches nobody":    {[]lease.Complaint{{Reporter: 1, Suspect: 4, Duration: persistent}, {Reporter: 1, Suspect: 5, Duration: brief}}, []uint64{1}},
-		"reporter names itself":      {[]lease.Complaint{{Reporter: 1, Suspect: 1, Duration: persistent}, {Reporter: 1, Suspect: 5, Duration: persistent}}, []uint64{1}},
-		"two suspects, one per 10 s": {[]lease.Complaint{{Reporter: 1, Suspect: 4, Duration: persistent}, {Reporter: 2, Suspect: 5, Duration: persistent}}, []uint64{4}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newScriptedCluster()
-			c.reports[0].Complaints, c.reports[1].Complaints = test.complaints, test.complaints
-			c.advanceClock(5 * time.Second)
-			require.Equal(t, test.expectedFenced, c.listFenced())
-		})
-	}
-}
-
-func TestNodeFencedOnComplaintsGetsNoMeetingsForAnIncreasingTime(t *testing.T) {
-	c := newScriptedCluster()
-	incarnation := uint64(4)
-	for _, duration := range []time.Duration{minQuarantine, 2 * minQuarantine} {
-		c.reports[0].Complaints = []lease.Complaint{{Reporter: 1, Suspect: incarnation, Duration: singleComplaintDuration}}
-		c.advanceClock(time.Second)
-		incarnation = c.snapshot.Version + 1
-		c.snapshot.Members = append(c.snapshot.Members, Member{Incarnation: incarnation, Zone: votingZone, Name: "4"})
-		c.advanceClock(duration - 2*time.Second)
-		require.Equal(t, map[uint64]bool{incarnation: true}, c.unavailable)
-		c.advanceClock(2 * time.Second)
-		require.Empty(t, c.unavailable)
-	}
-}
-
-func TestComplaintsThatAZonePartitionExplainsCauseNoFence(t *testing.T) {
-	c := newScriptedCluster()
-	healthyReports := c.reports
-	c.reports = [voterCount]lease.Report{}
-	c.advanceClock(3 * time.Second)
-	c.reports = healthyReports
-	c.reports[0].Complaints = []lease.Complaint{{Reporter: 1, Suspect: 4, Duration: singleComplaintDuration}}
-	c.advanceClock(3 * time.Second)
-	require.Empty(t, c.listFenced())
-}
-
-func TestNewLeaderIgnoresComplaintsThatTheElectionExplains(t *testing.T) {
-	c := newScriptedCluster()
-	c.electLeader()
-	c.reports[0].Complaints = []lease.Complaint{{Reporter: 1, Suspect: 1, Duration: time.Minute}}
-	c.advanceClock(3 * time.Second)
-	require.Empty(t, c.listFenced())
 }
 
 func TestRestartedVoterIsRecoveredOnlyByAReadThatBeganAfterItsReport(t *testing.T) {

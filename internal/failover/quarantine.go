@@ -2,9 +2,8 @@ package failover
 
 import "time"
 
-// A node that was fenced or demoted on complaints is soon the emptiest
-// of its zone. Its name gets no meetings for minQuarantine, which doubles up to
-// maxQuarantine each time that it is fenced again soon afterwards.
+// A node that was fenced or demoted for its failed paths is soon the emptiest of its zone. Its name gets no meetings until
+// minQuarantine after the last failure. That doubles up to maxQuarantine each time that it fails again soon afterwards.
 const (
 	minQuarantine = 30 * time.Second
 	maxQuarantine = 8 * time.Minute
@@ -23,16 +22,12 @@ func (m *Machine) isQuarantined(now time.Duration, name string) bool {
 	return now < m.quarantines[name].endsAt
 }
 
-func (m *Machine) startQuarantine(now time.Duration, member *memberState) {
-	name := member.Name
-	if m.isQuarantined(now, name) {
-		return
+func (m *Machine) extendQuarantine(now time.Duration, member *memberState) {
+	duration := m.quarantines[member.Name].duration
+	if !m.isQuarantined(now, member.Name) {
+		duration = min(max(2*duration, minQuarantine), maxQuarantine)
 	}
-	duration := minQuarantine
-	if previous, exists := m.quarantines[name]; exists {
-		duration = min(2*previous.duration, maxQuarantine)
-	}
-	m.quarantines[name] = quarantine{duration: duration, endsAt: now + duration, isGateway: member.IsGateway}
+	m.quarantines[member.Name] = quarantine{duration: duration, endsAt: now + duration, isGateway: member.IsGateway}
 }
 
 // excludeQuarantined adds the quarantined members to unavailable, unless no

@@ -39,7 +39,7 @@ func (m *Machine) findResignationCause(now time.Duration) (cause error) {
 	switch {
 	case now < m.isolation.nextResignationAt:
 		return nil
-	case m.complaints.leaderUnreachableFor >= sharedComplaintDuration:
+	case m.paths.isLeaderUnreachable:
 		cause = errLeaderUnreachable
 	case now-max(m.isolation.lastConnectedAt, m.resumedAt) > m.config.ZoneLeaseDuration && m.areForwardersLeasedByControllers(now):
 		cause = errControllersUnreachable

@@ -95,6 +95,8 @@ type Effects struct {
 	Abandoned []uint64
 	// Demoted lists gateways of Unavailable that keep their leases, and whose meetings must get other owners.
 	Demoted []uint64
+	// FailedPaths is nil if unchanged. Otherwise it is the complete list. The caller must not modify it.
+	FailedPaths []FailedPath
 	// ProbeTargets is nil if unchanged. Otherwise it lists all forwarders that every gateway must probe.
 	ProbeTargets []uint64
 	// ResignationCause, unless nil, says why the leader must transfer its leadership.

@@ -22,7 +22,7 @@ import (
 // Lease is the part of engine.Host that the node's membership implements.
 type Lease interface {
 	HoldsLease() bool
-	ReportSuspicion(incarnation uint64)
+	ReportFailedPath(path lease.Path)
 }
 
 // CoreOptions has everything through which a Core reaches its machine and its cluster.

@@ -44,7 +44,7 @@ func TestUnconnectedMajorityIsReportedWhileItAlternatesWithAFallback(t *testing.
 	require.False(t, isMajorityAfter(time.Second), "the timeout restarts after the expiry")
 }
 
-func TestFallbackReportsRetryingMembersOnlyWhileNobodyIsConnected(t *testing.T) {
+func TestFallbackReportsRetryingMembers(t *testing.T) {
 	f := startTestForwarder(t, 1, 1, 0)
 	syncAll([]*testForwarder{f})
 	setFallback := func(isFallback bool) {
@@ -60,42 +60,32 @@ func TestFallbackReportsRetryingMembersOnlyWhileNobodyIsConnected(t *testing.T) 
 	reportTime := time.Now().Add(firstConnectionTimeout)
 	load := f.registry.collectLoad(reportTime).Meetings[0]
 	require.Equal(t, []uint32{2, 3}, load.UnconnectedMemberIndexes)
-	require.False(t, load.HasUnconnectedMajority)
+	require.False(t, load.HasUnconnectedMajority || load.HasRecentConnection)
 
 	joinClient(f, 1, 1).waitForAssociation()
-	waitUntil(t, "the client is connected", func() bool { return f.registry.collectLoad(reportTime).HasConnectedClient })
-	require.Empty(t, f.registry.collectLoad(reportTime).Meetings[0].UnconnectedMemberIndexes)
+	waitUntil(t, "the client is connected", func() bool { return f.registry.collectLoad(reportTime).Meetings[0].HasRecentConnection })
+	require.Equal(t, []uint32{2, 3}, f.registry.collectLoad(reportTime).Meetings[0].UnconnectedMemberIndexes, "they need a second fallback")
 
 	setFallback(false)
 	require.False(t, f.registry.collectLoad(reportTime).Meetings[0].HasUnconnectedMajority, "the timeout restarts when the fallback becomes an ordinary forwarder")
 }
 
-func TestFallbackReportsNoMemberWhileItsUserMayReconnect(t *testing.T) {
+func TestFallbackCountsAsUsedWhileItsUserMayReconnect(t *testing.T) {
 	f := startTestForwarder(t, 1, 1, 0)
 	syncAll([]*testForwarder{f})
 	assignment := &clusterpb.Assignment{Forwarders: []*clusterpb.AssignedForwarder{{Node: f.node, IsFallback: true}}}
 	require.Nil(t, f.executeSync(&clusterpb.SyncMeeting{Assignment: assignment}).GetRefusal())
-	collectIndexes := func(reportTime time.Time) (indexes []uint32) {
-		f.registry.mutex.Lock()
-		defer f.registry.mutex.Unlock()
-		for _, m := range f.registry.meetings {
-			m.updateConnections(reportTime)
-			_, indexes = m.updateUnconnectedMembers(reportTime)
-		}
-		return indexes
+	isUsed := func(reportTime time.Time) bool {
+		return f.registry.collectLoad(reportTime).Meetings[0].HasRecentConnection
 	}
 	teacher := joinClient(f, 1, 1)
 	teacher.waitForAssociation()
-	waitUntil(t, "the client is connected", func() bool { return f.registry.collectLoad(time.Now()).HasConnectedClient })
+	waitUntil(t, "the client is connected", func() bool { return f.registry.collectLoad(time.Now()).Meetings[0].HasRecentConnection })
 	admitWithoutHandshake(t, f, 2, 1)
-	startTime := time.Now()
-	collectIndexes(startTime)
-	admitWithoutHandshake(t, f, 2, 2)
-	// Member 2 becomes overdue only after the teacher's departure.
-	departureTime := startTime.Add(firstConnectionTimeout / 2)
-	require.Empty(t, collectIndexes(departureTime))
+	departureTime := time.Now()
+	require.True(t, isUsed(departureTime))
 
 	f.execute(&clusterpb.Command{Kind: &clusterpb.Command_Release{Release: teacher.key}})
-	require.Empty(t, collectIndexes(departureTime.Add(absentMemberTimeout-time.Second)))
-	require.Equal(t, []uint32{2}, collectIndexes(departureTime.Add(absentMemberTimeout)))
+	require.True(t, isUsed(departureTime.Add(absentMemberTimeout-time.Second)))
+	require.False(t, isUsed(departureTime.Add(absentMemberTimeout)))
 }

@@ -36,15 +36,13 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 
 // testForwarder is a forwarder on loopback sockets whose lease and gateway the test controls.
 type testForwarder struct {
-	t           *testing.T
-	registry    *registry
-	node        *clusterpb.Node
-	queue       *eventQueue
-	isUnleased  atomic.Bool
-	isSuspected atomic.Bool
-	// probeEntries is the union of the reported suspects that name no node.
-	probeEntries atomic.Uint64
-	epochs       epochs
+	t             *testing.T
+	registry      *registry
+	node          *clusterpb.Node
+	queue         *eventQueue
+	isUnleased    atomic.Bool
+	hasFailedPath atomic.Bool
+	epochs        epochs
 
 	mutex         sync.Mutex
 	events        []*clusterpb.Event
@@ -53,13 +51,7 @@ type testForwarder struct {
 
 func (f *testForwarder) HoldsLease() bool { return !f.isUnleased.Load() }
 
-func (f *testForwarder) ReportSuspicion(suspect uint64) {
-	if suspect&lease.IncarnationMask == 0 {
-		f.probeEntries.Or(suspect)
-	} else {
-		f.isSuspected.Store(true)
-	}
-}
+func (f *testForwarder) ReportFailedPath(lease.Path) { f.hasFailedPath.Store(true) }
 
 func startTestForwarder(t *testing.T, incarnation uint64, loopCount int, limitKbps uint64) *testForwarder {
 	t.Helper()

@@ -118,6 +118,5 @@ func (r *registry) collectMeetingLoad(m *meeting, now time.Time, interval time.D
 	return &clusterpb.MeetingLoad{
 		MeetingId: m.id, Epoch: m.assignment, MemberCount: uint32(len(m.transports)), SignalingOnlyCount: signalingOnlyCount,
 		CommittedKbps: uint64(r.budget.ConvertToKbps(cost)), MeasuredKbps: measuredKbps,
-		HasFailedFallbackRelay: m.hasFallback && r.relays.monitorFallbackRelays(now, m),
 	}
 }

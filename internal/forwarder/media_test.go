@@ -213,7 +213,7 @@ func TestRelaysCarryMediaAcrossLoopsAndForwardersWithOneRequestStream(t *testing
 
 	forwarders[0].isUnleased.Store(true)
 	requireNothingCapturedLater(publisher, viewers[3])
-	waitUntil(t, "the silent upstream forwarder is reported", forwarders[1].isSuspected.Load)
+	waitUntil(t, "the silent upstream forwarder is reported", forwarders[1].hasFailedPath.Load)
 }
 
 func TestViewerFollowsPublisherToAnotherForwarder(t *testing.T) {

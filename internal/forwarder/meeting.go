@@ -96,7 +96,7 @@ func (r *registry) syncMeeting(meetingID string, sender epochs, sync *clusterpb.
 	m.rooms = sync.Rooms
 	// The answer precedes the events that the loops repeat.
 	sendAnswer(answer)
-	r.relays.setMeeting(m.key, r.loops[m.loopIndexes[0]], others, isFallback)
+	r.relays.setMeeting(m.key, r.loops[m.loopIndexes[0]], others)
 	r.syncLoops(m, sync.Roster != nil)
 }
 

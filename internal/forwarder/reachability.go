@@ -96,9 +96,9 @@ func (r *registry) reportReachability(now time.Time, report *clusterpb.Forwarder
 		m := r.meetings[load.MeetingId]
 		load.ReconnectedMemberIndexes = m.updateConnections(now)
 		load.HasUnconnectedMajority, load.UnconnectedMemberIndexes = m.updateUnconnectedMembers(now)
+		load.HasRecentConnection = now.Sub(m.connections.lastConnectedTime) < absentMemberTimeout
 		hasConnection = hasConnection || len(m.connections.connectTimes) > 0
 	}
-	report.HasConnectedClient = hasConnection
 	if acceptedCount != state.acceptedDatagramCount && hasConnection {
 		*state = reachability{acceptedDatagramCount: acceptedCount, contactTime: now, hasEverConnected: true}
 		return

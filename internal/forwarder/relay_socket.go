@@ -33,14 +33,11 @@ type relayPeer struct {
 	cipher      *relay.Cipher
 	// meetingCount is the number of meetings that name the peer.
 	meetingCount int
-	fallback     fallbackRelay
 }
 
 type relayedMeeting struct {
 	primaryLoop *engine.Loop
 	peers       []*relayPeer
-	// fallbackPeers is the part of peers whose relay has the meeting's fallback at one end.
-	fallbackPeers []*relayPeer
 }
 
 func newRelaySocket(sendDatagram func([]byte, netip.AddrPort), clusterKey []byte, lease Lease) *relaySocket {
@@ -62,8 +59,7 @@ func (r *relaySocket) setIncarnation(incarnation uint64) {
 }
 
 // setMeeting replaces the forwarders with which a meeting is shared. One without a valid relay address is unreachable.
-// isFallback describes this forwarder.
-func (r *relaySocket) setMeeting(key relay.MeetingKey, primaryLoop *engine.Loop, others []*clusterpb.AssignedForwarder, isFallback bool) {
+func (r *relaySocket) setMeeting(key relay.MeetingKey, primaryLoop *engine.Loop, others []*clusterpb.AssignedForwarder) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	meeting := relayedMeeting{primaryLoop: primaryLoop}
@@ -80,13 +76,6 @@ func (r *relaySocket) setMeeting(key relay.MeetingKey, primaryLoop *engine.Loop,
 		}
 		peer.meetingCount++
 		meeting.peers = append(meeting.peers, peer)
-		if isFallback || assigned.GetIsFallback() {
-			peer.fallback.meetingCount++
-			meeting.fallbackPeers = append(meeting.fallbackPeers, peer)
-		}
-	}
-	for _, peer := range r.meetings[key].fallbackPeers {
-		peer.fallback.meetingCount--
 	}
 	for _, peer := range r.meetings[key].peers {
 		if peer.meetingCount--; peer.meetingCount == 0 {
@@ -98,7 +87,7 @@ func (r *relaySocket) setMeeting(key relay.MeetingKey, primaryLoop *engine.Loop,
 	}
 }
 
-func (r *relaySocket) removeMeeting(key relay.MeetingKey) { r.setMeeting(key, nil, nil, false) }
+func (r *relaySocket) removeMeeting(key relay.MeetingKey) { r.setMeeting(key, nil, nil) }
 
 func (r *relaySocket) findPeer(incarnation uint64) *relayPeer {
 	r.mutex.RLock()

@@ -22,7 +22,7 @@ func TestStaleSubscriberDoesNotReportUpstreamOfASourceThatIsOff(t *testing.T) {
 	// A stall of this process can cause single reports. Only those that continue for seconds have an effect.
 	quietSince := time.Now()
 	waitUntil(t, "upstream is not reported for 2 s", func() bool {
-		if stale.isSuspected.Swap(false) {
+		if stale.hasFailedPath.Swap(false) {
 			quietSince = time.Now()
 		}
 		return time.Since(quietSince) > 2*time.Second
@@ -39,5 +39,5 @@ func TestUpstreamThatNeverAnswersIsReported(t *testing.T) {
 	joinClient(downstream, 2, 1, makeTile(0, 1, 2))
 	upstream.isUnleased.Store(true)
 	syncAll(forwarders, publisher)
-	waitUntil(t, "upstream is reported", downstream.isSuspected.Load)
+	waitUntil(t, "upstream is reported", downstream.hasFailedPath.Load)
 }

@@ -20,8 +20,7 @@ type unconnectedMember struct {
 // updateUnconnectedMembers follows updateConnections, and returns the values of MeetingLoad.HasUnconnectedMajority and UnconnectedMemberIndexes.
 // A client that receives nothing replaces its transport, so the newest one shows whether it reaches the forwarder.
 // A member whose newest transport has connected and then ended has probably left, and does not count.
-// A fallback reports no majority, and no member within absentMemberTimeout of a connection, because that report gets it
-// replaced while its user may be reconnecting.
+// A fallback reports no majority.
 func (m *meeting) updateUnconnectedMembers(now time.Time) (isMajority bool, retryingIndexes []uint32) {
 	c := &m.connections
 	if len(c.connectTimes) > 0 {
@@ -64,9 +63,6 @@ func (m *meeting) updateUnconnectedMembers(now time.Time) (isMajority bool, retr
 		}
 	}
 	c.unconnectedMembers = members
-	if m.isFallback && now.Sub(c.lastConnectedTime) < absentMemberTimeout {
-		return false, nil
-	}
 	slices.Sort(retryingIndexes)
 	return !m.isFallback && overdueCount >= minUnansweredMemberCount && 2*overdueCount > memberCount, retryingIndexes
 }

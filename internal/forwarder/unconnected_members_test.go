@@ -13,7 +13,7 @@ func startForwarderWithConnectedClient(t *testing.T) *testForwarder {
 	f := startTestForwarder(t, 1, 1, 0)
 	syncAll([]*testForwarder{f})
 	joinClient(f, 1, 1).waitForAssociation()
-	waitUntil(t, "the client is connected", func() bool { return f.registry.collectLoad(time.Now()).HasConnectedClient })
+	waitUntil(t, "the client is connected", func() bool { return f.registry.collectLoad(time.Now()).Meetings[0].HasRecentConnection })
 	return f
 }
 
@@ -38,7 +38,7 @@ func TestConnectedClientDoesNotHideAnUnconnectedMajority(t *testing.T) {
 	reportTime = reportTime.Add(firstConnectionTimeout + time.Second)
 	report := f.registry.collectLoad(reportTime)
 	require.True(t, report.Meetings[0].HasUnconnectedMajority, "a new transport does not restart the timeout")
-	require.True(t, report.HasConnectedClient)
+	require.True(t, report.Meetings[0].HasRecentConnection)
 
 	joinClient(f, 4, 1).waitForAssociation()
 	waitUntil(t, "half of the members are connected", func() bool { return !f.registry.collectLoad(reportTime).Meetings[0].HasUnconnectedMajority })

@@ -48,10 +48,10 @@ type clusterView struct {
 func (v *clusterView) holdsLease() bool       { return v.membership.HoldsLease() }
 func (v *clusterView) getIncarnation() uint64 { return v.membership.GetIncarnation() }
 
-// ReportSuspicion omits a forwarder that is only slow. It never omits a suspect with lease.MediaSilenceFlag.
-func (v *clusterView) ReportSuspicion(suspect uint64) {
-	if !v.forwarders.IsAnswering(suspect &^ lease.UnenforcedFlag) {
-		v.membership.ReportSuspicion(suspect)
+// ReportFailedPath omits a forwarder that is only slow.
+func (v *clusterView) ReportFailedPath(path lease.Path) {
+	if !v.forwarders.IsAnswering(path.Target) {
+		v.membership.ReportFailedPath(path)
 	}
 }
 

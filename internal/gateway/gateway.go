@@ -198,7 +198,7 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		cluster:     g.cluster,
 		registry:    g.registry,
 		resolver:    newResolver(g.leader),
-		proxies:     proxy.NewPool(environment.Name, newDialer(environment, pki.RoleGateway), g.cluster.ReportSuspicion, environment.Logger),
+		proxies:     proxy.NewPool(environment.Name, newDialer(environment, pki.RoleGateway), g.cluster.ReportFailedPath, environment.Logger),
 	}
 	endpoint.router = g.router
 	g.service = &service{router: g.router}

@@ -20,15 +20,15 @@ const (
 
 var errStoreUnreachable = &signaling.Error{Code: signaling.CodeUnavailable, Message: "this gateway cannot read the store; use another one"}
 
-// reportLeaderSilence names this gateway as a suspect if it has lost the global leader. That travels through
+// reportLeaderSilence reports that this gateway has lost the global leader. That travels through
 // the zone controllers: the leader moves this gateway's meetings, or resigns if most gateways have lost only it.
-func (g *gateway) reportLeaderSilence(incarnation uint64) {
+func (g *gateway) reportLeaderSilence() {
 	if g.cluster.getLeaderSilence() <= 2*leaderSilenceTimeout {
 		return
 	}
-	g.cluster.ReportSuspicion(incarnation)
+	g.cluster.ReportFailedPath(lease.Path{Kind: lease.PathLeader})
 	if g.environment.GlobalLeader.ReachesFollower() {
-		g.cluster.ReportSuspicion(lease.LeaderSuspect)
+		g.cluster.ReportFailedPath(lease.Path{Kind: lease.PathLeaderOnly})
 	}
 }
 
@@ -42,7 +42,7 @@ func (g *gateway) probeStore(ctx context.Context) {
 	}
 }
 
-// reportStoreIsolation complains for as long as checkStoreReads or a shard fails and most members of that group do not answer, until
+// reportStoreIsolation reports lease.PathStore for as long as checkStoreReads or a shard fails and most members of that group do not answer, until
 // ctx ends. A slow store also fails checkStoreReads, on whichever gateways have had an attempt time out.
 func (g *gateway) reportStoreIsolation(ctx context.Context) {
 	for ctx.Err() == nil {
@@ -50,14 +50,14 @@ func (g *gateway) reportStoreIsolation(ctx context.Context) {
 		isIsolated := g.checkStoreReads() != nil && !g.store.ReachesQuorum(intervalContext) ||
 			slices.ContainsFunc(g.cluster.listFailingShards(), func(shard *store.Client) bool { return !shard.ReachesQuorum(intervalContext) })
 		if g.isIsolatedFromStore.Store(isIsolated); isIsolated {
-			g.cluster.ReportSuspicion(lease.StoreSuspect)
+			g.cluster.ReportFailedPath(lease.Path{Kind: lease.PathStore})
 		}
 		<-intervalContext.Done()
 		cancel()
 	}
 }
 
-// checkStoreIsolation returns an error while reportStoreIsolation complains.
+// checkStoreIsolation returns an error while reportStoreIsolation reports a failure.
 func (g *gateway) checkStoreIsolation() error {
 	if g.isIsolatedFromStore.Load() {
 		return errStoreUnreachable

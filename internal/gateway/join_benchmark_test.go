@@ -21,6 +21,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/gateway/proxy"
+	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
 	"github.com/galewood-learning/galemeet/internal/localcluster/clustertest"
 	"github.com/galewood-learning/galemeet/internal/node"
@@ -132,7 +133,7 @@ func newBenchmarkEdge(b *testing.B, cluster *localcluster.Cluster) *benchmarkEdg
 		return environment.Network.Dial(address, pki.RoleGateway)
 	}
 	e := &benchmarkEdge{b: b, environment: environment, leader: clusterpb.NewGlobalControllerClient(environment.GlobalLeader),
-		pool: proxy.NewPool("benchmark", dial, func(uint64) {}, slog.New(slog.DiscardHandler))}
+		pool: proxy.NewPool("benchmark", dial, func(lease.Path) {}, slog.New(slog.DiscardHandler))}
 	b.Cleanup(func() {
 		e.pool.RetainLinks(nil)
 		require.NoError(b, environment.Close())

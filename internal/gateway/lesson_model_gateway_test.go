@@ -18,6 +18,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 	"github.com/galewood-learning/galemeet/internal/gateway/proxy"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
+	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/system"
 )
@@ -149,7 +150,7 @@ func (*virtualGateway) holdsLease() bool                                      { 
 func (*virtualGateway) RetainLinks([]*clusterpb.Node)                         {}
 func (*virtualGateway) GetAvailableSince(time.Duration, string) time.Duration { return 0 }
 func (*virtualGateway) GetGatewayURLs() (urls, zones []string)                { return nil, nil }
-func (*virtualGateway) ReportSuspicion(uint64)                                {}
+func (*virtualGateway) ReportFailedPath(lease.Path)                           {}
 func (*virtualGateway) BeginJoin(bool) bool                                   { return true }
 func (*virtualGateway) EndJoin()                                              {}
 func (*virtualGateway) ObserveJoin(time.Duration, bool)                       {}
@@ -168,9 +169,8 @@ type virtualForwarder struct {
 	handler     forwarderlink.Handler
 }
 
-func (*virtualForwarder) ReportSilence() bool { return true }
-func (*virtualForwarder) Resume()             {}
-func (*virtualForwarder) Close()              {}
+func (*virtualForwarder) Resume() {}
+func (*virtualForwarder) Close()  {}
 
 func (f *virtualForwarder) Send(command *clusterpb.Command) {
 	event := &clusterpb.Event{RequestId: command.RequestId}

@@ -43,7 +43,7 @@ func newMetrics(registry *prometheus.Registry, getTerm func() *term) *metrics {
 		provisionerFailures: newCounter("provisioner_failures_total", "Failed starts and stops of overflow zones."),
 	}
 	// A series that appears with its first increment has no rate.
-	for _, reason := range []placement.MoveReason{placement.MoveReasonDrain, placement.MoveReasonHot, placement.MoveReasonConsolidation, placement.MoveReasonBalance} {
+	for _, reason := range []placement.MoveReason{placement.MoveReasonDrain, placement.MoveReasonFailedPath, placement.MoveReasonHot, placement.MoveReasonConsolidation, placement.MoveReasonBalance} {
 		created.moves.WithLabelValues(string(reason))
 	}
 	return created

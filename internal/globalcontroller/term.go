@@ -140,6 +140,9 @@ func (t *term) start() error {
 		OnSilent: func(incarnations map[uint64]bool) {
 			t.update(func(time.Duration) { t.leader.SetSilent(incarnations) })
 		},
+		OnFailedPaths: func(paths []failover.FailedPath) {
+			t.update(func(now time.Duration) { t.leader.SetFailedPaths(now, paths) })
+		},
 		OnAbandoned:    t.abandonNodes,
 		OnExpired:      t.expireNodes,
 		OnRetired:      t.topology.retiredVersion.Store,

@@ -56,8 +56,6 @@ func (c *Controller) HandleMessage(now time.Duration, message Message) (response
 	switch {
 	case message.Type == NodeRequest && message.Zone == c.id.Zone:
 		response, hasResponse = c.nodeVoter.handleRequest(now, message, c.selectGrantDuration(now, message))
-	case message.Type == WitnessRequest && message.Session == UnregisteredSession:
-		response, hasResponse = buildResponse(message, NodeFenced, 0, 0), true
 	case message.Type == ZoneRequest && c.zoneVoter != nil:
 		response, hasResponse = c.zoneVoter.handleRequest(now, message, c.hasZoneFences)
 	case message.Type == ZoneGrant && message.Session == c.bootID && message.ConfigVersion == c.config.Version:

@@ -54,24 +54,25 @@ type Message struct {
 	IsPartitioned bool
 	// HasLeaderContact reports, in a ZoneGrant, that a leader has queried the voter within leaderContactTimeout.
 	HasLeaderContact bool
-	// Suspects lists, in a NodeRequest, what the holder cannot reach. See [IncarnationMask].
-	Suspects []uint64
+	// FailedPaths lists, in a NodeRequest, what the holder cannot reach.
+	FailedPaths []Path
 	// Payload is the content of a LoadFragment, or the name of a WitnessRequest's witness.
 	Payload []byte
 }
 
 const (
-	// MaxSuspectCount bounds Message.Suspects.
-	MaxSuspectCount = 8
+	// MaxFailedPathCount bounds Message.FailedPaths.
+	MaxFailedPathCount = 32
 	// MaxPayloadBytes keeps a LoadFragment within an MTU of 1,500 bytes.
 	MaxPayloadBytes = 1100
 	// MaxDatagramBytes is the size of a receive buffer that fits every message.
-	MaxDatagramBytes = headerBytes + math.MaxUint8 + 8*MaxSuspectCount + MaxPayloadBytes + tagBytes
+	MaxDatagramBytes = headerBytes + math.MaxUint8 + pathBytes*MaxFailedPathCount + MaxPayloadBytes + tagBytes
 
 	formatVersion = 2
 	flagCount     = 3
 	// headerBytes covers six one-byte fields and five 64-bit fields.
 	headerBytes = 6 + 5*8
+	pathBytes   = 1 + 8
 	tagBytes    = 16
 	keyLabel    = "galemeet lease datagram"
 )
@@ -104,9 +105,9 @@ func NewCodec(clusterKey []byte) *Codec {
 // Encode overwrites buffer with the datagram of message and returns it.
 func (c *Codec) Encode(buffer []byte, message Message) ([]byte, error) {
 	if len(message.Zone) > math.MaxUint8 || message.SenderIndex < 0 || message.SenderIndex > math.MaxUint8 ||
-		len(message.Suspects) > MaxSuspectCount || len(message.Payload) > MaxPayloadBytes {
-		return nil, fmt.Errorf("lease message exceeds a limit: zone length %d and sender index %d (255 each), suspect count %d (%d), payload length %d (%d)",
-			len(message.Zone), message.SenderIndex, len(message.Suspects), MaxSuspectCount, len(message.Payload), MaxPayloadBytes)
+		len(message.FailedPaths) > MaxFailedPathCount || len(message.Payload) > MaxPayloadBytes {
+		return nil, fmt.Errorf("lease message exceeds a limit: zone length %d and sender index %d (255 each), failed path count %d (%d), payload length %d (%d)",
+			len(message.Zone), message.SenderIndex, len(message.FailedPaths), MaxFailedPathCount, len(message.Payload), MaxPayloadBytes)
 	}
 	var flags byte
 	for bitIndex, isSet := range message.listFlags() {
@@ -115,13 +116,13 @@ func (c *Codec) Encode(buffer []byte, message Message) ([]byte, error) {
 		}
 	}
 	buffer = append(buffer[:0], formatVersion, byte(message.Type), flags,
-		byte(message.SenderIndex), byte(len(message.Zone)), byte(len(message.Suspects)))
+		byte(message.SenderIndex), byte(len(message.Zone)), byte(len(message.FailedPaths)))
 	for _, field := range [...]uint64{message.Session, uint64(message.SentAt), uint64(message.Duration), message.ViewVersion, message.ConfigVersion} {
 		buffer = binary.BigEndian.AppendUint64(buffer, field)
 	}
 	buffer = append(buffer, message.Zone...)
-	for _, suspect := range message.Suspects {
-		buffer = binary.BigEndian.AppendUint64(buffer, suspect)
+	for _, path := range message.FailedPaths {
+		buffer = binary.BigEndian.AppendUint64(append(buffer, byte(path.Kind)), path.Target)
 	}
 	buffer = append(buffer, message.Payload...)
 	return append(buffer, c.computeTag(buffer)...), nil
@@ -147,10 +148,10 @@ func (c *Codec) computeTag(body []byte) []byte {
 
 // parseBody parses an authenticated body of at least headerBytes.
 func parseBody(body []byte) (Message, error) {
-	messageType, zoneLength, suspectCount := MessageType(body[1]), int(body[4]), int(body[5])
-	payloadLength := len(body) - headerBytes - zoneLength - 8*suspectCount
+	messageType, zoneLength, pathCount := MessageType(body[1]), int(body[4]), int(body[5])
+	payloadLength := len(body) - headerBytes - zoneLength - pathBytes*pathCount
 	if body[0] != formatVersion || messageType < NodeRequest || messageType > WitnessGrant || body[2] >= 1<<flagCount ||
-		suspectCount > MaxSuspectCount || payloadLength < 0 || payloadLength > MaxPayloadBytes {
+		pathCount > MaxFailedPathCount || payloadLength < 0 || payloadLength > MaxPayloadBytes {
 		return Message{}, ErrMalformed
 	}
 	message := Message{
@@ -167,9 +168,9 @@ func parseBody(body []byte) (Message, error) {
 		*isSet = body[2]&(1<<bitIndex) != 0
 	}
 	remainder := body[headerBytes+zoneLength:]
-	for range suspectCount {
-		message.Suspects = append(message.Suspects, binary.BigEndian.Uint64(remainder))
-		remainder = remainder[8:]
+	for range pathCount {
+		message.FailedPaths = append(message.FailedPaths, Path{PathKind(remainder[0]), binary.BigEndian.Uint64(remainder[1:])})
+		remainder = remainder[pathBytes:]
 	}
 	if payloadLength > 0 {
 		message.Payload = remainder

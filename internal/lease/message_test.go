@@ -13,7 +13,7 @@ var (
 	testKey     = []byte("cluster key")
 	fullMessage = Message{
 		Type: NodeRequest, Zone: "north", Session: 1<<40 | 7, SentAt: time.Hour, SenderIndex: 2, Duration: time.Second,
-		ViewVersion: 9, IsHolding: true, Suspects: []uint64{3, 4}, Payload: []byte("load"),
+		ViewVersion: 9, IsHolding: true, FailedPaths: []Path{{PathRelay, 3}, {Kind: PathStore}}, Payload: []byte("load"),
 	}
 )
 

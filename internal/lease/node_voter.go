@@ -13,8 +13,8 @@ const (
 	// transitRiseDivisor lets a node's usual transit time rise by this fraction of
 	// the elapsed time, which absorbs drift and, slowly, a step of its clock.
 	transitRiseDivisor = 10
-	// complaintTimeout ends a complaint that its reporter has not repeated.
-	complaintTimeout = 2 * time.Second
+	// pathReportTimeout ends the failure of a path that its source has not reported again.
+	pathReportTimeout = 2 * time.Second
 )
 
 // nodeRecord is a voter's state for one incarnation.
@@ -72,9 +72,12 @@ func (v *nodeVoter) scaleInterval(record *nodeRecord, interval time.Duration) ti
 	return time.Duration(float64(interval) * float64(v.leaseDuration) / float64(record.leaseDuration))
 }
 
-type complaintKey struct{ reporter, suspect uint64 }
+type pathFailureKey struct {
+	source uint64
+	path   Path
+}
 
-type complaintRecord struct{ firstAt, lastAt time.Duration }
+type pathFailureRecord struct{ firstAt, lastAt time.Duration }
 
 // nodeVoter votes on the node leases of one zone and detects their failures.
 type nodeVoter struct {
@@ -85,14 +88,14 @@ type nodeVoter struct {
 	// bootGrantExpiry is the end of any grant of an earlier boot.
 	bootGrantExpiry time.Duration
 	nodes           map[uint64]*nodeRecord
-	complaints      map[complaintKey]complaintRecord
+	pathFailures    map[pathFailureKey]pathFailureRecord
 	detector        failureDetector
 	// lastDelayed is the sender of the previous request if that was delayed, else nil.
 	lastDelayed *nodeRecord
 }
 
 func newNodeVoter(now time.Duration) *nodeVoter {
-	return &nodeVoter{nodes: map[uint64]*nodeRecord{}, complaints: map[complaintKey]complaintRecord{}, detector: failureDetector{lastTickAt: now}}
+	return &nodeVoter{nodes: map[uint64]*nodeRecord{}, pathFailures: map[pathFailureKey]pathFailureRecord{}, detector: failureDetector{lastTickAt: now}}
 }
 
 func (v *nodeVoter) setConfig(index int, leaseDuration, bootGrantExpiry time.Duration) {
@@ -105,7 +108,7 @@ func (v *nodeVoter) setConfig(index int, leaseDuration, bootGrantExpiry time.Dur
 // zero, or with a fence notice.
 func (v *nodeVoter) handleRequest(now time.Duration, request Message, grantDuration time.Duration) (Message, bool) {
 	if request.Session == UnregisteredSession {
-		v.recordComplaints(now, request)
+		v.recordPathFailures(now, request)
 		return Message{}, false
 	}
 	record := v.nodes[request.Session]
@@ -130,7 +133,7 @@ func (v *nodeVoter) handleRequest(now time.Duration, request Message, grantDurat
 		// overloaded voter reach the current requests in its socket's queue.
 		grantDuration = 0
 	}
-	v.recordComplaints(now, request)
+	v.recordPathFailures(now, request)
 	if request.IsHolding || grantDuration <= 0 {
 		record.unleasedSince = 0
 	} else if record.unleasedSince == 0 {
@@ -143,15 +146,15 @@ func (v *nodeVoter) handleRequest(now time.Duration, request Message, grantDurat
 	return buildResponse(request, NodeGrant, v.index, grantDuration), true
 }
 
-func (v *nodeVoter) recordComplaints(now time.Duration, request Message) {
-	for _, suspect := range request.Suspects {
-		key := complaintKey{reporter: request.Session, suspect: suspect}
-		complaint, exists := v.complaints[key]
+func (v *nodeVoter) recordPathFailures(now time.Duration, request Message) {
+	for _, path := range request.FailedPaths {
+		key := pathFailureKey{request.Session, path}
+		failure, exists := v.pathFailures[key]
 		if !exists {
-			complaint.firstAt = now
+			failure.firstAt = now
 		}
-		complaint.lastAt = now
-		v.complaints[key] = complaint
+		failure.lastAt = now
+		v.pathFailures[key] = failure
 	}
 }
 
@@ -176,9 +179,9 @@ func (v *nodeVoter) advanceClock(now time.Duration) {
 			delete(v.nodes, incarnation)
 		}
 	}
-	for key, complaint := range v.complaints {
-		if now-complaint.lastAt > complaintTimeout {
-			delete(v.complaints, key)
+	for key, failure := range v.pathFailures {
+		if now-failure.lastAt > pathReportTimeout {
+			delete(v.pathFailures, key)
 		}
 	}
 }
@@ -205,13 +208,13 @@ func (v *nodeVoter) fillReport(now time.Duration, report *Report) {
 			report.SilentIncarnations = append(report.SilentIncarnations, incarnation)
 		}
 	}
-	for key, complaint := range v.complaints {
-		report.Complaints = append(report.Complaints, Complaint{Reporter: key.reporter, Suspect: key.suspect, Duration: complaint.lastAt - complaint.firstAt})
+	for key, failure := range v.pathFailures {
+		report.PathFailures = append(report.PathFailures, PathFailureReport{Source: key.source, Path: key.path, Duration: failure.lastAt - failure.firstAt})
 	}
 	slices.SortFunc(report.FencedGrants, func(a, b FencedGrant) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
 	slices.SortFunc(report.Suspicions, func(a, b Suspicion) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
 	slices.Sort(report.SilentIncarnations)
-	slices.SortFunc(report.Complaints, func(a, b Complaint) int {
-		return cmp.Or(cmp.Compare(a.Reporter, b.Reporter), cmp.Compare(a.Suspect, b.Suspect))
+	slices.SortFunc(report.PathFailures, func(a, b PathFailureReport) int {
+		return cmp.Or(cmp.Compare(a.Source, b.Source), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Target, b.Target))
 	})
 }

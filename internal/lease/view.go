@@ -57,8 +57,8 @@ type Report struct {
 	// SilentIncarnations lists the other nodes that would be late with the shortest lease.
 	// They count toward a mass suspicion when another node becomes overdue.
 	SilentIncarnations []uint64
-	// Complaints lists the nodes that this zone's nodes cannot reach.
-	Complaints []Complaint
+	// PathFailures lists what this zone's nodes cannot reach.
+	PathFailures []PathFailureReport
 	// Zones is empty unless the controller votes on zone leases.
 	Zones []ZoneStatus
 }
@@ -75,13 +75,6 @@ type Suspicion struct {
 	// IsOverdue asks for a fence. Without it, the node is only late: it gets no
 	// new meetings and counts toward a mass suspicion.
 	IsOverdue bool
-}
-
-// Complaint states that Reporter has been unable to reach Suspect for Duration.
-type Complaint struct {
-	Reporter uint64
-	Suspect  uint64
-	Duration time.Duration
 }
 
 // ZoneStatus is one zone lease voter's state for one zone.

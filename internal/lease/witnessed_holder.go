@@ -34,7 +34,6 @@ type WitnessedHolder struct {
 	witnessedExpiry    time.Duration
 	// renewedAt is the time of the previous renewal.
 	renewedAt time.Duration
-	peerProbe peerProbeState
 }
 
 // ApplyPermit adopts the response to a request that was sent at requestedAt, unless it has a newer one.

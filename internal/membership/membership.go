@@ -1,9 +1,10 @@
 // Package membership keeps a forwarder or gateway in the cluster. It registers
 // the node with the global leader, holds its node lease, sends its load reports
-// and complaints to the zone controllers, and registers again after a fence.
+// and failed paths to the zone controllers, and registers again after a fence.
 package membership
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -12,6 +13,7 @@ import (
 	mathrand "math/rand/v2"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -89,14 +91,11 @@ type Membership struct {
 	incarnation atomic.Uint64
 	// cutOffExpiry is the result of lease.Holder.GetCutOffExpiry.
 	cutOffExpiry atomic.Int64
-	// suspects is sent with the next renewal. A free entry is zero.
-	suspects           [lease.MaxSuspectCount]atomic.Uint64
+	// failedPaths has, as its keys, the lease.Path values for the next renewals.
+	failedPaths        sync.Map
 	loadReportRequests chan struct{}
 
 	witness witness
-	// probeSender uses the relay socket, so a probe fails with the relays. isProbeAnswered is set by each answer.
-	probeSender     *leasewire.Sender
-	isProbeAnswered atomic.Bool
 
 	// Run sets these.
 	receiver                  *leasewire.Receiver
@@ -110,7 +109,6 @@ func New(environment *node.Environment, options Options) *Membership {
 		environment:        environment,
 		options:            options,
 		loadReportRequests: make(chan struct{}, 1),
-		probeSender:        leasewire.NewSender(environment, options.RelaySocket),
 		witness: witness{
 			voter: lease.NewWitness(clock.ReadBootTime(), environment.Name),
 			codec: lease.NewCodec(environment.Secrets.ClusterKey), sender: leasewire.NewSender(environment, options.RelaySocket),
@@ -140,22 +138,21 @@ func (m *Membership) IsZoneCutOff() bool { return int64(clock.ReadBootTime()) < 
 // GetIncarnation returns the current incarnation, or zero while there is none.
 func (m *Membership) GetIncarnation() uint64 { return m.incarnation.Load() }
 
-// ReportSuspicion tells the global leader that this node cannot reach suspect, an entry of
-// lease.Message.Suspects. Only a complaint that is repeated for seconds has an effect.
-// A gateway that cannot reach the global leader names its own incarnation.
-func (m *Membership) ReportSuspicion(suspect uint64) {
-	for index := range m.suspects {
-		if entry := &m.suspects[index]; entry.CompareAndSwap(0, suspect) || entry.Load() == suspect {
-			return
-		}
+// ReportFailedPath tells the global leader that path fails. Only a report that is repeated for seconds has an effect.
+func (m *Membership) ReportFailedPath(path lease.Path) { m.failedPaths.LoadOrStore(path, nil) }
+
+// takeFailedPaths returns the paths for one renewal. The others wait for the next.
+func (m *Membership) takeFailedPaths() (paths []lease.Path) {
+	for key := range m.failedPaths.Range {
+		path, _ := key.(lease.Path)
+		paths = append(paths, path)
 	}
-	// A node that reaches no other one has more suspects than a request has entries.
-	hasPriority := func(entry uint64) bool { return entry > lease.IncarnationMask || entry == m.GetIncarnation() }
-	for index := range m.suspects {
-		if entry := m.suspects[index].Load(); hasPriority(suspect) && !hasPriority(entry) && m.suspects[index].CompareAndSwap(entry, suspect) {
-			return
-		}
+	slices.SortFunc(paths, func(a, b lease.Path) int { return cmp.Compare(b.Kind, a.Kind) })
+	paths = paths[:min(len(paths), lease.MaxFailedPathCount)]
+	for _, path := range paths {
+		m.failedPaths.Delete(path)
 	}
+	return paths
 }
 
 // RequestLoadReport sends a load report soon. It does not block.
@@ -223,12 +220,12 @@ func (m *Membership) registerNode(ctx context.Context, request *clusterpb.Regist
 	return 0, nil
 }
 
-// reportUnreachableLeader complains through the zone controllers until ctx is canceled, which the end of a registration does.
+// reportUnreachableLeader reports through the zone controllers until ctx is canceled, which the end of a registration does.
 func (m *Membership) reportUnreachableLeader(ctx context.Context) {
-	complaint := lease.Message{Type: lease.NodeRequest, Zone: m.environment.Zone, Session: lease.UnregisteredSession, Suspects: []uint64{lease.LeaderSuspect}}
+	report := lease.Message{Type: lease.NodeRequest, Zone: m.environment.Zone, Session: lease.UnregisteredSession, FailedPaths: []lease.Path{{Kind: lease.PathLeaderOnly}}}
 	for clock.Sleep(ctx, maxRegistrationRetryInterval) {
 		if m.environment.GlobalLeader.ReachesFollower() {
-			m.requestSender.SendMessage(complaint, m.settings.Load().voterAddresses...)
+			m.requestSender.SendMessage(report, m.settings.Load().voterAddresses...)
 		}
 	}
 }

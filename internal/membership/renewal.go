@@ -68,14 +68,7 @@ func (s *session) sendRequest() bool {
 		return false
 	}
 	request := s.holder.BuildRequest(clock.ReadBootTime())
-	for index := range m.suspects {
-		if suspect := m.suspects[index].Swap(0); suspect != 0 {
-			request.Suspects = append(request.Suspects, suspect)
-		}
-	}
-	if len(request.Suspects) > 0 && s.probeWitnesses(request.SentAt) && len(request.Suspects) < lease.MaxSuspectCount {
-		request.Suspects = append(request.Suspects, lease.WitnessesSuspect)
-	}
+	request.FailedPaths = m.takeFailedPaths()
 	m.requestSender.SendMessage(request, m.settings.Load().voterAddresses...)
 	s.sendWitnessRequests(request.SentAt)
 	return true

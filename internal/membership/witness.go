@@ -3,7 +3,6 @@ package membership
 import (
 	"context"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
@@ -35,36 +34,12 @@ func (m *Membership) HandleWitnessDatagram(datagram []byte, source netip.AddrPor
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	message, err := w.codec.Decode(datagram)
-	if err != nil {
+	if err != nil || message.Type != lease.WitnessRequest {
 		return
 	}
-	if message.Type != lease.WitnessRequest {
-		m.isProbeAnswered.Store(true)
-	} else if response, hasResponse := w.voter.HandleRequest(clock.ReadBootTime(), message); hasResponse {
+	if response, hasResponse := w.voter.HandleRequest(clock.ReadBootTime(), message); hasResponse {
 		w.sender.SendMessage(response, source)
 	}
-}
-
-// probeWitnesses reports whether no probe from the relay socket is answered.
-func (s *session) probeWitnesses(now time.Duration) bool {
-	if s.membership.options.RelaySocket == nil {
-		return false
-	}
-	if s.membership.isProbeAnswered.Swap(false) {
-		s.holder.RecordProbeAnswer()
-	}
-	probes, isIsolated := s.holder.BuildPeerProbes(now, listRemoteAddresses(s.membership.settings.Load().voterAddresses, s.membership.environment.Network.Address))
-	sendToWitnesses(s.membership.probeSender, probes)
-	return isIsolated
-}
-
-// listRemoteAddresses omits the addresses on localHost, whose datagrams may bypass its firewall, unless there is no other.
-func listRemoteAddresses(addresses []netip.AddrPort, localHost netip.Addr) []netip.AddrPort {
-	remote := slices.DeleteFunc(slices.Clone(addresses), func(address netip.AddrPort) bool { return address.Addr() == localHost })
-	if len(remote) == 0 {
-		return addresses
-	}
-	return remote
 }
 
 // pollWitnesses keeps the session's permit and the process's view current until ctx is canceled.
@@ -99,13 +74,9 @@ func (s *session) sendWitnessRequests(now time.Duration) {
 	if permit := s.permit.Swap(nil); permit != nil {
 		s.holder.ApplyPermit(now, permit.requestedAt, permit.Permit)
 	}
-	sendToWitnesses(s.membership.requestSender, s.holder.BuildWitnessRequests(now))
-}
-
-func sendToWitnesses(sender *leasewire.Sender, requests []lease.AddressedMessage) {
-	for _, request := range requests {
+	for _, request := range s.holder.BuildWitnessRequests(now) {
 		if address, err := netip.ParseAddrPort(request.Address); err == nil {
-			sender.SendMessage(request.Message, address)
+			s.membership.requestSender.SendMessage(request.Message, address)
 		}
 	}
 }

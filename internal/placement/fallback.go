@@ -9,12 +9,11 @@ import (
 // It bounds the assignments and handshakes of a meeting with which no fallback works.
 const minFallbackBackoff = 30 * time.Second
 
-// fallbackBackoff paces one kind of change of a meeting's fallback. Its zero value permits a change.
-type fallbackBackoff struct{ endTime, duration time.Duration }
+// backoff paces one kind of change of a meeting. Its zero value permits a change.
+type backoff struct{ startTime, endTime time.Duration }
 
-func (b *fallbackBackoff) recordChange(now time.Duration) {
-	b.duration = min(max(2*b.duration, minFallbackBackoff), optionalMoveCooldown)
-	b.endTime = now + b.duration
+func (b *backoff) recordChange(now, minDuration time.Duration) {
+	*b = backoff{now, now + min(max(2*(b.endTime-b.startTime), minDuration), optionalMoveCooldown)}
 }
 
 // AddFallback reports whether it has added a forwarder for memberCount members who do not reach the only one of meeting.
@@ -24,62 +23,63 @@ func (f *Fleet) AddFallback(now time.Duration, meeting *Meeting, memberCount int
 	return memberCount > 0 && len(meeting.Shares) == 1 && meeting.canMove(now, urgentMoveCooldown) && f.attachFallback(meeting, memberCount)
 }
 
-// ReplaceFallback reports whether it has withdrawn the fallback of meeting, whose relay fails. Within the
-// backoff, the successor is left to AddFallback.
-func (f *Fleet) ReplaceFallback(now time.Duration, meeting *Meeting) bool {
-	f.now = now
-	failed := meeting.findReplaceableFallback()
-	if failed == nil {
-		return false
-	}
+// replaceFallback withdraws a fallback whose relay fails. Within the backoff, the successor is left to AddFallback.
+func (f *Fleet) replaceFallback(failed *Share) {
 	f.withdrawFallback(failed)
-	f.attachFallback(meeting, max(failed.reportedMemberCount, 1))
-	return true
+	f.attachFallback(failed.Meeting, max(failed.reportedMemberCount, 1))
 }
 
-// ReplaceUnreachedFallback handles the MeetingLoad.UnconnectedMemberIndexes of the forwarder reporter, and reports whether it has
-// replaced the fallback of meeting. That requires a member who fails both there and on another forwarder, and a successor.
-// The backoff is separate from AddFallback's, so that the return from a zone that ReplaceFallback has selected is not delayed.
-func (f *Fleet) ReplaceUnreachedFallback(now time.Duration, meeting *Meeting, reporter uint64, memberIndexes []uint32) bool {
+// ServeUnreachedMembers handles the MeetingLoad.UnconnectedMemberIndexes of the forwarder reporter, and reports whether it has added
+// a fallback for members who fail both on a fallback and on an ordinary forwarder. That replaces a fallback that nobody uses.
+// The backoff is separate from AddFallback's, so that the return from a zone that replaceFallback has selected is not delayed.
+func (f *Fleet) ServeUnreachedMembers(now time.Duration, meeting *Meeting, reporter uint64, memberIndexes []uint32) bool {
 	f.now = now
-	fallback := meeting.findReplaceableFallback()
-	if fallback == nil {
+	unreached := meeting.FindShare(reporter)
+	// A move, or a forwarder that may have failed, explains the report.
+	if unreached == nil || slices.ContainsFunc(meeting.Shares, func(share *Share) bool { return share.IsLeaving || share.Forwarder.state.IsUnavailable }) {
 		return false
 	}
-	hasFailedElsewhere := func(index uint32) bool { return slices.Contains(fallback.unconnectedElsewhere, index) }
-	if fallback.Forwarder.Incarnation != reporter {
-		fallback.unconnectedElsewhere = append(fallback.unconnectedElsewhere, slices.DeleteFunc(slices.Clone(memberIndexes), hasFailedElsewhere)...)
+	if !unreached.IsFallback {
+		meeting.recordUnconnectedMembers(memberIndexes)
 		return false
 	}
-	if now < meeting.unreachedFallbackBackoff.endTime || !slices.ContainsFunc(memberIndexes, hasFailedElsewhere) {
+	if now < meeting.unreachedFallbackBackoff.endTime || !slices.ContainsFunc(memberIndexes, unreached.hasFailedElsewhere) {
 		return false
 	}
-	unreachedZone := fallback.Forwarder.zone
-	otherZones := slices.DeleteFunc(f.listOtherHomeZones(meeting), func(zone *Zone) bool { return zone == unreachedZone })
-	fallback.IsLeaving = true // Excludes its forwarder from the search.
-	isAllotted := f.allotFallback(meeting, len(memberIndexes), zonePreference{otherZones, {meeting.getZone()}, {unreachedZone}})
-	fallback.IsLeaving = false
-	if !isAllotted {
-		return false
+	untriedZones := slices.DeleteFunc(f.listOtherHomeZones(meeting), func(zone *Zone) bool {
+		return slices.ContainsFunc(meeting.Shares, func(share *Share) bool { return share.Forwarder.zone == zone })
+	})
+	var isAllotted bool
+	if !unreached.hasRecentConnection {
+		unreached.IsLeaving = true // Excludes its forwarder from the search.
+		isAllotted = f.allotFallback(meeting, len(memberIndexes), zonePreference{untriedZones, {meeting.getZone()}, {unreached.Forwarder.zone}})
+		if unreached.IsLeaving = false; isAllotted {
+			f.withdrawFallback(unreached)
+		}
+	} else if !slices.ContainsFunc(meeting.Shares, func(share *Share) bool { return share.IsFallback && !share.hasRecentConnection }) {
+		isAllotted = f.allotFallback(meeting, len(memberIndexes), zonePreference{untriedZones, {meeting.getZone()}, f.listOtherHomeZones(meeting)})
 	}
-	meeting.unreachedFallbackBackoff.recordChange(now)
-	f.withdrawFallback(fallback)
-	return true
+	if isAllotted {
+		meeting.unreachedFallbackBackoff.recordChange(now, minFallbackBackoff)
+	}
+	return isAllotted
 }
 
-// findReplaceableFallback returns nil if a move, or a forwarder that may have failed, explains a failure of the fallback.
-func (m *Meeting) findReplaceableFallback() *Share {
-	index := slices.IndexFunc(m.Shares, func(share *Share) bool { return share.IsFallback })
-	isExplained := slices.ContainsFunc(m.Shares, func(share *Share) bool { return share.IsLeaving || share.Forwarder.state.IsUnavailable })
-	if index < 0 || len(m.Shares) == 1 || isExplained {
-		return nil
+func (m *Meeting) recordUnconnectedMembers(memberIndexes []uint32) {
+	for _, share := range m.Shares {
+		if share.IsFallback {
+			share.unconnectedElsewhere = append(share.unconnectedElsewhere, slices.DeleteFunc(slices.Clone(memberIndexes), share.hasFailedElsewhere)...)
+		}
 	}
-	return m.Shares[index]
+}
+
+func (s *Share) hasFailedElsewhere(memberIndex uint32) bool {
+	return slices.Contains(s.unconnectedElsewhere, memberIndex)
 }
 
 func (f *Fleet) withdrawFallback(share *Share) {
 	share.Meeting.failedFallbacks = append(share.Meeting.failedFallbacks, share.Forwarder)
-	f.startMove(share, MoveReasonDrain)
+	f.startMove(share, MoveReasonFailedPath)
 }
 
 // attachFallback reports whether the backoff has ended and a forwarder has room for memberCount members.
@@ -88,7 +88,7 @@ func (f *Fleet) attachFallback(meeting *Meeting, memberCount int) bool {
 	if f.now < meeting.fallbackBackoff.endTime || !f.allotFallback(meeting, memberCount, zonePreference{f.listOtherHomeZones(meeting), {meeting.getZone()}}) {
 		return false
 	}
-	meeting.fallbackBackoff.recordChange(f.now)
+	meeting.fallbackBackoff.recordChange(f.now, minFallbackBackoff)
 	return true
 }
 
@@ -99,7 +99,7 @@ func (f *Fleet) allotFallbackSuccessor(share *Share) bool {
 		return false
 	}
 	meeting := share.Meeting
-	meeting.fallbackBackoff, meeting.unreachedFallbackBackoff = fallbackBackoff{}, fallbackBackoff{}
+	meeting.fallbackBackoff, meeting.unreachedFallbackBackoff = backoff{}, backoff{}
 	if !f.allotFallback(meeting, max(share.reportedMemberCount, 1), zonePreference{{share.Forwarder.zone}, f.listOtherHomeZones(meeting)}) {
 		return false
 	}
@@ -122,7 +122,9 @@ func (f *Fleet) allotFallback(meeting *Meeting, memberCount int, preference zone
 		kbps: int64(float64(memberCount) * f.estimateMemberKbps(meeting)), fitHorizon: horizonImminent, rankHorizon: horizonExpected,
 		maxUtilization: f.getComfortableUtilization(), meeting: meeting,
 	}
-	for _, zones := range preference {
+	// A forwarder with a failed relay gets another attempt if no other has room.
+	for index, zones := range slices.Concat(preference, preference) {
+		query.includesAvoided = index >= len(preference)
 		if forwarder := f.findFallback(zones, query); forwarder != nil {
 			// The allotment is positive, because the owner weighs it against the others if the share becomes an ordinary one.
 			f.attachShare(meeting, forwarder, 1).IsFallback = true
@@ -142,11 +144,12 @@ func (f *Fleet) allotFallback(meeting *Meeting, memberCount int, preference zone
 // findFallback prefers a zone, and then a forwarder, in which no fallback of query.meeting has failed.
 func (f *Fleet) findFallback(zones []*Zone, query search) *Forwarder {
 	failed := query.meeting.failedFallbacks
+	isNew := func(candidate *Forwarder) bool { return query.meeting.FindShare(candidate.Incarnation) == nil }
 	isZoneUntried := func(candidate *Forwarder) bool {
-		return !slices.ContainsFunc(failed, func(forwarder *Forwarder) bool { return forwarder.zone == candidate.zone })
+		return isNew(candidate) && !slices.ContainsFunc(failed, func(forwarder *Forwarder) bool { return forwarder.zone == candidate.zone })
 	}
-	isUntried := func(candidate *Forwarder) bool { return !slices.Contains(failed, candidate) }
-	for _, query.accepts = range []func(*Forwarder) bool{isZoneUntried, isUntried, nil} {
+	isUntried := func(candidate *Forwarder) bool { return isNew(candidate) && !slices.Contains(failed, candidate) }
+	for _, query.accepts = range []func(*Forwarder) bool{isZoneUntried, isUntried, isNew} {
 		if forwarder := f.findInZones(zones, &query); forwarder != nil {
 			return forwarder
 		}

@@ -130,7 +130,7 @@ type Forwarder struct {
 	unrestoredKbps map[string]int64
 	// leavingKbps is the reported load of the leaving shares.
 	leavingKbps int64
-	// avoidedUntil keeps new load off a forwarder that was recently starved.
+	// avoidedUntil keeps new load off a forwarder that was recently starved, or that clients did not reach.
 	avoidedUntil time.Duration
 	// settledAt is when the latest move or failover has had its effect here. Earlier reports overstate the load.
 	settledAt time.Duration
@@ -150,6 +150,8 @@ type Fleet struct {
 	growingMeetings []*Meeting
 	// unservedMeetings holds every meeting that lost a share and found no replacement.
 	unservedMeetings map[string]*Meeting
+	// failedRelayPeers has the incarnations with which each one has a failed relay.
+	failedRelayPeers map[uint64][]uint64
 	memberCost       costEstimator
 	history          growthHistory
 	reserve          budget.Reserve

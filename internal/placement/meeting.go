@@ -39,8 +39,10 @@ type Meeting struct {
 	movedAt        time.Duration
 	// nextDrainAt lets members who needed a standby forwarder arrive there.
 	nextDrainAt time.Duration
-	// fallbackBackoff paces attachFallback, and unreachedFallbackBackoff paces ReplaceUnreachedFallback.
-	fallbackBackoff, unreachedFallbackBackoff fallbackBackoff
+	// fallbackBackoff paces attachFallback, and unreachedFallbackBackoff paces ServeUnreachedMembers.
+	fallbackBackoff, unreachedFallbackBackoff backoff
+	// relayRepairBackoff paces separateShares.
+	relayRepairBackoff backoff
 	// failedFallbacks has the forwarders that withdrawFallback has withdrawn.
 	failedFallbacks []*Forwarder
 
@@ -66,7 +68,9 @@ type Share struct {
 	isAwaitingReport bool
 	// isAwaitingMembers is true for the successor of a fallback until a report shows a member there.
 	isAwaitingMembers bool
-	// unconnectedElsewhere has the member indexes that the meeting's other forwarders have reported as unconnected while this was its fallback.
+	// hasRecentConnection is from the latest report.
+	hasRecentConnection bool
+	// unconnectedElsewhere has the member indexes that the meeting's ordinary forwarders have reported as unconnected while this was its fallback.
 	unconnectedElsewhere []uint32
 	// load is zero while IsLeaving.
 	load Load

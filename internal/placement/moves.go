@@ -29,6 +29,7 @@ type MoveReason string
 // The reasons, in order of precedence.
 const (
 	MoveReasonDrain         MoveReason = "drain"
+	MoveReasonFailedPath    MoveReason = "failed_path"
 	MoveReasonHot           MoveReason = "hot"
 	MoveReasonConsolidation MoveReason = "consolidation"
 	MoveReasonBalance       MoveReason = "balance"

@@ -27,7 +27,7 @@ func (f *Fleet) ApplyReport(now time.Duration, forwarder *Forwarder, measuredAt 
 			if share == nil {
 				continue
 			}
-			share.SignalingOnlyCount, share.isAwaitingReport = int(entry.SignalingOnlyCount), false
+			share.SignalingOnlyCount, share.hasRecentConnection, share.isAwaitingReport = int(entry.SignalingOnlyCount), entry.HasRecentConnection, false
 			if kbps != share.reportedKbps || memberCount != share.reportedMemberCount {
 				f.setShareReport(share, kbps, memberCount)
 				f.updateLoad(meeting)

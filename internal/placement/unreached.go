@@ -41,9 +41,16 @@ func (f *Fleet) LeaveUnreachedForwarder(now time.Duration, meeting *Meeting, inc
 		return false
 	}
 	state.isAvoided = true
-	isMoved := f.moveShare(share, MoveReasonDrain, 1)
+	isMoved := f.moveShare(share, MoveReasonFailedPath, 1)
 	state.isAvoided = false
 	return isMoved
+}
+
+// AvoidIfVacated keeps new load off a forwarder that all its meetings are leaving. It would otherwise be preferred as the emptiest.
+func (f *Fleet) AvoidIfVacated(incarnation uint64) {
+	if forwarder := f.forwarders[incarnation]; !slices.ContainsFunc(forwarder.shares, func(share *Share) bool { return !share.IsLeaving }) {
+		forwarder.avoidedUntil = f.now + unreachedTimeout
+	}
 }
 
 // ConfirmUnreachedForwarders records that a member has connected to a forwarder for which HasFailedToReach is false.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
@@ -88,7 +89,7 @@ func (m *ownedMeeting) commandForwarders() {
 	gateway, assignment := m.session.node, m.session.assignments[m.id]
 	c := gateway.cluster
 	for _, entry := range assignment.Forwarders {
-		m.session.callForwarder(entry.Node, func(forwarder *node, reply replyFunc) {
+		m.session.callForwarder(lease.PathControl, entry.Node, func(forwarder *node, reply replyFunc) {
 			if forwarder.session == nil || forwarder.session.incarnation != entry.Node.Incarnation || !forwarder.session.acceptAssignment(assignment) {
 				return
 			}

@@ -184,6 +184,9 @@ func (t *term) applyFailoverEffects(now time.Duration, effects failover.Effects)
 	if effects.Silent != nil {
 		t.leader.SetSilent(effects.Silent)
 	}
+	if effects.FailedPaths != nil {
+		t.leader.SetFailedPaths(now, effects.FailedPaths)
+	}
 	t.leader.AbandonNodes(now, append(effects.Abandoned, effects.Demoted...))
 	if effects.ProbeTargets != nil {
 		t.probeTargets = t.leader.ListRegistrations(effects.ProbeTargets)

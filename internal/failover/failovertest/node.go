@@ -103,7 +103,7 @@ func (n *node) renewLease() {
 	}
 	request := n.session.holder.BuildRequest(n.readClock())
 	if n.isGateway() {
-		request.Suspects = n.session.listSuspects(request.SentAt)
+		request.FailedPaths = n.session.listFailedPaths(request.SentAt)
 	}
 	for _, voter := range lease.ListControllers(n.zone) {
 		n.cluster.requestLease(n.process, voter, request, n.handleLeaseResponse)

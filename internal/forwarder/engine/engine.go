@@ -16,6 +16,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
+	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/media/providergroup"
 	"github.com/galewood-learning/galemeet/internal/panics"
 	"github.com/galewood-learning/galemeet/internal/system"
@@ -32,8 +33,8 @@ type Host interface {
 	HoldsLease() bool
 	// SendRelayMessage sends a bundle of relay messages to another forwarder, if the lease is held.
 	SendRelayMessage(incarnation uint64, message []byte)
-	// ReportSuspicion reports a forwarder that has stopped answering relay subscriptions.
-	ReportSuspicion(incarnation uint64)
+	// ReportFailedPath reports a forwarder that has stopped answering relay subscriptions.
+	ReportFailedPath(path lease.Path)
 }
 
 // ProviderExchange assigns clients to provider groups and shares the groups' state. Its methods are

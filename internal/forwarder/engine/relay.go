@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
+	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/media/allocation"
 	"github.com/galewood-learning/galemeet/internal/media/keyframe"
 	"github.com/galewood-learning/galemeet/internal/media/packetlog"
@@ -113,7 +114,7 @@ func (s *stream) sendSubscription() {
 		answerDeadline = state.unansweredSince + firstAnswerTimeout
 	}
 	if s.upstream.Incarnation != 0 && state.sendTime > answerDeadline {
-		loop.config.Host.ReportSuspicion(s.upstream.Incarnation)
+		loop.config.Host.ReportFailedPath(lease.Path{Kind: lease.PathRelay, Target: s.upstream.Incarnation})
 	}
 	state.last = relay.Subscription{LayerCount: uint8(layerCount), KeyframePriority: s.keyframes.GetPendingPriority(loop.now), Room: s.source.room.number}
 	if start := s.log.FindKeyframe(); start != nil {

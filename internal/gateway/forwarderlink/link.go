@@ -19,11 +19,6 @@ const (
 	// maxQueueLength bounds the memory for a forwarder that does not read. Beyond it the
 	// queue is discarded, and the meetings synchronize again.
 	maxQueueLength = 100_000
-	// silenceWindow covers two of a meeting's periodic reports of silence.
-	silenceWindow = time.Second
-	// minSilentMeetingCount keeps one classroom without UDP, or its dishonest clients, from
-	// having a forwarder fenced.
-	minSilentMeetingCount = 2
 )
 
 var errQueueFull = errors.New("the forwarder does not read its commands")
@@ -46,9 +41,8 @@ type channel struct {
 	link      *link
 	meetingID string
 	handler   Handler
-	// The remaining fields are guarded by link.mutex.
-	isReset     bool
-	silenceTime time.Time
+	// isReset is guarded by link.mutex.
+	isReset bool
 }
 
 func (l *link) openChannel(meetingID string, handler Handler) *channel {
@@ -80,19 +74,6 @@ func (c *channel) Send(command *clusterpb.Command) {
 	case l.wakeups <- struct{}{}:
 	default:
 	}
-}
-
-func (c *channel) ReportSilence() bool {
-	c.link.mutex.Lock()
-	defer c.link.mutex.Unlock()
-	c.silenceTime = time.Now()
-	silentCount := 0
-	for _, other := range c.link.channels {
-		if c.silenceTime.Sub(other.silenceTime) <= silenceWindow {
-			silentCount++
-		}
-	}
-	return silentCount >= minSilentMeetingCount && 2*silentCount > len(c.link.channels)
 }
 
 func (c *channel) Resume() {

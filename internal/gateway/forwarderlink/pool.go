@@ -44,9 +44,6 @@ func NewPool(dial func(address string) (*grpc.ClientConn, error), logger *slog.L
 type Channel interface {
 	// Send queues command without blocking.
 	Send(command *clusterpb.Command)
-	// ReportSilence records that the meeting's clients receive nothing from the forwarder, and
-	// returns true if that holds for most of the gateway's meetings on it.
-	ReportSilence() bool
 	Resume()
 	Close()
 }

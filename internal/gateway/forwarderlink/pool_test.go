@@ -70,11 +70,6 @@ func TestMeetingsShareStreamAndLearnOfItsReset(t *testing.T) {
 		math.Send(&clusterpb.Command{MeetingId: "math", RequestId: 4})
 		require.Equal(t, uint64(4), <-mathEvents, "commands before Resume are discarded")
 
-		require.False(t, math.ReportSilence(), "one meeting's clients cannot accuse a forwarder")
-		require.True(t, art.ReportSilence())
-		time.Sleep(2 * silenceWindow)
-		require.False(t, art.ReportSilence())
-
 		math.Close()
 		time.Sleep(2 * idleTimeout)
 		pool.CloseIdleLinks()

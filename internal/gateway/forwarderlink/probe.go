@@ -11,13 +11,14 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/lease"
 )
 
 // probeInterval is also the timeout of a probe.
 const probeInterval = 500 * time.Millisecond
 
-// SetProbeTargets replaces the forwarders whose control port is tested. reportSuspicion receives each failure.
-func (p *Pool) SetProbeTargets(targets []*clusterpb.Node, reportSuspicion func(incarnation uint64)) {
+// SetProbeTargets replaces the forwarders whose control port is tested. reportFailedPath receives each failure.
+func (p *Pool) SetProbeTargets(targets []*clusterpb.Node, reportFailedPath func(lease.Path)) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for incarnation, cancel := range p.probes {
@@ -30,12 +31,12 @@ func (p *Pool) SetProbeTargets(targets []*clusterpb.Node, reportSuspicion func(i
 		if p.probes[target.Incarnation] == nil {
 			ctx, cancel := context.WithCancel(context.Background())
 			p.probes[target.Incarnation] = cancel
-			p.workers.Go(func() { p.runProbes(ctx, target, reportSuspicion) })
+			p.workers.Go(func() { p.runProbes(ctx, target, reportFailedPath) })
 		}
 	}
 }
 
-func (p *Pool) runProbes(ctx context.Context, target *clusterpb.Node, reportSuspicion func(incarnation uint64)) {
+func (p *Pool) runProbes(ctx context.Context, target *clusterpb.Node, reportFailedPath func(lease.Path)) {
 	connection, err := p.dial(target.ControlAddress)
 	if err != nil {
 		p.logger.Error("cannot probe the forwarder's control address", "forwarder", target.Name, "error", err)
@@ -47,7 +48,7 @@ func (p *Pool) runProbes(ctx context.Context, target *clusterpb.Node, reportSusp
 		// Any answer shows that the path works. A forwarder answers UNIMPLEMENTED.
 		_, err := grpc_health_v1.NewHealthClient(connection).Check(probeContext, &grpc_health_v1.HealthCheckRequest{}, grpc.WaitForReady(true))
 		if status.Code(err) == codes.DeadlineExceeded {
-			reportSuspicion(target.Incarnation)
+			reportFailedPath(lease.Path{Kind: lease.PathProbe, Target: target.Incarnation})
 		}
 		<-probeContext.Done()
 		cancel()

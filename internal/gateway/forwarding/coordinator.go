@@ -11,6 +11,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/ordered"
 )
 
@@ -54,13 +55,9 @@ type Effects struct {
 	Extension *clusterpb.ExtendAssignmentRequest
 	// Stopped has leaving forwarders that have closed the meeting, for ConfirmStopped.
 	Stopped []uint64
-	// Suspects has forwarders that do not answer.
-	Suspects []uint64
-	// Unenforced has forwarders that are late with their confirmation of RequestEnforcement.
-	Unenforced []uint64
-	// Silent has forwarders from which most of the meeting's clients receive nothing.
-	Silent []uint64
-	// Unreachable has forwarders from which clients receive nothing, for ResolveMeetingRequest.SilentForwarder.
+	// FailedPaths has the paths to forwarders that do not answer.
+	FailedPaths []lease.Path
+	// Unreachable has forwarders from which most of the meeting's clients receive nothing, for ResolveMeetingRequest.SilentForwarder.
 	Unreachable []uint64
 	// WakeTime, if not zero, is when Flush has more to do.
 	WakeTime time.Duration
@@ -172,6 +169,10 @@ func (c *Coordinator) wakeAt(wakeTime time.Duration) {
 	if c.effects.WakeTime == 0 || wakeTime < c.effects.WakeTime {
 		c.effects.WakeTime = wakeTime
 	}
+}
+
+func (c *Coordinator) reportFailedPath(kind lease.PathKind, f *forwarder) {
+	c.effects.FailedPaths = append(c.effects.FailedPaths, lease.Path{Kind: kind, Target: f.incarnation})
 }
 
 func (c *Coordinator) notifyMember(m *member, message *signaling.ServerMessage) {

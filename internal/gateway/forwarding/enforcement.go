@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/lease"
 )
 
 // RequestEnforcement makes IsEnforcing true until every forwarder has confirmed that it has
 // the current members and sources, or has left the assignment. Only with mayRestrictMedia
-// does a late forwarder appear in Effects.Unenforced, for which it may be fenced.
+// is a late forwarder reported with lease.PathEnforcement, for which it may be fenced.
 func (c *Coordinator) RequestEnforcement(mayRestrictMedia bool) {
 	for _, f := range c.forwarders {
 		f.enforcement = enforcementState{
@@ -50,9 +51,9 @@ func (c *Coordinator) checkEnforcement(now time.Duration, f *forwarder) {
 	switch since := f.enforcement.pendingSince; {
 	case since == 0 || now-since < suspicionTimeout || f.isClosed:
 	case f.enforcement.mayRestrictMedia:
-		c.effects.Unenforced = append(c.effects.Unenforced, f.incarnation)
+		c.reportFailedPath(lease.PathEnforcement, f)
 	default:
-		c.effects.Suspects = append(c.effects.Suspects, f.incarnation)
+		c.reportFailedPath(lease.PathControl, f)
 	}
 }
 

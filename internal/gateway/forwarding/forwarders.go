@@ -11,6 +11,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/budget"
+	"github.com/galewood-learning/galemeet/internal/lease"
 )
 
 const (
@@ -45,6 +46,8 @@ type forwarder struct {
 	// isSuspect is set while the forwarder does not answer. Admissions then avoid it.
 	isSuspect       bool
 	lastSilenceTime time.Duration
+	// wasSilent is the last result of isSilent.
+	wasSilent bool
 	// nextSilenceCheckTime paces the calls of the global leader about silence.
 	nextSilenceCheckTime time.Duration
 	unavailableUntil     time.Duration
@@ -248,6 +251,7 @@ func (c *Coordinator) closeForwarders(now time.Duration) {
 // checkForwarder repeats a refused request, and reports a forwarder that does not answer.
 func (c *Coordinator) checkForwarder(now time.Duration, f *forwarder) {
 	c.checkEnforcement(now, f)
+	f.wasSilent = f.isSilent(now)
 	switch {
 	case f.isRefused && f.isCloseSent:
 		c.sendClose(now, f)
@@ -255,9 +259,7 @@ func (c *Coordinator) checkForwarder(now time.Duration, f *forwarder) {
 		c.sendRosterSync(now, f)
 	case f.requestID != 0 && now-f.requestTime >= suspicionTimeout, f.syncRequestID != 0 && now-f.syncRequestTime >= suspicionTimeout:
 		f.isSuspect = true
-		c.effects.Suspects = append(c.effects.Suspects, f.incarnation)
-	case f.isSilent(now):
-		c.effects.Silent = append(c.effects.Silent, f.incarnation)
+		c.reportFailedPath(lease.PathControl, f)
 	}
 }
 

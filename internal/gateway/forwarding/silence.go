@@ -10,7 +10,7 @@ const (
 )
 
 // ReportSilence records that a client receives nothing on a transport. If that holds for
-// most of the meeting's transports on one forwarder, it appears in Effects.Silent.
+// most of the meeting's transports on one forwarder, it appears in Effects.Unreachable.
 func (c *Coordinator) ReportSilence(now time.Duration, index uint32, transportID uint16) {
 	t := c.members[index].findTransport(func(t *transport) bool { return t.id == transportID && t.state == stateActive })
 	if t != nil {
@@ -28,12 +28,12 @@ func (t *transport) recordConnection(isConnected bool) {
 // reportUnreachable names each forwarder that is silent for most of its clients.
 func (c *Coordinator) reportUnreachable(now time.Duration) {
 	for _, f := range c.forwarders {
-		if f.isCloseSent || !f.hasSilenceReport(now) {
+		if f.isCloseSent || !f.hasSilenceReport(now) && !f.wasSilent {
 			continue
 		}
 		if now >= f.nextSilenceCheckTime {
 			f.nextSilenceCheckTime = now + silenceCheckInterval
-			if f.isSilent(now) {
+			if f.wasSilent = f.isSilent(now); f.wasSilent {
 				c.effects.Unreachable = append(c.effects.Unreachable, f.incarnation)
 			}
 		}

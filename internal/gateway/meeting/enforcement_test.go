@@ -17,13 +17,13 @@ func TestOnlyARestrictionOfMediaIsReportedAsUnenforced(t *testing.T) {
 		c.update(func() { c.forwarders[1].isSilent = true })
 		teacher.moderate(signaling.ActionLock, "")
 		c.advance(3 * time.Second)
-		require.Contains(t, c.suspects, uint64(1))
-		require.NotContains(t, c.suspects, 1|lease.UnenforcedFlag)
+		require.Contains(t, c.failedPaths, lease.Path{Kind: lease.PathControl, Target: 1})
+		require.NotContains(t, c.failedPaths, lease.Path{Kind: lease.PathEnforcement, Target: 1})
 
 		teacher.moderate(signaling.ActionMute, "a")
 		teacher.moderate(signaling.ActionUnlock, "")
-		c.update(func() { c.suspects = nil })
+		c.update(func() { c.failedPaths = nil })
 		c.advance(3 * time.Second)
-		require.Contains(t, c.suspects, 1|lease.UnenforcedFlag)
+		require.Contains(t, c.failedPaths, lease.Path{Kind: lease.PathEnforcement, Target: 1})
 	})
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
+	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
 	"github.com/galewood-learning/galemeet/internal/roster/rostertest"
@@ -57,7 +58,8 @@ type fakeCluster struct {
 	// spareForwarder is what ExtendAssignment adds. If it is zero, the call is refused.
 	spareForwarder                 uint64
 	extensionCount, endCount       int
-	suspects                       []uint64
+	silentForwarder                uint64
+	failedPaths                    []lease.Path
 	pendingJoinCount, maxJoinCount int
 	// priorities has that of each commit, and each raise.
 	priorities []commitqueue.Priority
@@ -248,8 +250,8 @@ func (c *fakeCluster) BeginJoin(bool) (isAllowed bool) {
 }
 
 func (c *fakeCluster) EndJoin() { c.update(func() { c.pendingJoinCount-- }) }
-func (c *fakeCluster) ReportSuspicion(incarnation uint64) {
-	c.update(func() { c.suspects = append(c.suspects, incarnation) })
+func (c *fakeCluster) ReportFailedPath(path lease.Path) {
+	c.update(func() { c.failedPaths = append(c.failedPaths, path) })
 }
 func (c *fakeCluster) GetGatewayURLs() (urls, zones []string)           { return nil, nil }
 func (c *fakeCluster) ObserveJoin(time.Duration, bool)                  {}
@@ -271,9 +273,8 @@ func (c *fakeCluster) OpenChannel(node *clusterpb.Node, _ string, handler forwar
 	return f
 }
 
-func (f *fakeForwarder) ReportSilence() bool { return true }
-func (f *fakeForwarder) Resume()             {}
-func (f *fakeForwarder) Close()              {}
+func (f *fakeForwarder) Resume() {}
+func (f *fakeForwarder) Close()  {}
 
 func (f *fakeForwarder) Send(command *clusterpb.Command) {
 	f.cluster.update(func() {

@@ -9,7 +9,6 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarding"
-	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/ordered"
 )
 
@@ -123,16 +122,8 @@ func (d *forwarderDriver) performEffects(effects *forwarding.Effects) {
 		current := d.assignment
 		d.services.System.StartTask(func() { d.confirmStopped(incarnation, current) })
 	}
-	for _, incarnation := range effects.Suspects {
-		d.services.Cluster.ReportSuspicion(incarnation)
-	}
-	for _, incarnation := range effects.Unenforced {
-		d.services.Cluster.ReportSuspicion(incarnation | lease.UnenforcedFlag)
-	}
-	for _, incarnation := range effects.Silent {
-		if channel := d.channels[incarnation]; channel != nil && channel.ReportSilence() {
-			d.services.Cluster.ReportSuspicion(incarnation | lease.MediaSilenceFlag)
-		}
+	for _, path := range effects.FailedPaths {
+		d.services.Cluster.ReportFailedPath(path)
 	}
 	for _, incarnation := range effects.Unreachable {
 		meetingID := d.assignment.MeetingId

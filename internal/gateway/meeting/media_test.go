@@ -94,7 +94,7 @@ func TestSilentForwarderIsReportedAndJoinGetsError(t *testing.T) {
 		student.sendJoin()
 		c.advance(4 * time.Second)
 		require.Equal(t, signaling.CodeUnavailable, student.findErrorCode())
-		require.Contains(t, c.suspects, uint64(1))
+		require.Contains(t, c.failedPaths, lease.Path{Kind: lease.PathControl, Target: 1})
 		require.Zero(t, c.extensionCount, "silence is not a lack of capacity")
 	})
 }
@@ -102,11 +102,12 @@ func TestSilentForwarderIsReportedAndJoinGetsError(t *testing.T) {
 func TestOnlyCorrelatedSilenceReportsForwarder(t *testing.T) {
 	runMeeting(t, func(t *testing.T, c *fakeCluster) {
 		for index, student := range []*participant{c.addStudent("a"), c.addStudent("b"), c.addStudent("c")}[:2] {
-			require.Empty(t, c.suspects, "after %d reports", index)
+			require.Zero(t, c.silentForwarder, "after %d reports", index)
 			student.notify(signaling.ClientMessage{ReportSilence: &student.transport})
 			c.advance(tickInterval)
 		}
-		require.Contains(t, c.suspects, 1|lease.MediaSilenceFlag)
+		require.EqualValues(t, 1, c.silentForwarder)
+		require.Empty(t, c.failedPaths)
 	})
 }
 

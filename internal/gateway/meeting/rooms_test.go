@@ -72,7 +72,7 @@ func TestChangeOfRoomIsPendingUntilForwarderConfirmsIt(t *testing.T) {
 		teacher.requireCode("", signaling.ClientMessage{Change: &signaling.Change{Room: new(uint8(1))}})
 		c.advance(time.Second)
 		require.True(t, teacher.findLast(func(message *signaling.ServerMessage) bool { return message.Enforcement != nil }).Enforcement.Pending)
-		require.NotEmpty(t, c.suspects)
+		require.NotEmpty(t, c.failedPaths)
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
+	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/panics"
 	"github.com/galewood-learning/galemeet/internal/quality"
 	"github.com/galewood-learning/galemeet/internal/roster"
@@ -72,7 +73,7 @@ type Cluster interface {
 	GetAvailableSince(now time.Duration, lessonKey string) time.Duration
 	// GetGatewayURLs returns base URLs for reconnection, and the zone of each. The caller does not modify them.
 	GetGatewayURLs() (urls, zones []string)
-	ReportSuspicion(incarnation uint64)
+	ReportFailedPath(path lease.Path)
 }
 
 // Observer counts what the meetings do, and limits their joins.

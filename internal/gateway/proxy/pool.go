@@ -13,6 +13,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
+	"github.com/galewood-learning/galemeet/internal/lease"
 )
 
 var (
@@ -34,19 +35,19 @@ type Upstream interface {
 
 // Pool has a gateway's streams to owner gateways. It is safe for concurrent use.
 type Pool struct {
-	gatewayName     string
-	dial            func(address string) (*grpc.ClientConn, error)
-	reportSuspicion func(incarnation uint64)
-	logger          *slog.Logger
+	gatewayName      string
+	dial             func(address string) (*grpc.ClientConn, error)
+	reportFailedPath func(lease.Path)
+	logger           *slog.Logger
 
 	mutex sync.Mutex
 	links map[uint64]*link
 }
 
-// NewPool returns the pool of the gateway with gatewayName. It calls reportSuspicion
+// NewPool returns the pool of the gateway with gatewayName. It calls reportFailedPath
 // while an owner is unreachable, which may hold its lease and would otherwise keep its meetings.
-func NewPool(gatewayName string, dial func(address string) (*grpc.ClientConn, error), reportSuspicion func(incarnation uint64), logger *slog.Logger) *Pool {
-	return &Pool{gatewayName: gatewayName, dial: dial, reportSuspicion: reportSuspicion, logger: logger, links: map[uint64]*link{}}
+func NewPool(gatewayName string, dial func(address string) (*grpc.ClientConn, error), reportFailedPath func(lease.Path), logger *slog.Logger) *Pool {
+	return &Pool{gatewayName: gatewayName, dial: dial, reportFailedPath: reportFailedPath, logger: logger, links: map[uint64]*link{}}
 }
 
 type link struct {
@@ -113,7 +114,7 @@ func (p *Pool) getLink(owner *clusterpb.Node) *link {
 	defer p.mutex.Unlock()
 	l := p.links[owner.Incarnation]
 	if l == nil || l.ctx.Err() != nil {
-		reportOwner := func() { p.reportSuspicion(owner.Incarnation) }
+		reportOwner := func() { p.reportFailedPath(lease.Path{Kind: lease.PathProxy, Target: owner.Incarnation}) }
 		l = &link{endpoint: newEndpoint(context.Background(), reportOwner), clients: map[uint64]*remoteClient{}}
 		p.links[owner.Incarnation] = l
 		go func() {

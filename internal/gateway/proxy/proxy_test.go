@@ -16,6 +16,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
+	"github.com/galewood-learning/galemeet/internal/lease"
 )
 
 // recorder is both a client's connection and a meeting's upstream. It records each call as a line.
@@ -37,10 +38,10 @@ func (r recorder) DetachAfterSilence(silence time.Duration) {
 type fakeOwner struct {
 	clusterpb.UnimplementedGatewayServer
 	// isSilent makes a stream exchange nothing, like a paused process.
-	isSilent       atomic.Bool
-	suspicionCount atomic.Int32
-	upstream       recorder
-	connections    chan meeting.Connection
+	isSilent        atomic.Bool
+	failedPathCount atomic.Int32
+	upstream        recorder
+	connections     chan meeting.Connection
 }
 
 func (o *fakeOwner) Proxy(stream clusterpb.Gateway_ProxyServer) error {
@@ -73,7 +74,7 @@ func runWithOwner(t *testing.T, test func(*testing.T, *Pool, *fakeOwner)) {
 		pool := NewPool("edge", func(string) (*grpc.ClientConn, error) {
 			return grpc.NewClient("passthrough:///owner", grpc.WithTransportCredentials(insecure.NewCredentials()),
 				grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
-		}, func(uint64) { owner.suspicionCount.Add(1) }, slog.New(slog.DiscardHandler))
+		}, func(lease.Path) { owner.failedPathCount.Add(1) }, slog.New(slog.DiscardHandler))
 		defer pool.RetainLinks(nil)
 		test(t, pool, owner)
 	})
@@ -91,7 +92,7 @@ func TestMessagesAndClosesCrossInBothDirections(t *testing.T) {
 		firstConnection, secondConnection := <-owner.connections, <-owner.connections
 
 		time.Sleep(time.Minute)
-		require.Zero(t, owner.suspicionCount.Load())
+		require.Zero(t, owner.failedPathCount.Load())
 		firstUpstream.Deliver([]byte("request"))
 		require.Equal(t, "request", <-owner.upstream)
 		firstConnection.Send([]byte("answer"))
@@ -140,7 +141,7 @@ func TestSilentOwnerLeavesOutcomeUnknownAndConnectionOpen(t *testing.T) {
 		_, err := pool.Open(t.Context(), ownerNode, "", client, []byte("owned"), 0)
 		require.ErrorIs(t, err, ErrUnanswered)
 		require.Empty(t, client)
-		require.Positive(t, owner.suspicionCount.Load())
+		require.Positive(t, owner.failedPathCount.Load())
 		owner.isSilent.Store(false)
 		_, err = pool.Open(t.Context(), ownerNode, "", client, []byte("owned"), 0)
 		require.NoError(t, err)

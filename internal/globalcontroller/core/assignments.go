@@ -25,6 +25,7 @@ type meeting struct {
 	// silenceReportTimes has the last report of each participant about a forwarder of a silent zone.
 	silenceReportTimes   map[string]time.Duration
 	nextReportExpiryTime time.Duration
+	mediaTimeout         mediaTimeout
 	// lessonsValidity is the time in which only a change of a schedule can outdate the newest Assignment.lessons.
 	lessonsValidity unixInterval
 	// unscheduledLessonID is Assignment.unscheduled_lesson_id.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/config"
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 func TestNewLeaderGivesALostFallbackASuccessor(t *testing.T) {
@@ -31,13 +31,15 @@ func TestFallbackReturnsToTheOnlyZoneThatItsMemberReaches(t *testing.T) {
 }
 
 func TestMemberThatDoesNotReachAUsedFallbackGetsAnother(t *testing.T) {
-	knownbug.ExpectFailure(t, "replaced-fallback-strands-member", "member 7 has no fallback in zone south", func(t *testing.T) {
-		// A fallback with a connected member reports no unconnected one.
-		checkFallbackReturn(t, func(leader *testLeader, fallback uint64) { leader.reportClassMembers(fallback, 2) })
+	leader := checkFallbackReturn(t, func(leader *testLeader, fallback uint64) {
+		leader.reportReachability(fallback, &clusterpb.ForwarderLoad{Meetings: []*clusterpb.MeetingLoad{
+			{MeetingId: "class", MemberCount: 2, CommittedKbps: 2000, UnconnectedMemberIndexes: []uint32{7}, HasRecentConnection: true},
+		}})
 	})
+	require.Equal(t, []string{"north", "west fallback", "south fallback"}, leader.describeClassForwarders())
 }
 
-func checkFallbackReturn(t *testing.T, reportFallbackLoad func(leader *testLeader, fallback uint64)) {
+func checkFallbackReturn(t *testing.T, reportFallbackLoad func(leader *testLeader, fallback uint64)) *testLeader {
 	leader, primary, fallback := startClassWithFallback(t, 2, 20)
 	leader.cluster.Zones = append(leader.cluster.Zones, config.Zone{Name: "west", Role: config.ZoneRoleHome})
 	leader.startTerm()
@@ -45,7 +47,7 @@ func checkFallbackReturn(t *testing.T, reportFallbackLoad func(leader *testLeade
 	leader.register(forwarderRole, "west-1", "west")
 	leader.register(forwarderRole, "west-2", "west")
 	leader.reportClassMembers(fallback, 1)
-	leader.reportFailedFallbackRelay(fallback, leader.assignments["class"].Epoch)
+	leader.reportFailedRelay(fallback, primary)
 
 	// The relay works again. Member 7 connects neither in north nor in west.
 	for deadline := leader.now + 45*time.Second; !slices.Contains(leader.describeClassForwarders(), "south fallback"); leader.advance(time.Second) {
@@ -59,6 +61,7 @@ func checkFallbackReturn(t *testing.T, reportFallbackLoad func(leader *testLeade
 		}
 		leader.reportClassMembers(primary, 20, 7)
 	}
+	return leader
 }
 
 func TestUnreachedFallbackIsReplacedWithExponentialBackoff(t *testing.T) {

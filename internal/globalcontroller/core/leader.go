@@ -15,6 +15,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/failover"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/timetable"
 	"github.com/galewood-learning/galemeet/internal/placement"
 	"github.com/galewood-learning/galemeet/internal/provision"
@@ -79,12 +80,14 @@ type Leader struct {
 	// backlog has the unfinished bulk changes.
 	backlog []*bulkChange
 	// orphanedMeetings holds the meetings whose owner expired while no gateway was active.
-	orphanedMeetings []*meeting
-	drains           map[DrainTarget]bool
-	schedules        scheduleIndex
-	unavailable      map[uint64]bool
-	silent           map[uint64]bool
-	quarantinedNames map[string]bool
+	orphanedMeetings   []*meeting
+	drains             map[DrainTarget]bool
+	schedules          scheduleIndex
+	unavailable        map[uint64]bool
+	silent             map[uint64]bool
+	quarantinedNames   map[string]bool
+	failedPaths        []failover.FailedPath
+	failedControlPaths map[controlPath]bool
 	// suspects holds the forwarders with an unconfirmed suspicion.
 	suspects map[*node]bool
 
@@ -154,6 +157,7 @@ func (l *Leader) AdvanceClock(now time.Duration) {
 	l.commitPlacements(l.fleet.ExtendGrowingMeetings())
 	l.assignOrphanedMeetings()
 	l.drainGateways()
+	l.repairMeetings(now)
 	if now-l.rebalancedAt >= rebalancingInterval {
 		l.rebalancedAt = now
 		l.commitMoves(l.fleet.PlanMoves(now))

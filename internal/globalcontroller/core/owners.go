@@ -29,14 +29,18 @@ func (n *node) listOwnedMeetings() []*meeting {
 }
 
 // selectOwner returns the least loaded active gateway of the first of zoneNames that
-// has one, else of any zone. It returns nil if no gateway is active.
-func (l *Leader) selectOwner(zoneNames ...string) *node {
+// has one, else of any zone. It prefers one that reaches the forwarders of target, which may be nil.
+// It returns nil if no gateway is active.
+func (l *Leader) selectOwner(target *meeting, zoneNames ...string) *node {
 	var best *node
 	var bestZoneRank int
 	for _, gateway := range l.gateways {
 		zoneRank := slices.Index(zoneNames, gateway.registration.Zone)
 		if zoneRank < 0 {
 			zoneRank = len(zoneNames)
+		}
+		if target != nil && !l.reachesForwarders(gateway, target) {
+			zoneRank += len(zoneNames) + 1
 		}
 		if gateway.isActive() && (best == nil || cmp.Or(zoneRank-bestZoneRank, gateway.getOwnerWeight()-best.getOwnerWeight()) < 0) {
 			best, bestZoneRank = gateway, zoneRank
@@ -46,7 +50,7 @@ func (l *Leader) selectOwner(zoneNames ...string) *node {
 }
 
 func (l *Leader) selectFirstOwner(caller *node) *node {
-	best := l.selectOwner(caller.registration.Zone)
+	best := l.selectOwner(nil, caller.registration.Zone)
 	if caller.isActive() && caller.getOwnerWeight() <= best.getOwnerWeight()+best.getOwnerWeight()/ownerImbalanceDivisor+ownerImbalanceMargin {
 		return caller
 	}
@@ -69,7 +73,7 @@ func (m *meeting) setOwner(owner *node) {
 // replaceOwner reports false if no gateway is active. The previous owner need not
 // have stopped: the owner epoch fences its roster writes and forwarder commands.
 func (l *Leader) replaceOwner(target *meeting) bool {
-	owner := l.selectOwner(target.originZone, target.placement.GetZoneName())
+	owner := l.selectOwner(target, target.originZone, target.placement.GetZoneName())
 	if owner != nil {
 		target.setOwner(owner)
 		l.commitMeeting(target, nil)

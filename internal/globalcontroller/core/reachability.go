@@ -15,6 +15,13 @@ const suspicionDuration = 30 * time.Second
 // minReconnectedMemberCount keeps one member's change of network from confirming a suspicion.
 const minReconnectedMemberCount = 2
 
+const (
+	// maxMediaTimeoutDuration exceeds the time for which an owner counts a client that has recovered.
+	maxMediaTimeoutDuration = 2500 * time.Millisecond
+	// mediaTimeoutReportGap ends a timeout that the owner no longer reports.
+	mediaTimeoutReportGap = time.Second
+)
+
 type memberKey struct {
 	meetingID string
 	index     uint32
@@ -40,9 +47,6 @@ func (l *Leader) applyReachability(now time.Duration, reporter *node, load *clus
 		if entry.Unanswered {
 			l.suspectForwarder(now, reporter, entry).isConfirmable = load.NeverReached
 		}
-		if entry.HasFailedFallbackRelay {
-			l.replaceFallback(now, entry)
-		}
 		needsMove := entry.Unanswered || entry.HasUnconnectedMajority
 		if !needsMove && len(entry.ReconnectedMemberIndexes)+len(entry.UnconnectedMemberIndexes) == 0 {
 			continue
@@ -61,7 +65,7 @@ func (l *Leader) applyReachability(now time.Duration, reporter *node, load *clus
 			}
 			if l.fleet.AddFallback(now, target.placement, len(entry.UnconnectedMemberIndexes)) {
 				l.commitMeeting(target, nil)
-			} else if l.fleet.ReplaceUnreachedFallback(now, target.placement, reporter.registration.Incarnation, entry.UnconnectedMemberIndexes) {
+			} else if l.fleet.ServeUnreachedMembers(now, target.placement, reporter.registration.Incarnation, entry.UnconnectedMemberIndexes) {
 				l.commitMoves([]*placement.Meeting{target.placement})
 			}
 		}
@@ -79,11 +83,24 @@ func (l *Leader) applyReachability(now time.Duration, reporter *node, load *clus
 	}
 }
 
-// replaceFallback ignores a report under an earlier assignment, which may be about an earlier fallback.
-func (l *Leader) replaceFallback(now time.Duration, entry *clusterpb.MeetingLoad) {
-	target := l.meetings[entry.MeetingId]
-	isCurrent := target != nil && !target.isEnding && target.inFlight == nil && entry.Epoch == target.committed.GetEpoch()
-	if isCurrent && l.fleet.ReplaceFallback(now, target.placement) {
+// mediaTimeout is an owner's report that most of a meeting's members receive nothing from a forwarder that has a lease.
+type mediaTimeout struct {
+	forwarder           uint64
+	startTime, lastTime time.Duration
+}
+
+// handleMediaTimeout moves target off a forwarder from which its members have received nothing for maxMediaTimeoutDuration.
+// The clients may be at fault, so the forwarder's other meetings stay.
+func (l *Leader) handleMediaTimeout(now time.Duration, target *meeting, forwarderIncarnation uint64) {
+	if l.unavailable[forwarderIncarnation] || target.placement.GetMemberCount() < minReconnectedMemberCount {
+		return
+	}
+	timeout := &target.mediaTimeout
+	if timeout.forwarder != forwarderIncarnation || now-timeout.lastTime > mediaTimeoutReportGap {
+		timeout.forwarder, timeout.startTime = forwarderIncarnation, now
+	}
+	if timeout.lastTime = now; now-timeout.startTime >= maxMediaTimeoutDuration && l.fleet.LeaveUnreachedForwarder(now, target.placement, forwarderIncarnation) {
+		l.fleet.AvoidIfVacated(forwarderIncarnation)
 		l.commitMoves([]*placement.Meeting{target.placement})
 	}
 }

@@ -75,6 +75,9 @@ func (l *Leader) resolveKey(now time.Duration, key string, request *clusterpb.Re
 	case existing != nil:
 		l.handleSilenceReport(now, existing, request.SilentForwarder, request.SilentParticipantId)
 		l.leaveSilentNodes(now, existing, !request.LookupOnly)
+		if request.SilentForwarder != 0 && request.SilentParticipantId == "" {
+			l.handleMediaTimeout(now, existing, request.SilentForwarder)
+		}
 		existing.replyWhenCommitted(reply)
 	case request.LookupOnly:
 		reply(nil, fmt.Errorf("%w: the meeting has no assignment", ErrNotFound))

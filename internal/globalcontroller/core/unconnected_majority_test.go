@@ -10,7 +10,7 @@ import (
 
 func TestUnconnectedMajorityMovesItsMeetingAndExcludesNoForwarder(t *testing.T) {
 	leader := newTestLeader(t, 2)
-	report := &clusterpb.ForwarderLoad{HasConnectedClient: true, Meetings: []*clusterpb.MeetingLoad{{MeetingId: "class", MemberCount: 2, HasUnconnectedMajority: true}}}
+	report := &clusterpb.ForwarderLoad{Meetings: []*clusterpb.MeetingLoad{{MeetingId: "class", MemberCount: 2, HasUnconnectedMajority: true}}}
 	first := listIncarnations(leader.createMeeting("class", 2))
 	leader.reportReachability(first[0], report)
 	require.True(t, leader.assignments["class"].Forwarders[0].Leaving)

@@ -11,7 +11,7 @@ import (
 )
 
 func (l *testLeader) reportClassMembers(incarnation uint64, memberCount uint32, unconnectedIndexes ...uint32) {
-	l.reportReachability(incarnation, &clusterpb.ForwarderLoad{HasConnectedClient: true, Meetings: []*clusterpb.MeetingLoad{
+	l.reportReachability(incarnation, &clusterpb.ForwarderLoad{Meetings: []*clusterpb.MeetingLoad{
 		{MeetingId: "class", MemberCount: memberCount, CommittedKbps: 1000 * uint64(memberCount), UnconnectedMemberIndexes: unconnectedIndexes},
 	}})
 }

@@ -13,7 +13,7 @@ import (
 func (l *testLeader) reportUnconnected(load *clusterpb.MeetingLoad) (hasMoved bool) {
 	load.MeetingId = "class"
 	forwarder := listIncarnations(l.assignments["class"])[0]
-	l.reportReachability(forwarder, &clusterpb.ForwarderLoad{HasConnectedClient: true, Meetings: []*clusterpb.MeetingLoad{load}})
+	l.reportReachability(forwarder, &clusterpb.ForwarderLoad{Meetings: []*clusterpb.MeetingLoad{load}})
 	if hasMoved = l.assignments["class"].Forwarders[0].Leaving; hasMoved {
 		l.confirmStopped(l.assignments["class"], forwarder)
 	}

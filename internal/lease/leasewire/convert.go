@@ -33,9 +33,9 @@ func EncodeReport(report lease.Report) *clusterpb.VoterReport {
 		encoded.Suspicions = append(encoded.Suspicions,
 			&clusterpb.VoterReport_Suspicion{Incarnation: suspicion.Incarnation, Overdue: suspicion.IsOverdue})
 	}
-	for _, complaint := range report.Complaints {
-		encoded.Complaints = append(encoded.Complaints,
-			&clusterpb.VoterReport_Complaint{Reporter: complaint.Reporter, Suspect: complaint.Suspect, DurationNs: int64(complaint.Duration)})
+	for _, failure := range report.PathFailures {
+		encoded.PathFailures = append(encoded.PathFailures,
+			&clusterpb.VoterReport_PathFailure{Source: failure.Source, Kind: uint32(failure.Kind), Target: failure.Target, DurationNs: int64(failure.Duration)})
 	}
 	for _, status := range report.Zones {
 		encoded.Zones = append(encoded.Zones, &clusterpb.VoterReport_ZoneStatus{
@@ -61,9 +61,10 @@ func DecodeReport(encoded *clusterpb.VoterReport) lease.Report {
 		report.Suspicions = append(report.Suspicions,
 			lease.Suspicion{Incarnation: suspicion.GetIncarnation(), IsOverdue: suspicion.GetOverdue()})
 	}
-	for _, complaint := range encoded.GetComplaints() {
-		report.Complaints = append(report.Complaints,
-			lease.Complaint{Reporter: complaint.GetReporter(), Suspect: complaint.GetSuspect(), Duration: time.Duration(complaint.GetDurationNs())})
+	for _, failure := range encoded.GetPathFailures() {
+		report.PathFailures = append(report.PathFailures, lease.PathFailureReport{
+			Source: failure.GetSource(), Path: lease.Path{Kind: lease.PathKind(failure.GetKind()), Target: failure.GetTarget()}, Duration: time.Duration(failure.GetDurationNs()),
+		})
 	}
 	for _, status := range encoded.GetZones() {
 		report.Zones = append(report.Zones, lease.ZoneStatus{

@@ -54,8 +54,7 @@ func (c *controlChannel) Send(command *clusterpb.Command) {
 	}
 }
 
-func (c *controlChannel) ReportSilence() bool { return false }
-func (c *controlChannel) Resume()             {}
+func (c *controlChannel) Resume() {}
 
 func (c *controlChannel) Close() {
 	if c.link.channels[c.meetingID] == c {

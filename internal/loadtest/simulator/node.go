@@ -8,6 +8,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/failover"
+	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 	"github.com/galewood-learning/galemeet/internal/loadtest/virtual"
@@ -144,8 +145,8 @@ func (n *node) HoldsLease() bool {
 	return !n.IsKilled() && (!n.isSilent || n.GetTime() < n.silenceTime+n.leaseDuration)
 }
 
-// ReportSuspicion has no effect, because the model has no fault that only complaints would reveal.
-func (n *node) ReportSuspicion(uint64) {}
+// ReportFailedPath has no effect, because the model has no fault that only such reports would reveal.
+func (n *node) ReportFailedPath(lease.Path) {}
 
 // stopRenewals starts the failure detection. The last renewal was up to one renewal interval ago.
 func (n *node) stopRenewals() {

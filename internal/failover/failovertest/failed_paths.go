@@ -1,6 +1,7 @@
 package failovertest
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
@@ -17,24 +18,24 @@ const (
 
 // pathMonitor finds the peers that a gateway's incarnation does not reach.
 type pathMonitor struct {
-	// unansweredSince has, by forwarder incarnation, the first request after the last answer. requestedAt has the latest.
-	unansweredSince, requestedAt                          map[uint64]time.Duration
+	// unansweredSince has, by path, the first request after the last answer. requestedAt has the latest.
+	unansweredSince, requestedAt                          map[lease.Path]time.Duration
 	leaderAnsweredAt, followerAnsweredAt, storeAnsweredAt time.Duration
 	probeTargets                                          []*clusterpb.Node
 }
 
 func newPathMonitor(now time.Duration) pathMonitor {
-	return pathMonitor{unansweredSince: map[uint64]time.Duration{}, requestedAt: map[uint64]time.Duration{}, leaderAnsweredAt: now, storeAnsweredAt: now}
+	return pathMonitor{unansweredSince: map[lease.Path]time.Duration{}, requestedAt: map[lease.Path]time.Duration{}, leaderAnsweredAt: now, storeAnsweredAt: now}
 }
 
 // callForwarder runs handle on target, and records whether that answers.
-func (s *session) callForwarder(target *clusterpb.Node, handle func(forwarder *node, reply replyFunc)) {
-	paths, forwarder := &s.paths, s.node.cluster.findNode(target)
-	if paths.requestedAt[target.Incarnation] = s.node.readClock(); paths.unansweredSince[target.Incarnation] == 0 {
-		paths.unansweredSince[target.Incarnation] = s.node.readClock()
+func (s *session) callForwarder(kind lease.PathKind, target *clusterpb.Node, handle func(forwarder *node, reply replyFunc)) {
+	paths, path, forwarder := &s.paths, lease.Path{Kind: kind, Target: target.Incarnation}, s.node.cluster.findNode(target)
+	if paths.requestedAt[path] = s.node.readClock(); paths.unansweredSince[path] == 0 {
+		paths.unansweredSince[path] = s.node.readClock()
 	}
 	s.node.cluster.network.call(s.node.process, forwarder.process, func(reply replyFunc) {
-		reply(func() { delete(paths.unansweredSince, target.Incarnation) })
+		reply(func() { delete(paths.unansweredSince, path) })
 		handle(forwarder, reply)
 	})
 }
@@ -50,27 +51,31 @@ func (s *session) probePeers() {
 		}
 	})
 	for _, target := range s.paths.probeTargets {
-		s.callForwarder(target, func(*node, replyFunc) {})
+		s.callForwarder(lease.PathProbe, target, func(*node, replyFunc) {})
 	}
 	s.paths.probeTargets = nil
 }
 
-// listSuspects returns the complaints of a gateway's lease request.
-func (s *session) listSuspects(now time.Duration) (suspects []uint64) {
+// listFailedPaths returns the failed paths of a gateway's lease request.
+func (s *session) listFailedPaths(now time.Duration) (failed []lease.Path) {
 	paths := &s.paths
 	if now-paths.leaderAnsweredAt > leaderSilenceTimeout {
-		if suspects = append(suspects, s.incarnation); now-paths.followerAnsweredAt < globalCount*time.Second {
-			suspects = append(suspects, lease.LeaderSuspect)
+		if failed = append(failed, lease.Path{Kind: lease.PathLeader}); now-paths.followerAnsweredAt < globalCount*time.Second {
+			failed = append(failed, lease.Path{Kind: lease.PathLeaderOnly})
 		}
 	} else if now-paths.storeAnsweredAt > storeSilenceTimeout {
-		suspects = append(suspects, lease.StoreSuspect)
+		failed = append(failed, lease.Path{Kind: lease.PathStore})
 	}
-	for incarnation, since := range ordered.Entries(paths.unansweredSince) {
-		if now-paths.requestedAt[incarnation] > forwarderSilenceTimeout {
-			delete(paths.unansweredSince, incarnation)
+	for path, since := range ordered.SortEntries(paths.unansweredSince, comparePaths) {
+		if now-paths.requestedAt[path] > forwarderSilenceTimeout {
+			delete(paths.unansweredSince, path)
 		} else if now-since > forwarderSilenceTimeout {
-			suspects = append(suspects, incarnation)
+			failed = append(failed, path)
 		}
 	}
-	return suspects[:min(len(suspects), lease.MaxSuspectCount)]
+	return failed[:min(len(failed), lease.MaxFailedPathCount)]
+}
+
+func comparePaths(a, b lease.Path) int {
+	return cmp.Or(cmp.Compare(b.Kind, a.Kind), cmp.Compare(a.Target, b.Target))
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/lease"
 )
 
 // tickWithoutAnswers returns the effects of a tick after duration in which no forwarder has answered.
@@ -20,29 +22,29 @@ func TestSilenceLastsUntilTheReplacementTransportsConnect(t *testing.T) {
 	for _, index := range []uint32{speakerIndex, viewerIndex} {
 		f.ReportSilence(f.now, index, 1)
 	}
-	require.Empty(t, f.tickWithoutAnswers(2*silenceWindow).Silent, "the paths may have recovered")
+	require.Empty(t, f.tickWithoutAnswers(2*silenceWindow).Unreachable, "the paths may have recovered")
 	for _, index := range []uint32{speakerIndex, viewerIndex} {
 		f.CloseTransport(index, 1)
 		f.openTransport(index, 2, nil)
 	}
-	require.Equal(t, []uint64{1}, f.tickWithoutAnswers(2*silenceWindow).Silent)
+	require.Equal(t, []uint64{1}, f.tickWithoutAnswers(2*silenceWindow).Unreachable)
 	f.reportConnected(1, viewerIndex, 2, true)
-	require.Empty(t, f.tickWithoutAnswers(0).Silent)
+	require.Empty(t, f.tickWithoutAnswers(silenceCheckInterval).Unreachable)
 }
 
 func TestUnconfirmedEnforcementIsReported(t *testing.T) {
 	f := newMoveFixture(true)
 	f.RequestEnforcement(true)
 	f.advanceTime(0)
-	require.Empty(t, f.tickWithoutAnswers(suspicionTimeout).Unenforced)
+	require.Empty(t, f.tickWithoutAnswers(suspicionTimeout).FailedPaths)
 	f.RequestEnforcement(true)
-	require.Equal(t, []uint64{1}, f.tickWithoutAnswers(suspicionTimeout).Unenforced)
+	require.Equal(t, []lease.Path{{Kind: lease.PathEnforcement, Target: 1}}, f.tickWithoutAnswers(suspicionTimeout).FailedPaths)
 }
 
 func TestForwarderThatMissesAChangeOfRelayedSourcesIsReported(t *testing.T) {
 	f := newMoveFixture(true)
 	f.setAssignment(assignForwarders(0, 1, 2))
-	require.Empty(t, f.tickWithoutAnswers(suspicionTimeout).Suspects)
+	require.Empty(t, f.tickWithoutAnswers(suspicionTimeout).FailedPaths)
 	f.CommitMember(Member{Index: speakerIndex, HasMedia: true})
-	require.Equal(t, []uint64{1, 2}, f.tickWithoutAnswers(suspicionTimeout).Suspects)
+	require.Equal(t, []lease.Path{{Kind: lease.PathControl, Target: 1}, {Kind: lease.PathControl, Target: 2}}, f.tickWithoutAnswers(suspicionTimeout).FailedPaths)
 }
