@@ -107,6 +107,8 @@ func (m *membership) handleConnectionError(now time.Duration, refusal *signaling
 	if refusal.Code == signaling.CodeOutcomeUnknown {
 		if refusal.SameGateway && m.connection.isJoined {
 			m.connection.keepGateway()
+		} else if refusal.OtherZone {
+			m.connection.avoidZone(m.connection.findGatewayZone(m.connection.gatewayIndex))
 		} else if m.connection.isJoined {
 			m.connection.avoidZone(m.media.findSilentForwarder().Zone)
 		}

@@ -15,7 +15,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/localcluster"
 )
 
-func TestMinorityInACutOffZoneIsSentToAnotherZone(t *testing.T) {
+func TestMinorityInAPartitionedZoneIsSentToAnotherZone(t *testing.T) {
 	requireOwnAddresses(t)
 	t.Parallel()
 	cluster := startClusterWithOptions(t, localcluster.Options{

@@ -1501,6 +1501,7 @@ type Event struct {
 	//	*Event_Speaker
 	//	*Event_HandedOver
 	//	*Event_LayoutState
+	//	*Event_FeedbackTimeout
 	Kind          isEvent_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1638,6 +1639,15 @@ func (x *Event) GetLayoutState() *LayoutState {
 	return nil
 }
 
+func (x *Event) GetFeedbackTimeout() *TransportKey {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_FeedbackTimeout); ok {
+			return x.FeedbackTimeout
+		}
+	}
+	return nil
+}
+
 type isEvent_Kind interface {
 	isEvent_Kind()
 }
@@ -1678,6 +1688,11 @@ type Event_LayoutState struct {
 	LayoutState *LayoutState `protobuf:"bytes,30,opt,name=layout_state,json=layoutState,proto3,oneof"`
 }
 
+type Event_FeedbackTimeout struct {
+	// The client has left media unanswered for 0.5 s. The event is repeated every second.
+	FeedbackTimeout *TransportKey `protobuf:"bytes,41,opt,name=feedback_timeout,json=feedbackTimeout,proto3,oneof"`
+}
+
 func (*Event_Refusal) isEvent_Kind() {}
 
 func (*Event_MeetingSynced) isEvent_Kind() {}
@@ -1695,6 +1710,8 @@ func (*Event_Speaker) isEvent_Kind() {}
 func (*Event_HandedOver) isEvent_Kind() {}
 
 func (*Event_LayoutState) isEvent_Kind() {}
+
+func (*Event_FeedbackTimeout) isEvent_Kind() {}
 
 type MeetingSynced struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2343,7 +2360,7 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x0eSourcePosition\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\rR\bsourceId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"\x0e\n" +
-	"\fCloseMeeting\"\xbd\x05\n" +
+	"\fCloseMeeting\"\x8d\x06\n" +
 	"\x05Event\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x1d\n" +
@@ -2359,7 +2376,8 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\aspeaker\x18\x10 \x01(\v2\x1c.galemeet.cluster.v1.SpeakerH\x00R\aspeaker\x12B\n" +
 	"\vhanded_over\x18( \x01(\v2\x1f.galemeet.cluster.v1.HandedOverH\x00R\n" +
 	"handedOver\x12E\n" +
-	"\flayout_state\x18\x1e \x01(\v2 .galemeet.cluster.v1.LayoutStateH\x00R\vlayoutStateB\x06\n" +
+	"\flayout_state\x18\x1e \x01(\v2 .galemeet.cluster.v1.LayoutStateH\x00R\vlayoutState\x12N\n" +
+	"\x10feedback_timeout\x18) \x01(\v2!.galemeet.cluster.v1.TransportKeyH\x00R\x0ffeedbackTimeoutB\x06\n" +
 	"\x04kindJ\x04\b\x11\x10\x12\"R\n" +
 	"\rMeetingSynced\x12A\n" +
 	"\n" +
@@ -2492,21 +2510,22 @@ var file_galemeet_cluster_v1_forwarder_proto_depIdxs = []int32{
 	26, // 37: galemeet.cluster.v1.Event.speaker:type_name -> galemeet.cluster.v1.Speaker
 	14, // 38: galemeet.cluster.v1.Event.handed_over:type_name -> galemeet.cluster.v1.HandedOver
 	24, // 39: galemeet.cluster.v1.Event.layout_state:type_name -> galemeet.cluster.v1.LayoutState
-	3,  // 40: galemeet.cluster.v1.MeetingSynced.transports:type_name -> galemeet.cluster.v1.TransportKey
-	21, // 41: galemeet.cluster.v1.Admitted.candidates:type_name -> galemeet.cluster.v1.Candidate
-	3,  // 42: galemeet.cluster.v1.TransportState.transport:type_name -> galemeet.cluster.v1.TransportKey
-	9,  // 43: galemeet.cluster.v1.TransportState.association:type_name -> galemeet.cluster.v1.Association
-	3,  // 44: galemeet.cluster.v1.ViewerStatus.transport:type_name -> galemeet.cluster.v1.TransportKey
-	12, // 45: galemeet.cluster.v1.ViewerStatus.tiles:type_name -> galemeet.cluster.v1.Tile
-	3,  // 46: galemeet.cluster.v1.LayoutState.transport:type_name -> galemeet.cluster.v1.TransportKey
-	3,  // 47: galemeet.cluster.v1.LayerDemand.transport:type_name -> galemeet.cluster.v1.TransportKey
-	0,  // 48: galemeet.cluster.v1.Forwarder.Control:input_type -> galemeet.cluster.v1.CommandBatch
-	1,  // 49: galemeet.cluster.v1.Forwarder.Control:output_type -> galemeet.cluster.v1.EventBatch
-	49, // [49:50] is the sub-list for method output_type
-	48, // [48:49] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	3,  // 40: galemeet.cluster.v1.Event.feedback_timeout:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 41: galemeet.cluster.v1.MeetingSynced.transports:type_name -> galemeet.cluster.v1.TransportKey
+	21, // 42: galemeet.cluster.v1.Admitted.candidates:type_name -> galemeet.cluster.v1.Candidate
+	3,  // 43: galemeet.cluster.v1.TransportState.transport:type_name -> galemeet.cluster.v1.TransportKey
+	9,  // 44: galemeet.cluster.v1.TransportState.association:type_name -> galemeet.cluster.v1.Association
+	3,  // 45: galemeet.cluster.v1.ViewerStatus.transport:type_name -> galemeet.cluster.v1.TransportKey
+	12, // 46: galemeet.cluster.v1.ViewerStatus.tiles:type_name -> galemeet.cluster.v1.Tile
+	3,  // 47: galemeet.cluster.v1.LayoutState.transport:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 48: galemeet.cluster.v1.LayerDemand.transport:type_name -> galemeet.cluster.v1.TransportKey
+	0,  // 49: galemeet.cluster.v1.Forwarder.Control:input_type -> galemeet.cluster.v1.CommandBatch
+	1,  // 50: galemeet.cluster.v1.Forwarder.Control:output_type -> galemeet.cluster.v1.EventBatch
+	50, // [50:51] is the sub-list for method output_type
+	49, // [49:50] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_forwarder_proto_init() }
@@ -2535,6 +2554,7 @@ func file_galemeet_cluster_v1_forwarder_proto_init() {
 		(*Event_Speaker)(nil),
 		(*Event_HandedOver)(nil),
 		(*Event_LayoutState)(nil),
+		(*Event_FeedbackTimeout)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -62,6 +62,8 @@ type Error struct {
 	// SameGateway, on an error that ends the connection, says that only the meeting's owner
 	// has changed. The client reconnects to this gateway, because the next may be the failed one.
 	SameGateway bool `json:"same_gateway,omitempty"`
+	// OtherZone, on an error that ends the connection, says that the client should reconnect to a gateway of another zone.
+	OtherZone bool `json:"other_zone,omitempty"`
 	// LastRequest comes with the end of a session that the meeting remembers. No Leave, Change or
 	// Moderate with a higher RequestID was applied, or will be.
 	LastRequest *AppliedRequest `json:"last_request,omitempty"`

@@ -10,9 +10,9 @@ import (
 // ZoneSilenceTimeout is the age of a controller's newest report at which it has left a query unanswered for a whole interval.
 const ZoneSilenceTimeout = 2 * idleQueryInterval
 
-// addSilentMembers adds the members of zone to silent if too few of its controllers answer for a lease, although a hold
+// addUnresponsiveMembers adds the members of zone to silent if too few of its controllers answer for a lease, although a hold
 // quorum of all zones' controllers does. A forwarder that holds a lease from witnesses has lost only its controllers.
-func (m *Machine) addSilentMembers(now time.Duration, zone *zoneState, silent map[uint64]bool) {
+func (m *Machine) addUnresponsiveMembers(now time.Duration, zone *zoneState, silent map[uint64]bool) {
 	if countReports(now, zone.controllers, ZoneSilenceTimeout) >= lease.GetHoldQuorum(lease.ControllersPerZone) ||
 		countReports(now, m.zoneVoters, ZoneSilenceTimeout) < lease.GetHoldQuorum(len(m.zoneVoters)) {
 		return
@@ -42,9 +42,9 @@ func (m *Machine) abandonOverdue(now time.Duration, fence *Fence) (abandoned []u
 	return abandoned
 }
 
-// collectAbandoned returns the other fenced members that wait for the zone lease or for witnesses. An
+// collectAwaitingLeaseExpiry returns the other fenced members that wait for the zone lease or for witnesses. An
 // ordinary fence expires sooner, and one assignment is then enough for each of the member's meetings.
-func (m *Machine) collectAbandoned(now time.Duration, zone *zoneState) (abandoned []uint64) {
+func (m *Machine) collectAwaitingLeaseExpiry(now time.Duration, zone *zoneState) (abandoned []uint64) {
 	for _, member := range zone.pending {
 		if !member.isAbandoned && (now-member.fencedSince >= m.config.NodeLeaseDuration || !m.witnesses.canConfirm(now, member.Member)) {
 			member.isAbandoned, abandoned = true, append(abandoned, member.Incarnation)

@@ -25,7 +25,7 @@ type Directory struct {
 	names map[uint64]string
 	// committee is the newest one. A witness without a registration has no address.
 	committee []lease.Peer
-	// viewReaders holds the names that have a seat or are in a stored committee.
+	// viewReaders holds the names that are in witnessNodes or in a stored committee.
 	viewReaders map[string]bool
 	// permitExpiry is the permit duration after the start of the request that read the snapshot.
 	// Every later fence and committee was committed after that start.
@@ -49,7 +49,7 @@ func (m *Machine) buildDirectory() *Directory {
 	for _, member := range m.members {
 		if !member.IsGateway && member.FencedVersion == 0 {
 			directory.names[member.Incarnation] = member.Name
-			if member.Incarnation > newest[member.Name].Incarnation && m.witnesses.getCurrentCommittee().isSeatedHost(member.Name, getHost(member.Member)) {
+			if member.Incarnation > newest[member.Name].Incarnation && m.witnesses.getCurrentCommittee().isWitnessHost(member.Name, getHost(member.Member)) {
 				newest[member.Name] = member.Member
 			}
 		}
@@ -58,7 +58,7 @@ func (m *Machine) buildDirectory() *Directory {
 	for _, name := range m.witnesses.getCurrentNames() {
 		directory.committee = append(directory.committee, lease.Peer{Name: name, Address: newest[name].RelayAddress})
 	}
-	for name := range m.witnesses.seats {
+	for name := range m.witnesses.witnessNodes {
 		directory.viewReaders[name] = true
 	}
 	for _, committee := range m.witnesses.committees {

@@ -41,10 +41,10 @@ type Callbacks struct {
 	OnUnavailable func(incarnations map[uint64]bool)
 	// OnQuarantined receives Effects.QuarantinedNames.
 	OnQuarantined func(names map[string]bool)
-	// OnSilent receives Effects.Silent.
-	OnSilent func(incarnations map[uint64]bool)
-	// OnAbandoned receives Effects.Abandoned and Effects.Demoted.
-	OnAbandoned func(incarnations []uint64)
+	// OnUnresponsiveNodes receives Effects.UnresponsiveNodes.
+	OnUnresponsiveNodes func(incarnations map[uint64]bool)
+	// OnAwaitingLeaseExpiry receives Effects.AwaitingLeaseExpiry and Effects.Demoted.
+	OnAwaitingLeaseExpiry func(incarnations []uint64)
 	// OnExpired receives Effects.Expired.
 	OnExpired func(incarnations []uint64)
 	// OnFailedPaths receives Effects.FailedPaths.
@@ -217,19 +217,19 @@ func (d *Driver) applyEffects(ctx context.Context, effects Effects) {
 	if effects.QuarantinedNames != nil {
 		d.callbacks.OnQuarantined(effects.QuarantinedNames)
 	}
-	if effects.Silent != nil {
-		d.callbacks.OnSilent(effects.Silent)
+	if effects.UnresponsiveNodes != nil {
+		d.callbacks.OnUnresponsiveNodes(effects.UnresponsiveNodes)
 	}
 	if effects.FailedPaths != nil {
 		d.callbacks.OnFailedPaths(effects.FailedPaths)
 	}
-	if len(effects.Abandoned) > 0 {
-		d.environment.Logger.Warn("fenced leases have not expired yet; moving their meetings", "incarnations", effects.Abandoned)
-		d.callbacks.OnAbandoned(effects.Abandoned)
+	if len(effects.AwaitingLeaseExpiry) > 0 {
+		d.environment.Logger.Warn("fenced leases have not expired yet; moving their meetings", "incarnations", effects.AwaitingLeaseExpiry)
+		d.callbacks.OnAwaitingLeaseExpiry(effects.AwaitingLeaseExpiry)
 	}
 	if len(effects.Demoted) > 0 {
 		d.environment.Logger.Warn("gateways cannot reach the store or other nodes; moving their meetings", "incarnations", effects.Demoted)
-		d.callbacks.OnAbandoned(effects.Demoted)
+		d.callbacks.OnAwaitingLeaseExpiry(effects.Demoted)
 	}
 	if effects.ProbeTargets != nil {
 		d.callbacks.OnProbeTargets(effects.ProbeTargets)

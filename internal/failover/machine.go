@@ -250,14 +250,14 @@ func (m *Machine) AdvanceClock(now time.Duration) Effects {
 	fence := m.assessRemovedZones(now, unavailable, &effects)
 	for _, zone := range m.zones {
 		effects.Expired = append(effects.Expired, m.collectExpired(now, zone)...)
-		effects.Abandoned = append(effects.Abandoned, m.collectAbandoned(now, zone)...)
-		m.addSilentMembers(now, zone, silent)
+		effects.AwaitingLeaseExpiry = append(effects.AwaitingLeaseExpiry, m.collectAwaitingLeaseExpiry(now, zone)...)
+		m.addUnresponsiveMembers(now, zone, silent)
 		if zoneDecision := m.assessZone(now, zone, unavailable); fence == nil {
 			fence = zoneDecision
 		}
 	}
 	if !maps.Equal(silent, m.silent) {
-		m.silent, effects.Silent = silent, silent
+		m.silent, effects.UnresponsiveNodes = silent, silent
 	}
 	maps.Copy(unavailable, silent)
 	m.assessPaths(now, unavailable, &effects)
@@ -279,7 +279,7 @@ func (m *Machine) AdvanceClock(now time.Duration) Effects {
 	}
 	effects.StoreRequest = m.startStoreRequest(now, fence)
 	if request := effects.StoreRequest; request != nil && request.Fence != nil {
-		effects.Abandoned = append(effects.Abandoned, m.abandonOverdue(now, request.Fence)...)
+		effects.AwaitingLeaseExpiry = append(effects.AwaitingLeaseExpiry, m.abandonOverdue(now, request.Fence)...)
 	}
 	effects.Queries = m.buildQueries(now)
 	return effects

@@ -187,8 +187,8 @@ func TestZoneIsSilentOnlyWhileOtherZonesAnswer(t *testing.T) {
 	answerQueries := func(duration time.Duration, zones ...string) {
 		for end := now + duration; now < end; now += 10 * time.Millisecond {
 			effects := machine.AdvanceClock(now)
-			if effects.Silent != nil {
-				silent = effects.Silent
+			if effects.UnresponsiveNodes != nil {
+				silent = effects.UnresponsiveNodes
 			}
 			if effects.StoreRequest != nil {
 				machine.CompleteStoreRequest(now, Snapshot{Version: 2, Members: []Member{{Incarnation: 1, Zone: "north"}, {Incarnation: 2, Zone: "south"}}})

@@ -52,7 +52,7 @@ func TestForwarderIsAWitnessAgainAfterTheDuplicateOfItsNameExpires(t *testing.T)
 			}
 			readMembers(3)
 			machine.HandlePoll(startTime, Poll{Incarnation: 1})
-			require.Equal(t, test.expectedIncarnation, machine.witnesses.seats[holderName].Incarnation)
+			require.Equal(t, test.expectedIncarnation, machine.witnesses.witnessNodes[holderName].Incarnation)
 		})
 	}
 }

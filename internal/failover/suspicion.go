@@ -163,8 +163,8 @@ func (m *Machine) needsZoneFence(now time.Duration, zone *zoneState) bool {
 	}
 	quorum := lease.GetFenceQuorum(len(m.zoneVoters))
 	// A zone that keeps its lease but has lost the leader can neither admit anyone nor fail over.
-	isCutOff := now-max(zone.suspicion.reachableAt, m.resumedAt, m.isolation.lastIsolatedAt) > m.config.ZoneLeaseDuration
-	if overdueCount < quorum && !isCutOff {
+	isPartitioned := now-max(zone.suspicion.reachableAt, m.resumedAt, m.isolation.lastIsolatedAt) > m.config.ZoneLeaseDuration
+	if overdueCount < quorum && !isPartitioned {
 		return false
 	}
 	return len(zone.pending) > 0 || now-m.members[zone.active[0]].knownSince >= zoneStartupPeriod

@@ -87,12 +87,12 @@ type Effects struct {
 	Unavailable map[uint64]bool
 	// QuarantinedNames is nil if unchanged. Otherwise it has the names whose next incarnations are unavailable too.
 	QuarantinedNames map[string]bool
-	// Silent is nil if unchanged. Otherwise it is the part of Unavailable whose zone's controllers do
+	// UnresponsiveNodes is nil if unchanged. Otherwise it is the part of Unavailable whose zone's controllers do
 	// not answer. Only clients can tell whether that zone is lost or cut off and still forwarding.
-	Silent map[uint64]bool
-	// Abandoned lists, once each, the fenced incarnations whose expiry takes longer than a node
+	UnresponsiveNodes map[uint64]bool
+	// AwaitingLeaseExpiry lists, once each, the fenced incarnations whose expiry takes longer than a node
 	// lease. Their meetings should move, and assignments must keep them until they have expired.
-	Abandoned []uint64
+	AwaitingLeaseExpiry []uint64
 	// Demoted lists gateways of Unavailable that keep their leases, and whose meetings must get other owners.
 	Demoted []uint64
 	// FailedPaths is nil if unchanged. Otherwise it is the complete list. The caller must not modify it.

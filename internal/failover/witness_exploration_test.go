@@ -92,8 +92,8 @@ func (h *witnessedHolderModel) apply(step input) bool {
 			h.holder.ApplyPermit(h.now, h.now, h.buildPermit(last))
 		}
 	case inputGrant:
-		if seat := slices.Index(h.committees[h.committeeIndex], step.sender); seat >= 0 {
-			h.holder.HandleResponse(lease.Message{Type: lease.WitnessGrant, Session: activeVersion, SentAt: h.now, SenderIndex: seat, Duration: step.duration})
+		if witnessIndex := slices.Index(h.committees[h.committeeIndex], step.sender); witnessIndex >= 0 {
+			h.holder.HandleResponse(lease.Message{Type: lease.WitnessGrant, Session: activeVersion, SentAt: h.now, SenderIndex: witnessIndex, Duration: step.duration})
 			h.grantExpiries[step.sender] = max(h.grantExpiries[step.sender], h.now+step.duration)
 		}
 	}
@@ -232,7 +232,7 @@ var (
 
 func TestNoInterleavingReassignsWhileWitnessesGrant(t *testing.T) {
 	t.Parallel()
-	for name, committees := range map[string][][]uint8{"one committee": oneCommittee, "a seat changes": changingCommittees} {
+	for name, committees := range map[string][][]uint8{"one committee": oneCommittee, "a member changes": changingCommittees} {
 		result, hasViolation := exploreWitnesses(witnessProtocol{committees: committees, drift: lease.MaxClockDrift})
 		require.False(t, hasViolation, name)
 		require.Positive(t, result.holdingCount)

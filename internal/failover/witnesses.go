@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// The seats of a committee are divided evenly among the home zones, and rounded up. With fewer than
+	// The members of a committee are divided evenly among the home zones, and rounded up. With fewer than
 	// minCommitteeSize witnesses, a second failure could leave a fence without its quorum.
-	minCommitteeSize, committeeSeatCount = 3, 9
-	// committeeSettlingPeriod lets the seats fill before they are stored, and bounds the number of stored committees.
+	minCommitteeSize, targetCommitteeSize = 3, 9
+	// committeeSettlingPeriod lets witnessNodes fill before it is stored, and bounds the number of stored committees.
 	committeeSettlingPeriod = 2 * time.Second
 )
 
@@ -28,8 +28,8 @@ type Committee struct {
 	Hosts map[string]string
 }
 
-// isSeatedHost reports whether the witness with name runs at host.
-func (c Committee) isSeatedHost(name string, host netip.Addr) bool {
+// isWitnessHost reports whether the witness with name runs at host.
+func (c Committee) isWitnessHost(name string, host netip.Addr) bool {
 	storedHost, _ := netip.ParseAddr(c.Hosts[name]) // An absent host equals no node's.
 	return storedHost == host
 }
@@ -57,12 +57,12 @@ type witnessState struct {
 // witnessPool selects the witnesses and collects their confirmations. Its maps are indexed by forwarder name.
 type witnessPool struct {
 	// permitDuration is that of the longest permit that may be valid.
-	permitDuration time.Duration
-	seatsPerZone   map[string]int
-	witnesses      map[string]witnessState
-	// seats holds the forwarders that are to form the committee, with their latest incarnation.
-	seats          map[string]Member
-	seatsChangedAt time.Duration
+	permitDuration      time.Duration
+	witnessCountsByZone map[string]int
+	witnesses           map[string]witnessState
+	// witnessNodes holds the forwarders that are to form the committee, with their latest incarnation.
+	witnessNodes          map[string]Member
+	witnessNodesChangedAt time.Duration
 	// pollsResumedAt is the first poll after the latest getPollGapTimeout without any.
 	lastPollAt, pollsResumedAt time.Duration
 	// committees is the stored list, oldest first. supersededAt, by ID, is when this leader first saw a newer one.
@@ -74,28 +74,28 @@ type witnessPool struct {
 
 func newWitnessPool(now time.Duration, config lease.Config) *witnessPool {
 	pool := &witnessPool{
-		witnesses: map[string]witnessState{},
-		seats:     map[string]Member{}, seatsChangedAt: now, supersededAt: map[uint64]time.Duration{}, holderSeenAt: map[uint64]time.Duration{},
+		witnesses:    map[string]witnessState{},
+		witnessNodes: map[string]Member{}, witnessNodesChangedAt: now, supersededAt: map[uint64]time.Duration{}, holderSeenAt: map[uint64]time.Duration{},
 	}
 	pool.setConfig(config)
 	return pool
 }
 
 func (p *witnessPool) setConfig(config lease.Config) {
-	p.permitDuration, p.seatsPerZone = config.OutageDuration, map[string]int{}
+	p.permitDuration, p.witnessCountsByZone = config.OutageDuration, map[string]int{}
 	if config.Previous != nil {
 		p.permitDuration = max(p.permitDuration, config.Previous.OutageDuration)
 	}
 	for _, zone := range config.HomeZones {
 		if config.OutageDuration > 0 {
-			p.seatsPerZone[zone] = (committeeSeatCount + len(config.HomeZones) - 1) / len(config.HomeZones)
+			p.witnessCountsByZone[zone] = (targetCommitteeSize + len(config.HomeZones) - 1) / len(config.HomeZones)
 		}
 	}
-	seatCounts := map[string]int{}
-	for _, name := range slices.Sorted(maps.Keys(p.seats)) {
-		zone := p.seats[name].Zone
-		if seatCounts[zone]++; seatCounts[zone] > p.seatsPerZone[zone] {
-			delete(p.seats, name)
+	witnessCounts := map[string]int{}
+	for _, name := range slices.Sorted(maps.Keys(p.witnessNodes)) {
+		zone := p.witnessNodes[name].Zone
+		if witnessCounts[zone]++; witnessCounts[zone] > p.witnessCountsByZone[zone] {
+			delete(p.witnessNodes, name)
 		}
 	}
 }
@@ -131,8 +131,8 @@ func (p *witnessPool) getPollGapTimeout() time.Duration {
 	return reportTimeout + Answer{IsWitness: len(p.getCurrentNames()) > 0}.GetNextPollDelay()
 }
 
-// recordPoll reports whether member has taken a seat.
-func (p *witnessPool) recordPoll(now time.Duration, member Member, poll Poll) (isSeated bool) {
+// recordPoll reports whether member has become a witness.
+func (p *witnessPool) recordPoll(now time.Duration, member Member, poll Poll) (isSelected bool) {
 	if poll.Incarnation < p.witnesses[member.Name].poll.Incarnation {
 		return false
 	}
@@ -144,16 +144,16 @@ func (p *witnessPool) recordPoll(now time.Duration, member Member, poll Poll) (i
 	for _, incarnation := range poll.Report.Holders {
 		p.holderSeenAt[incarnation] = now
 	}
-	if _, hasSeat := p.seats[member.Name]; hasSeat {
-		p.seats[member.Name] = member
+	if _, isWitness := p.witnessNodes[member.Name]; isWitness {
+		p.witnessNodes[member.Name] = member
 		return false
 	}
-	// A new leader first leaves the seats to the stored committee, so that an election does not change it.
-	isReserved := now-p.seatsChangedAt < reportTimeout && p.hasAbsentMember() && !slices.Contains(p.getCurrentNames(), member.Name)
-	if isReserved || !p.hasFreeSeat(member) {
+	// A new leader first reserves witnessNodes for the stored committee, so that an election does not change it.
+	isReserved := now-p.witnessNodesChangedAt < reportTimeout && p.hasAbsentMember() && !slices.Contains(p.getCurrentNames(), member.Name)
+	if isReserved || !p.canAddWitness(member) {
 		return false
 	}
-	p.seats[member.Name], p.seatsChangedAt = member, now
+	p.witnessNodes[member.Name], p.witnessNodesChangedAt = member, now
 	return true
 }
 
@@ -166,29 +166,29 @@ func getHost(member Member) netip.Addr {
 	return address.Addr()
 }
 
-// hasFreeSeat gives a machine one seat at most, because its forwarders fail together.
-func (p *witnessPool) hasFreeSeat(member Member) bool {
-	freeCount := p.seatsPerZone[member.Zone]
-	for _, seated := range p.seats {
-		if getHost(seated) == getHost(member) {
+// canAddWitness permits one witness per machine, because its forwarders fail together.
+func (p *witnessPool) canAddWitness(member Member) bool {
+	freeCount := p.witnessCountsByZone[member.Zone]
+	for _, witness := range p.witnessNodes {
+		if getHost(witness) == getHost(member) {
 			return false
 		}
-		if seated.Zone == member.Zone {
+		if witness.Zone == member.Zone {
 			freeCount--
 		}
 	}
 	return freeCount > 0
 }
 
-// planChange frees the seats of silent witnesses, and returns what must be stored, or nil.
+// planChange removes the silent witnesses, and returns what must be stored, or nil.
 // A forwarder is stored only after it has polled with a view, so it can confirm the next fence at once.
 func (p *witnessPool) planChange(now time.Duration, version uint64) *CommitteeChange {
 	maps.DeleteFunc(p.holderSeenAt, func(_ uint64, seenAt time.Duration) bool { return now-seenAt >= reportTimeout })
 	hosts := map[string]string{}
-	for name := range p.seats {
+	for name := range p.witnessNodes {
 		if witness := p.witnesses[name]; now-witness.receivedAt >= reportTimeout {
-			delete(p.seats, name)
-			p.seatsChangedAt = now
+			delete(p.witnessNodes, name)
+			p.witnessNodesChangedAt = now
 		} else if witness.poll.Report.ViewVersion != 0 {
 			hosts[name] = witness.host.String()
 		}
@@ -208,7 +208,7 @@ func (p *witnessPool) planChange(now time.Duration, version uint64) *CommitteeCh
 		// If no forwarder polls, the leader is probably the one that is cut off.
 		isChangeDue = now-p.lastPollAt < reportTimeout && now-p.pollsResumedAt >= partitionSettlingPeriod
 	}
-	if isChangeDue && now-p.seatsChangedAt >= committeeSettlingPeriod {
+	if isChangeDue && now-p.witnessNodesChangedAt >= committeeSettlingPeriod {
 		change.Committee = &Committee{ID: version, Names: slices.Sorted(maps.Keys(hosts)), Hosts: hosts}
 	} else if len(change.RetiredCommitteeIDs) == 0 {
 		return nil
@@ -249,7 +249,7 @@ func (p *witnessPool) hasFenceQuorums(now time.Duration, member Member, matches 
 			if name == member.Name {
 				continue
 			}
-			if witnessCount++; matches(p.witnesses[name]) && committee.isSeatedHost(name, p.witnesses[name].host) {
+			if witnessCount++; matches(p.witnesses[name]) && committee.isWitnessHost(name, p.witnesses[name].host) {
 				matchCount++
 			}
 		}

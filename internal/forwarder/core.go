@@ -49,7 +49,6 @@ type CoreOptions struct {
 	StartHandshake     dtls.StartFunc
 	Cores              []int
 	Providers          engine.ProviderExchange
-	IsZoneCutOff       func() bool
 	OnOverload         func()
 	FindBridgedClient  func(origin netip.AddrPort) (netip.Addr, bool)
 	OnPanic            panics.Handler
@@ -80,20 +79,18 @@ func NewCore(options CoreOptions) *Core {
 	})
 	c := &Core{relays: newRelaySocket(options.SendRelayDatagram, options.ClusterKey, options.Lease), onPanic: options.OnPanic}
 	loopConfig := engine.Config{
-		System:              options.System,
-		Host:                c.relays,
-		Certificate:         options.Certificate,
-		StartHandshake:      options.StartHandshake,
-		Egress:              overload.NewEgressLimiter(uint64(limitKbps)),
-		Cores:               options.Cores,
-		MaxPaddingShare:     settings.MaxPaddingShare,
-		IsZoneCutOff:        options.IsZoneCutOff,
-		CutOffDetectionTime: lease.GetCutOffDetectionTime(options.Cluster.Lease.ZoneDuration),
-		OnOverload:          options.OnOverload,
-		FindBridgedClient:   options.FindBridgedClient,
-		TURNAddressKey:      turn.DeriveAddressKey(options.ClusterKey),
-		OnPanic:             options.OnPanic,
-		CloseBridgedClient:  options.CloseBridgedClient,
+		System:             options.System,
+		Host:               c.relays,
+		Certificate:        options.Certificate,
+		StartHandshake:     options.StartHandshake,
+		Egress:             overload.NewEgressLimiter(uint64(limitKbps)),
+		Cores:              options.Cores,
+		MaxPaddingShare:    settings.MaxPaddingShare,
+		OnOverload:         options.OnOverload,
+		FindBridgedClient:  options.FindBridgedClient,
+		TURNAddressKey:     turn.DeriveAddressKey(options.ClusterKey),
+		OnPanic:            options.OnPanic,
+		CloseBridgedClient: options.CloseBridgedClient,
 	}
 	if !settings.DisableProviderGroups {
 		loopConfig.Providers = options.Providers

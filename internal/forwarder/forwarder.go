@@ -117,7 +117,6 @@ func newForwarder(
 		Certificate:        certificate,
 		Cores:              engine.ListPermittedCores(),
 		Providers:          providers,
-		IsZoneCutOff:       func() bool { return f.IsZoneCutOff() }, // f.Membership is still nil.
 		OnOverload:         f.handleOverload,
 		OnPanic:            panics.NewHandler(environment.Logger, environment.Metrics),
 		FindBridgedClient:  sockets.bridge.FindClient,

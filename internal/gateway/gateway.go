@@ -189,7 +189,8 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		GetHeartbeatInterval: endpoint.hub.GetHeartbeatInterval,
 		CheckRevocation:      g.revocations.CheckMeetingToken,
 		ReadClock:            clock.ReadBootTime,
-		IsZoneCutOff:         func() bool { return g.cluster.membership.IsZoneCutOff() },
+		IsZonePartitioned:    func() bool { return g.cluster.membership.IsZonePartitioned() },
+		MayBePartitioned:     g.mayBePartitioned,
 	})
 	g.router = &router{
 		gatewayName: environment.Name,

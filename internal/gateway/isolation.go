@@ -32,6 +32,10 @@ func (g *gateway) reportLeaderSilence() {
 	}
 }
 
+func (g *gateway) mayBePartitioned() bool {
+	return g.cluster.membership.IsZonePartitioned() || g.cluster.getLeaderSilence() > 2*leaderSilenceTimeout
+}
+
 // probeStore repeats a linearizable read until ctx ends.
 func (g *gateway) probeStore(ctx context.Context) {
 	for isActive := true; isActive; isActive = clock.Sleep(ctx, storeProbeInterval) {

@@ -91,8 +91,8 @@ func (r *relay) handlePayload(payload []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch {
-	case r.endpoint.router.registry.services.IsZoneCutOff() && namesSilentForwarder(payload):
-		r.endpoint.closeSocket(r.client, meeting.ErrZoneCutOff)
+	case r.endpoint.router.registry.services.IsZonePartitioned() && namesSilentForwarder(payload):
+		r.endpoint.closeSocket(r.client, meeting.ErrZonePartitioned)
 	case r.upstream != nil:
 		r.upstream.Deliver(payload)
 	case r.cancelJoin == nil && r.isRefused && findSilentForwarder(payload) != 0:

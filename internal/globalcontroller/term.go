@@ -137,17 +137,17 @@ func (t *term) start() error {
 		OnQuarantined: func(names map[string]bool) {
 			t.update(func(time.Duration) { t.leader.SetQuarantinedNames(names) })
 		},
-		OnSilent: func(incarnations map[uint64]bool) {
-			t.update(func(time.Duration) { t.leader.SetSilent(incarnations) })
+		OnUnresponsiveNodes: func(incarnations map[uint64]bool) {
+			t.update(func(time.Duration) { t.leader.SetUnresponsiveNodes(incarnations) })
 		},
 		OnFailedPaths: func(paths []failover.FailedPath) {
 			t.update(func(now time.Duration) { t.leader.SetFailedPaths(now, paths) })
 		},
-		OnAbandoned:    t.abandonNodes,
-		OnExpired:      t.expireNodes,
-		OnRetired:      t.topology.retiredVersion.Store,
-		OnProbeTargets: t.setProbeTargets,
-		OnResignation:  func(cause error) { t.tasks.Go(func() { t.replica.resignLeadership(cause) }) },
+		OnAwaitingLeaseExpiry: t.abandonNodes,
+		OnExpired:             t.expireNodes,
+		OnRetired:             t.topology.retiredVersion.Store,
+		OnProbeTargets:        t.setProbeTargets,
+		OnResignation:         func(cause error) { t.tasks.Go(func() { t.replica.resignLeadership(cause) }) },
 		ListDraining: func() (incarnations map[uint64]bool) {
 			t.update(func(time.Duration) { incarnations = t.leader.ListDraining() })
 			return incarnations

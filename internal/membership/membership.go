@@ -89,8 +89,8 @@ type Membership struct {
 	// expiry is the holder's expiry, or zero without a holder.
 	expiry      atomic.Int64
 	incarnation atomic.Uint64
-	// cutOffExpiry is the result of lease.Holder.GetCutOffExpiry.
-	cutOffExpiry atomic.Int64
+	// partitionExpiry is the result of lease.Holder.GetPartitionExpiry.
+	partitionExpiry atomic.Int64
 	// failedPaths has, as its keys, the lease.Path values for the next renewals.
 	failedPaths        sync.Map
 	loadReportRequests chan struct{}
@@ -132,8 +132,10 @@ func (m *Membership) HoldsLease() bool { return m.HoldsLeaseAt(clock.ReadBootTim
 // HoldsLeaseAt is HoldsLease for a caller that has just read clock.ReadBootTime.
 func (m *Membership) HoldsLeaseAt(now time.Duration) bool { return int64(now) < m.expiry.Load() }
 
-// IsZoneCutOff reports whether the zone's controllers still grant, but do not reach the other zones or their global leader.
-func (m *Membership) IsZoneCutOff() bool { return int64(clock.ReadBootTime()) < m.cutOffExpiry.Load() }
+// IsZonePartitioned reports whether the zone's controllers still grant, but do not reach the other zones or their global leader.
+func (m *Membership) IsZonePartitioned() bool {
+	return int64(clock.ReadBootTime()) < m.partitionExpiry.Load()
+}
 
 // GetIncarnation returns the current incarnation, or zero while there is none.
 func (m *Membership) GetIncarnation() uint64 { return m.incarnation.Load() }

@@ -77,7 +77,7 @@ func (s *session) sendRequest() bool {
 func (s *session) handleResponse(response lease.Message, _ netip.AddrPort) {
 	s.holder.HandleResponse(response)
 	s.membership.expiry.Store(int64(s.holder.GetExpiry()))
-	s.membership.cutOffExpiry.Store(int64(s.holder.GetCutOffExpiry()))
+	s.membership.partitionExpiry.Store(int64(s.holder.GetPartitionExpiry()))
 	switch {
 	case s.holder.IsFenced():
 		s.isFenced.Store(true)

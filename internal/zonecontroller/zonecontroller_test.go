@@ -83,14 +83,14 @@ func (z *testZone) startController(index int) {
 func (z *testZone) startLeader() {
 	environment := nodetest.NewEnvironment(z.t, z.cluster, pki.RoleGlobalController, "global-0")
 	z.driver = failover.NewDriver(environment, z, failover.Callbacks{
-		OnAbandoned:    func([]uint64) {},
-		OnQuarantined:  func(map[string]bool) {},
-		OnSilent:       func(map[uint64]bool) {},
-		OnProbeTargets: func([]uint64) {},
-		OnResignation:  func(error) {},
-		ListDraining:   func() map[uint64]bool { return nil },
-		OnUnavailable:  func(map[uint64]bool) {},
-		OnLoad:         func(loads []*clusterpb.NodeLoad) { z.update(func() { z.loads = append(z.loads, loads...) }) },
+		OnAwaitingLeaseExpiry: func([]uint64) {},
+		OnQuarantined:         func(map[string]bool) {},
+		OnUnresponsiveNodes:   func(map[uint64]bool) {},
+		OnProbeTargets:        func([]uint64) {},
+		OnResignation:         func(error) {},
+		ListDraining:          func() map[uint64]bool { return nil },
+		OnUnavailable:         func(map[uint64]bool) {},
+		OnLoad:                func(loads []*clusterpb.NodeLoad) { z.update(func() { z.loads = append(z.loads, loads...) }) },
 		OnExpired: func(incarnations []uint64) {
 			if z.member.HoldsLease() && slices.Contains(incarnations, z.member.GetIncarnation()) {
 				z.t.Errorf("incarnations %v expired while one holds its lease", incarnations)

@@ -46,6 +46,7 @@ export class SignalingError extends Error {
     this.retryAfterMs = body.retry_after_ms ?? 0;
     /** Only the meeting's owner has changed, so the next connection goes to the same gateway. */
     this.sameGateway = body.same_gateway ?? false;
+    this.otherZone = body.other_zone ?? false;
     /** The last `change`, `leave` or `moderate` that an ended session applied, if the meeting remembers the session. */
     this.lastRequestID = body.last_request?.request_id;
     /** With `outcome_unknown` for a chat message, the `id` that it has if it was stored. */
@@ -375,6 +376,8 @@ export class GatewayConnection {
         // The owner may be lost with its zone. Later attempts include that zone, which may be the only one that reaches it.
         this.#avoidZone(this.#ownerZone);
         this.#ownerZone = undefined;
+      } else if (error.otherZone) {
+        this.#avoidZone(this.#gatewayZones.get(this.#gatewayURLs[this.#gatewayIndex]));
       } else if (this.#isJoined && error.code === 'outcome_unknown' && !error.sameGateway) {
         this.#avoidZone(this.#listener.findSilentZone());
       }

@@ -56,7 +56,7 @@
 /** @typedef {{transport_id: number, forwarder: number, ice_ufrag: string, ice_password: string, payload_types?: Record<string, number>, candidates: Candidate[]}} Adopt */
 /** @typedef {{transport_id: number, forwarder: number}} TransportReference */
 /** @typedef {{epoch: number, zone: string, forwarders: {incarnation: number, name: string, zone: string}[] | null}} Assignment */
-/** @typedef {{code: string, message: string, retry_after_ms?: number, same_gateway?: boolean, last_request?: {request_id: number}}} ErrorBody */
+/** @typedef {{code: string, message: string, retry_after_ms?: number, same_gateway?: boolean, other_zone?: boolean, last_request?: {request_id: number}}} ErrorBody */
 /** @typedef {{gateway_urls?: string[], gateway_zones?: string[]}} GatewayList */
 /** @typedef {Partial<Record<'change' | 'leave' | 'moderate' | 'chat' | 'vote' | 'caption' | 'offer', object>> & {lobby_version?: number}} RequestBody */
 

@@ -195,6 +195,17 @@ test('the configured gateway is tried again when every announced zone is silent'
   connection.close(null);
 });
 
+test('a gateway that closes the connection with other_zone leads to a gateway of another zone', (context) => {
+  const { connection, sockets } = openConnection(context);
+  const receive = (message) => sockets.at(-1).onmessage({ data: JSON.stringify(message) });
+  sockets[0].onopen();
+  receive({ joined: { gateway_urls: ['https://gateway.example', 'https://north-2', 'https://south'], gateway_zones: ['north', 'north', 'south'] } });
+  receive({ error: { code: 'outcome_unknown', retry_after_ms: 1, other_zone: true } });
+  context.mock.timers.tick(1);
+  assert.equal(sockets.at(-1).url.host, 'south');
+  connection.close(new Error('closed'));
+});
+
 test("a resume that the owner does not answer skips the owner's zone once", (context) => {
   const { connection, sockets } = openConnection(context);
   const receive = (message) => sockets.at(-1).onmessage({ data: JSON.stringify(message) });

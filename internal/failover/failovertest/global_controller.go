@@ -181,13 +181,13 @@ func (t *term) applyFailoverEffects(now time.Duration, effects failover.Effects)
 	if effects.QuarantinedNames != nil {
 		t.leader.SetQuarantinedNames(effects.QuarantinedNames)
 	}
-	if effects.Silent != nil {
-		t.leader.SetSilent(effects.Silent)
+	if effects.UnresponsiveNodes != nil {
+		t.leader.SetUnresponsiveNodes(effects.UnresponsiveNodes)
 	}
 	if effects.FailedPaths != nil {
 		t.leader.SetFailedPaths(now, effects.FailedPaths)
 	}
-	t.leader.AbandonNodes(now, append(effects.Abandoned, effects.Demoted...))
+	t.leader.AbandonNodes(now, append(effects.AwaitingLeaseExpiry, effects.Demoted...))
 	if effects.ProbeTargets != nil {
 		t.probeTargets = t.leader.ListRegistrations(effects.ProbeTargets)
 	}

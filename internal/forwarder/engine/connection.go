@@ -18,7 +18,6 @@ const (
 	// addressHoldTime is how long a delayed STUN request cannot move a session back to its previous address.
 	addressHoldTime      = 2 * time.Second
 	maxSTUNResponseBytes = 128
-	dtlsAlertContentType = 21
 )
 
 // connection is the ICE and DTLS state of a session.
@@ -76,9 +75,6 @@ func (s *session) handleDatagram(protocol ice.Protocol, datagram []byte, origin 
 		return s.handleRTCP(datagram, origin)
 	case connection.handshake == nil:
 		// After the handshake, DTLS carries only retransmissions and close_notify.
-		if protocol == ice.ProtocolDTLS && datagram[0] == dtlsAlertContentType {
-			s.handleCloseNotification()
-		}
 		return protocol == ice.ProtocolDTLS
 	case protocol == ice.ProtocolDTLS:
 		return s.queueHandshakeInput(datagram)
@@ -99,11 +95,6 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 	// A browser restarts ICE without signaling, which changes its own username fragment. The password authenticates it.
 	if s == nil || l.stunCodec.VerifyIntegrity(s.config.Credentials.Password) != nil {
 		return false
-	}
-	if s.meeting.quorum.isLost {
-		// Without a response, the client reports silence.
-		s.noteActivity()
-		return true
 	}
 	// Without a response, a client that answers no consent check opens a new connection.
 	if origin != s.address || !s.isConsentOverdue() {

@@ -11,7 +11,6 @@ import (
 	"cmp"
 	"net/netip"
 	"sync/atomic"
-	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
@@ -68,10 +67,6 @@ type Config struct {
 	TURNAddressKey turn.AddressKey
 	// CloseBridgedClient, unless nil, is icetcp.Bridge.CloseClient.
 	CloseBridgedClient func(origin netip.AddrPort)
-	// IsZoneCutOff, unless nil, is membership.Membership.IsZoneCutOff.
-	IsZoneCutOff func() bool
-	// CutOffDetectionTime is lease.GetCutOffDetectionTime.
-	CutOffDetectionTime time.Duration
 	// OnOverload, unless nil, is called when a loop's statistics ask for relief. It must not block.
 	OnOverload func()
 	// OnPanic records a panic that has ended a session or a meeting. With nil, a panic ends the process.
@@ -130,8 +125,6 @@ type MeetingState struct {
 type Usage struct {
 	// ClientBytes and RelayBytes are the IP bytes that the meeting has sent.
 	ClientBytes, RelayBytes atomic.Uint64
-	// quorumMargin is the number of clients that answer, less the number of those that do not.
-	quorumMargin atomic.Int64
 }
 
 // SessionKey names a client transport within a meeting.

@@ -18,8 +18,7 @@ const speakerRepeatInterval = 500 * time.Millisecond
 
 // meeting is the part of a meeting that one loop serves.
 type meeting struct {
-	loop   *Loop
-	quorum quorumState
+	loop *Loop
 	// clientBytes and relayBytes have not been added to state.Usage yet.
 	clientBytes, relayBytes uint64
 
@@ -112,7 +111,6 @@ func (m *meeting) ensureStream(id relay.StreamID) *stream {
 
 func (m *meeting) close() {
 	defer m.containPanic()
-	m.setQuorumMargin(0)
 	for _, stream := range m.listStreams() {
 		stream.setRoute(Peer{}, false)
 	}
@@ -124,9 +122,9 @@ func (m *meeting) close() {
 
 func (m *meeting) runMaintenance() {
 	defer m.containPanic()
-	m.updateQuorum()
 	for _, session := range m.listSessions() {
 		session.checkSilence()
+		session.checkFeedbackTimeout()
 		session.checkHandOver()
 		session.refreshAssociation()
 		session.reportTileChange()

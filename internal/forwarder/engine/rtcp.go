@@ -119,7 +119,6 @@ func (s *session) handleRTCPPacket(packet rtcppacket.Packet) bool {
 		if !s.handleTransportFeedback(packet.Bytes) {
 			return false
 		}
-		s.recordFeedback()
 		// Only the last newCount statuses are of packets that were in flight.
 		after := s.bandwidth.controller.GetCounters()
 		lostCount := after.LostPackets - before.LostPackets
@@ -138,8 +137,6 @@ func (s *session) handleRTCPPacket(packet rtcppacket.Packet) bool {
 		if slot := s.findVideoSlot(packet.MediaSSRC); slot != nil {
 			slot.handleKeyframeRequest(s.loop.now)
 		}
-	case rtcppacket.KindBye:
-		s.handleCloseNotification()
 	case rtcppacket.KindSenderReport:
 		for _, uplink := range s.getUplinks() {
 			if uplink.ssrc == packet.MediaSSRC {

@@ -53,7 +53,7 @@ type session struct {
 	receiveContext  *srtp.Context
 	lastReceiveTime time.Duration
 	rtcp            rtcpState
-	contact         contactState
+	feedbackMonitor feedbackMonitor
 	// publishing is nil if the client sends no media.
 	publishing *publishing
 	viewing    viewing
@@ -143,6 +143,8 @@ func (s *session) setSilent(isSilent bool) {
 	s.applySubscriptions()
 	s.reportTransportState()
 }
+
+func (s *session) canSend() bool { return s.isConnected() && !s.isConsentOverdue() }
 
 func (s *session) reportTransportState() {
 	s.meeting.state.EmitEvent(&clusterpb.Event{Kind: &clusterpb.Event_TransportState{

@@ -284,7 +284,6 @@ func TestReplayedRTCPHasNoEffectOnAdoptedTransport(t *testing.T) {
 	sendReport(0, 1)
 	sendCompound(bye, 2)
 	require.Zero(t, stream.clockMapping.NTPTime)
-	require.Zero(t, s.contact.closeTime)
 	require.Equal(t, receiveTime, s.lastReceiveTime)
 
 	sendReport(s.getSSRCBase(), 4)

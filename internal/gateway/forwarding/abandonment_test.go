@@ -48,13 +48,13 @@ func TestNewOwnerRehomesMembersOfAbandonedForwarderAndKeepsEnforcing(t *testing.
 
 func TestOnlyAMajorityOfSilentClientsReachesTheLeader(t *testing.T) {
 	f := newMoveFixture(true)
-	f.ReportSilence(f.now, viewerIndex, 1)
-	require.Empty(t, f.Flush(f.now).Unreachable)
+	f.ReportMediaTimeout(f.now, viewerIndex, 1)
+	require.Empty(t, f.Flush(f.now).TimedOutForwarders)
 	f.HandleStreamReset(f.now, 1)
-	f.now += silenceCheckInterval
-	require.Empty(t, f.Flush(f.now).Unreachable, "the forwarder may only be cut off from the owner")
-	f.ReportSilence(f.now, speakerIndex, 1)
-	require.Equal(t, []uint64{1}, f.Flush(f.now+silenceCheckInterval).Unreachable)
-	require.Empty(t, f.Flush(f.now+silenceCheckInterval+1).Unreachable)
-	require.Empty(t, f.Flush(f.now+2*silenceWindow).Unreachable)
+	f.now += timeoutCheckInterval
+	require.Empty(t, f.Flush(f.now).TimedOutForwarders, "the forwarder may only be cut off from the owner")
+	f.ReportMediaTimeout(f.now, speakerIndex, 1)
+	require.Equal(t, []uint64{1}, f.Flush(f.now+timeoutCheckInterval).TimedOutForwarders)
+	require.Empty(t, f.Flush(f.now+timeoutCheckInterval+1).TimedOutForwarders)
+	require.Empty(t, f.Flush(f.now+2*timeoutReportLifetime).TimedOutForwarders)
 }

@@ -36,8 +36,9 @@ type Coordinator struct {
 	// startTime is when this owner took over the meeting.
 	startTime time.Duration
 	// recoveryDeadline is not zero while a new owner waits for the forwarders' transports.
-	recoveryDeadline time.Duration
-	isClosing        bool
+	recoveryDeadline        time.Duration
+	lastFeedbackTimeoutTime time.Duration
+	isClosing               bool
 
 	effects Effects
 }
@@ -57,8 +58,8 @@ type Effects struct {
 	Stopped []uint64
 	// FailedPaths has the paths to forwarders that do not answer.
 	FailedPaths []lease.Path
-	// Unreachable has forwarders from which most of the meeting's clients receive nothing, for ResolveMeetingRequest.SilentForwarder.
-	Unreachable []uint64
+	// TimedOutForwarders has forwarders from which most of the meeting's clients receive nothing, for ResolveMeetingRequest.SilentForwarder.
+	TimedOutForwarders []uint64
 	// WakeTime, if not zero, is when Flush has more to do.
 	WakeTime time.Duration
 }
@@ -118,7 +119,7 @@ func (c *Coordinator) Flush(now time.Duration) Effects {
 		c.advanceHandOvers(now)
 		c.syncPublishers(now)
 		c.sendEnforcementRequests(now)
-		c.reportUnreachable(now)
+		c.reportTimedOutForwarders(now)
 	}
 	c.closeForwarders(now)
 	effects := c.effects

@@ -31,6 +31,10 @@ func (c *Coordinator) HandleEvent(now time.Duration, incarnation uint64, event *
 				c.holdSuccessor(t)
 			}
 		}
+	case *clusterpb.Event_FeedbackTimeout:
+		if t := c.findTransport(f, kind.FeedbackTimeout); t != nil {
+			t.feedbackTimeoutTime, c.lastFeedbackTimeoutTime = now, now
+		}
 	case *clusterpb.Event_HandedOver:
 		if t := c.findTransport(f, kind.HandedOver.Transport); t != nil {
 			c.handleHandedOver(now, t, kind.HandedOver)

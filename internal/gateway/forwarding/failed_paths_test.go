@@ -20,16 +20,16 @@ func (f *moveFixture) tickWithoutAnswers(duration time.Duration) Effects {
 func TestSilenceLastsUntilTheReplacementTransportsConnect(t *testing.T) {
 	f := newMoveFixture(true)
 	for _, index := range []uint32{speakerIndex, viewerIndex} {
-		f.ReportSilence(f.now, index, 1)
+		f.ReportMediaTimeout(f.now, index, 1)
 	}
-	require.Empty(t, f.tickWithoutAnswers(2*silenceWindow).Unreachable, "the paths may have recovered")
+	require.Empty(t, f.tickWithoutAnswers(2*timeoutReportLifetime).TimedOutForwarders, "the paths may have recovered")
 	for _, index := range []uint32{speakerIndex, viewerIndex} {
 		f.CloseTransport(index, 1)
 		f.openTransport(index, 2, nil)
 	}
-	require.Equal(t, []uint64{1}, f.tickWithoutAnswers(2*silenceWindow).Unreachable)
+	require.Equal(t, []uint64{1}, f.tickWithoutAnswers(2*timeoutReportLifetime).TimedOutForwarders)
 	f.reportConnected(1, viewerIndex, 2, true)
-	require.Empty(t, f.tickWithoutAnswers(silenceCheckInterval).Unreachable)
+	require.Empty(t, f.tickWithoutAnswers(timeoutCheckInterval).TimedOutForwarders)
 }
 
 func TestUnconfirmedEnforcementIsReported(t *testing.T) {

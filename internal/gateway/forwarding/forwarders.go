@@ -44,12 +44,12 @@ type forwarder struct {
 	// hasReported is set once this owner knows the forwarder's transports.
 	hasReported bool
 	// isSuspect is set while the forwarder does not answer. Admissions then avoid it.
-	isSuspect       bool
-	lastSilenceTime time.Duration
-	// wasSilent is the last result of isSilent.
-	wasSilent bool
-	// nextSilenceCheckTime paces the calls of the global leader about silence.
-	nextSilenceCheckTime time.Duration
+	isSuspect            bool
+	lastMediaTimeoutTime time.Duration
+	// isTimedOut means that most of the clients on it had a media timeout at the last check.
+	isTimedOut bool
+	// nextTimeoutCheckTime paces the calls of the global leader about that.
+	nextTimeoutCheckTime time.Duration
 	unavailableUntil     time.Duration
 	fullUntil            [classCount]time.Duration
 	preemptibleFullUntil time.Duration
@@ -251,7 +251,7 @@ func (c *Coordinator) closeForwarders(now time.Duration) {
 // checkForwarder repeats a refused request, and reports a forwarder that does not answer.
 func (c *Coordinator) checkForwarder(now time.Duration, f *forwarder) {
 	c.checkEnforcement(now, f)
-	f.wasSilent = f.isSilent(now)
+	f.updateTimeout(now)
 	switch {
 	case f.isRefused && f.isCloseSent:
 		c.sendClose(now, f)

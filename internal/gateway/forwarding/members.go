@@ -29,8 +29,8 @@ type member struct {
 	// lastLayerCounts has the last layer demand that the client was sent for each kind of source, or zero.
 	lastLayerCounts [signaling.SourceScreen + 1]uint8
 	adoption        adoptionState
-	// silentForwarder is the one of the client's last report of silence, until another transport connects.
-	silentForwarder *forwarder
+	// timedOutForwarder is the one of the client's last media timeout, until another transport connects.
+	timedOutForwarder *forwarder
 	// triedForwarders has the incarnations of the transports since the last one that connected, the latest last.
 	triedForwarders []uint64
 	// prefersFallback means that the last transport that connected was on a fallback.
@@ -70,8 +70,8 @@ type transport struct {
 	// payloadTypes is signaling.Adopt.PayloadTypes.
 	payloadTypes map[uint32]uint32
 	succession
-	// silenceTime is when the client last reported that it receives nothing, or zero.
-	silenceTime time.Duration
+	// mediaTimeoutTime and feedbackTimeoutTime are when the client and the forwarder last reported that they receive nothing, or zero.
+	mediaTimeoutTime, feedbackTimeoutTime time.Duration
 	// releaseTime is when a replaced or leaving transport is released unasked.
 	releaseTime time.Duration
 	// replacementCount counts the offers since releaseTime was set, without those that the server could not serve.

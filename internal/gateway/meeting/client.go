@@ -58,10 +58,10 @@ type Client struct {
 	hasWaited bool
 	isClosed  bool
 	// sentVersion is the roster version that the client has after the queued messages.
-	sentVersion        uint64
-	encoding           rosterEncoding
-	hasReportedSilence bool
-	status             statusHold
+	sentVersion             uint64
+	encoding                rosterEncoding
+	hasReportedMediaTimeout bool
+	status                  statusHold
 	// transcriptionRequestID is that of the caption whose audio is at the speech-to-text server, or zero.
 	transcriptionRequestID uint64
 	// unsentAssignment is the meeting's assignment while the client lacks it, else nil.
@@ -192,8 +192,8 @@ func (m *Meeting) handleMessage(client *Client, message *Message) {
 	case message.CloseTransport != nil:
 		m.media.CloseTransport(client.session.index, message.CloseTransport.TransportID)
 	case message.ReportSilence != nil:
-		client.hasReportedSilence = true
-		m.media.ReportSilence(m.now, client.session.index, message.ReportSilence.TransportID)
+		client.hasReportedMediaTimeout = true
+		m.media.ReportMediaTimeout(m.now, client.session.index, message.ReportSilence.TransportID)
 	case message.Quality != nil:
 		m.recordQualityReport(client.session, message.Quality)
 	case message.Resync != nil:

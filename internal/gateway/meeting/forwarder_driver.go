@@ -35,7 +35,7 @@ type mediaListener interface {
 	applyAssignment(*clusterpb.Assignment)
 	finishAdmission(forwarding.AdmissionResult)
 	notifyMember(forwarding.MemberMessage)
-	closeSilentClients()
+	closeTimedOutClients()
 	announceSpeaker(index uint32)
 }
 
@@ -125,12 +125,12 @@ func (d *forwarderDriver) performEffects(effects *forwarding.Effects) {
 	for _, path := range effects.FailedPaths {
 		d.services.Cluster.ReportFailedPath(path)
 	}
-	for _, incarnation := range effects.Unreachable {
+	for _, incarnation := range effects.TimedOutForwarders {
 		meetingID := d.assignment.MeetingId
-		d.services.System.StartTask(func() { d.reportSilentForwarder(meetingID, incarnation) })
+		d.services.System.StartTask(func() { d.reportTimedOutForwarder(meetingID, incarnation) })
 	}
-	if len(effects.Unreachable) > 0 && d.services.IsZoneCutOff != nil && d.services.IsZoneCutOff() {
-		d.queueTask(d.listener.closeSilentClients)
+	if len(effects.TimedOutForwarders) > 0 && d.services.IsZonePartitioned != nil && d.services.IsZonePartitioned() {
+		d.queueTask(d.listener.closeTimedOutClients)
 	}
 	if effects.WakeTime != 0 {
 		d.requestWake(effects.WakeTime)
@@ -149,8 +149,8 @@ func (d *forwarderDriver) extendAssignment(request *clusterpb.ExtendAssignmentRe
 	})
 }
 
-// reportSilentForwarder ignores a failure, because the coordinator repeats the report.
-func (d *forwarderDriver) reportSilentForwarder(meetingID string, incarnation uint64) {
+// reportTimedOutForwarder ignores a failure, because the coordinator repeats the report.
+func (d *forwarderDriver) reportTimedOutForwarder(meetingID string, incarnation uint64) {
 	ctx, cancel := context.WithTimeout(d.ctx, leaderCallTimeout)
 	defer cancel()
 	response, _ := d.services.Leader.ResolveMeeting(ctx, &clusterpb.ResolveMeetingRequest{MeetingId: meetingID, LookupOnly: true, SilentForwarder: incarnation})

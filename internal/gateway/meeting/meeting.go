@@ -204,6 +204,7 @@ func (m *Meeting) tick() {
 	}
 	m.deliverOutcomes(m.roster.Tick(m.now, m.services.Cluster.GetAvailableSince(m.now, m.id)))
 	m.media.Tick(m.now)
+	m.redirectMinority()
 	m.announceTimetable()
 	m.redirectLobby()
 	m.reviewLobby()

@@ -42,8 +42,10 @@ type Services struct {
 	ChatBudget *ChatBudget
 	// CheckRevocation, unless nil, is admin.Revocations.CheckMeetingToken.
 	CheckRevocation func(*auth.Claims) *signaling.Error
-	// IsZoneCutOff, unless nil, is membership.Membership.IsZoneCutOff.
-	IsZoneCutOff func() bool
+	// IsZonePartitioned, unless nil, is membership.Membership.IsZonePartitioned.
+	IsZonePartitioned func() bool
+	// MayBePartitioned, unless nil, is also true without a global leader, which half of the zones cannot tell from a partition.
+	MayBePartitioned func() bool
 	// Quality, unless nil, takes the sessions' quality reports and server changes.
 	Quality *quality.Recorder
 	// Recorders is nil in a cluster that does not record.

@@ -1,6 +1,8 @@
 package meeting
 
 import (
+	"time"
+
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarding"
@@ -25,7 +27,8 @@ type session struct {
 	// client is nil while the session has no connection.
 	client *Client
 	// qualityKey is nil until the session has a quality summary.
-	qualityKey *eventdb.QualityKey
+	qualityKey              *eventdb.QualityKey
+	nextZoneRedirectionTime time.Duration
 }
 
 type sessionTable struct {

@@ -12,8 +12,8 @@ import (
 // A meeting can leave a node whose lease has not expired. The owner epoch fences an earlier owner. An
 // abandoned forwarder stays in the assignment as a leaving one, so it is not stale if it still sends.
 
-// SetSilent replaces the set of unavailable incarnations whose zone does not answer.
-func (l *Leader) SetSilent(incarnations map[uint64]bool) {
+// SetUnresponsiveNodes replaces the set of unavailable incarnations whose zone does not answer.
+func (l *Leader) SetUnresponsiveNodes(incarnations map[uint64]bool) {
 	previous := l.silent
 	l.silent = incarnations
 	l.updateNodeStates(previous, incarnations)

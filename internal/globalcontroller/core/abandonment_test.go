@@ -43,7 +43,7 @@ func (f *zoneLossFixture) requireAbandoned() {
 func TestMeetingLeavesZoneOnlyIfTheLeaderAndAMemberHaveLostIt(t *testing.T) {
 	f := newZoneLossFixture(t)
 	require.Zero(t, f.reportSilence(f.oldForwarder), "the zone answers the leader")
-	f.SetSilent(f.north)
+	f.SetUnresponsiveNodes(f.north)
 	require.Zero(t, f.reportSilence(0), "no member has lost its media")
 	require.Zero(t, f.reportSilence(f.gateway), "the incarnation is not a forwarder of the meeting")
 	require.Equal(t, 1, f.reportSilence(f.oldForwarder))
@@ -72,7 +72,7 @@ func TestAbandonedForwarderStaysThroughAnElectionUntilItStops(t *testing.T) {
 
 func TestMinorityOfSilenceReportsMovesNoMeeting(t *testing.T) {
 	f := newZoneLossFixture(t)
-	f.SetSilent(f.north)
+	f.SetUnresponsiveNodes(f.north)
 	reportSilence := func(index int) {
 		request := &clusterpb.ResolveMeetingRequest{MeetingId: "math", LookupOnly: true, SilentForwarder: f.oldForwarder, SilentParticipantId: fmt.Sprint(index)}
 		f.ResolveMeeting(f.now, request, new(answer).receive)
@@ -91,7 +91,7 @@ func TestMinorityOfSilenceReportsMovesNoMeeting(t *testing.T) {
 func TestMembersWithoutMediaDoNotCountTowardTheMajority(t *testing.T) {
 	f := newZoneLossFixture(t)
 	f.reportReachability(f.oldForwarder, &clusterpb.ForwarderLoad{Meetings: []*clusterpb.MeetingLoad{{MeetingId: "math", MemberCount: 20, SignalingOnlyCount: 18}}})
-	f.SetSilent(f.north)
+	f.SetUnresponsiveNodes(f.north)
 	for expectedCommitCount, participantID := range []string{"teacher", "student"} {
 		f.ResolveMeeting(f.now, &clusterpb.ResolveMeetingRequest{MeetingId: "math", LookupOnly: true, SilentForwarder: f.oldForwarder, SilentParticipantId: participantID}, new(answer).receive)
 		require.Equal(t, expectedCommitCount, f.commitAll())
@@ -101,7 +101,7 @@ func TestMembersWithoutMediaDoNotCountTowardTheMajority(t *testing.T) {
 func TestNewMemberMovesMeetingOnlyIfAtMostOneMemberHasNotReportedSilence(t *testing.T) {
 	f := newZoneLossFixture(t)
 	f.SetMemberCount(f.now, "math", 2)
-	f.SetSilent(f.north)
+	f.SetUnresponsiveNodes(f.north)
 	join := &clusterpb.ResolveMeetingRequest{MeetingId: "math"}
 	f.ResolveMeeting(f.now, join, new(answer).receive)
 	require.Zero(t, f.commitAll(), "the two members may still hear each other")
@@ -116,7 +116,7 @@ func TestResumeReplacesSilentOwnerOfMeetingWithoutSilentForwarder(t *testing.T) 
 	f := newZoneLossFixture(t)
 	f.SetUnavailable(map[uint64]bool{f.gateway: true})
 	require.Zero(t, f.reportSilence(0), "the owner's zone answers the leader")
-	f.SetSilent(map[uint64]bool{f.gateway: true})
+	f.SetUnresponsiveNodes(map[uint64]bool{f.gateway: true})
 	require.Equal(t, 1, f.reportSilence(0))
 	require.Equal(t, f.newOwner, f.assignments["math"].Owner.Incarnation)
 	require.Equal(t, []uint64{f.oldForwarder}, listIncarnations(f.assignments["math"]))

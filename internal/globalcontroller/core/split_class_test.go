@@ -14,7 +14,7 @@ import (
 func TestMembersWhoStillReachAPartitionedZoneStayWithTheirClass(t *testing.T) {
 	knownbug.ExpectFailure(t, "zone-partition-splits-class", "9 members still use the old forwarder", func(t *testing.T) {
 		f := newZoneLossFixture(t)
-		f.SetSilent(f.north)
+		f.SetUnresponsiveNodes(f.north)
 		for index := range 11 {
 			request := &clusterpb.ResolveMeetingRequest{MeetingId: "math", LookupOnly: true, SilentForwarder: f.oldForwarder, SilentParticipantId: fmt.Sprint(index)}
 			f.ResolveMeeting(f.now, request, new(answer).receive)

@@ -9,7 +9,7 @@ import (
 func TestForwarderWithoutZoneControllersIsDrainedUnlessItIsSilent(t *testing.T) {
 	for _, isSilent := range []bool{false, true} {
 		f := newZoneLossFixture(t)
-		f.SetSilent(map[uint64]bool{f.oldForwarder: isSilent})
+		f.SetUnresponsiveNodes(map[uint64]bool{f.oldForwarder: isSilent})
 		f.DrainIncarnation(f.now, f.oldForwarder)
 		f.commitAll()
 		require.Equal(t, !isSilent, f.assignments["math"].Forwarders[0].Leaving)

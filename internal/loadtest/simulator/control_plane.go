@@ -71,7 +71,7 @@ func (p *controlPlane) electLeader() {
 	p.chargeLeader(time.Duration(len(p.store.nodes))*restoredNodeCost+time.Duration(len(p.store.assignments))*copiedMeetingCost, p.leader.TakeWork())
 	p.updateLeader(func(now time.Duration, leader *core.Leader) {
 		leader.SetUnavailable(maps.Clone(p.fenced))
-		leader.SetSilent(maps.Clone(p.silent))
+		leader.SetUnresponsiveNodes(maps.Clone(p.silent))
 		leader.RunAfterRestoration(now, func(now time.Duration) { leader.ExpireNodes(now, p.expired) })
 	})
 	p.continueRestoration()
@@ -237,7 +237,7 @@ func (p *controlPlane) fenceZone(incarnations []uint64, remainingLease time.Dura
 	for _, incarnation := range incarnations {
 		p.silent[incarnation] = true
 	}
-	p.updateLeader(func(_ time.Duration, leader *core.Leader) { leader.SetSilent(maps.Clone(p.silent)) })
+	p.updateLeader(func(_ time.Duration, leader *core.Leader) { leader.SetUnresponsiveNodes(maps.Clone(p.silent)) })
 }
 
 func (p *controlPlane) forgetNode(incarnation uint64) {

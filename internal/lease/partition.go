@@ -11,11 +11,6 @@ import (
 // leaderContactTimeout is two intervals between a leader's queries.
 const leaderContactTimeout = 500 * time.Millisecond
 
-// GetCutOffDetectionTime bounds the time from a partition to the first grants with Message.IsPartitioned.
-func GetCutOffDetectionTime(zoneLeaseDuration time.Duration) time.Duration {
-	return 2 * (leaderContactTimeout + zoneLeaseDuration/zoneRenewalsPerLease)
-}
-
 type leaderContact struct {
 	queryTime time.Duration
 	// voterTimes has, for each zone lease voter, the latest request that it granted with
@@ -50,8 +45,8 @@ func (c *Controller) setGrantFlags(now time.Duration, response *Message) {
 	response.HasLeaderContact = response.Type == ZoneGrant && now-contact.queryTime < leaderContactTimeout
 }
 
-// GetCutOffExpiry returns until when a hold quorum of grants says that the zone is cut off, or zero.
-func (h *Holder) GetCutOffExpiry() time.Duration {
+// GetPartitionExpiry returns until when a hold quorum of grants says that the zone is cut off, or zero.
+func (h *Holder) GetPartitionExpiry() time.Duration {
 	var expiries [ControllersPerZone]time.Duration
 	for index, grant := range h.newestGrants {
 		if grant.IsPartitioned {

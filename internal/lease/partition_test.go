@@ -13,7 +13,7 @@ func TestGrantsTellANodeThatItsZoneIsCutOff(t *testing.T) {
 	zone, holder := newTestZone(), NewNodeHolder("north", firstNode, nodeLease)
 	isCutOffAfter := func(duration time.Duration) bool {
 		zone.advanceClock(duration, holder)
-		return zone.now < holder.GetCutOffExpiry()
+		return zone.now < holder.GetPartitionExpiry()
 	}
 	for range 100 {
 		require.False(t, isCutOffAfter(100*time.Millisecond))
@@ -38,7 +38,7 @@ func TestOneOfTwoHomeZonesKeepsItsLeasesAlone(t *testing.T) {
 	}
 	zone.advanceClock(10*time.Minute, holder)
 	require.True(t, holder.HoldsLease(zone.now))
-	require.Zero(t, holder.GetCutOffExpiry())
+	require.Zero(t, holder.GetPartitionExpiry())
 }
 
 func TestZoneWithoutLeaderIsCutOffOnlyWhileOtherZonesHaveOne(t *testing.T) {
@@ -65,7 +65,7 @@ func TestZoneWithoutLeaderIsCutOffOnlyWhileOtherZonesHaveOne(t *testing.T) {
 				grant, _ := controller.HandleMessage(now, holder.BuildRequest(now))
 				holder.HandleResponse(grant)
 			}
-			wasCutOff = wasCutOff || now < holder.GetCutOffExpiry()
+			wasCutOff = wasCutOff || now < holder.GetPartitionExpiry()
 		}
 		return wasCutOff
 	}

@@ -1,0 +1,38 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+)
+
+const (
+	// feedbackTimeout, plus two maintenance intervals, ends before a client reports the same silence.
+	feedbackTimeout = 500 * time.Millisecond
+	// feedbackTimeoutReportInterval is below the time for which the owner counts a report.
+	feedbackTimeoutReportInterval = time.Second
+)
+
+// feedbackMonitor detects a client that gets media and sends nothing. An idle client may be silent for seconds.
+type feedbackMonitor struct {
+	// nextSequence is the next transport sequence number as of checkTime.
+	checkTime    time.Duration
+	nextSequence uint16
+	// reportTime is when the next report is due, or zero while no media is unanswered.
+	reportTime time.Duration
+}
+
+// checkFeedbackTimeout tells the owner, whose connection to the client may have failed too, that the client does not answer.
+func (s *session) checkFeedbackTimeout() {
+	monitor, now, nextSequence := &s.feedbackMonitor, s.loop.now, s.bandwidth.controller.GetNextSequence()
+	switch {
+	case s.lastReceiveTime > monitor.checkTime || !s.isConnected():
+		monitor.reportTime = 0
+	case monitor.reportTime == 0 && nextSequence != monitor.nextSequence:
+		monitor.reportTime = now + feedbackTimeout
+	case monitor.reportTime != 0 && now >= monitor.reportTime:
+		monitor.reportTime = now + feedbackTimeoutReportInterval
+		s.meeting.state.EmitEvent(&clusterpb.Event{Kind: &clusterpb.Event_FeedbackTimeout{FeedbackTimeout: s.config.Key.ConvertToProto()}})
+	}
+	monitor.checkTime, monitor.nextSequence = now, nextSequence
+}

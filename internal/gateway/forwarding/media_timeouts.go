@@ -1,0 +1,88 @@
+package forwarding
+
+import "time"
+
+// Both ends of a client's media path report its failure. A client's report shows that it is present and needs another
+// forwarder. A forwarder's report also arrives if the client is cut off from this gateway, or has crashed.
+
+const (
+	// timeoutReportLifetime is how long a report of either end counts.
+	timeoutReportLifetime = 2 * time.Second
+	// timeoutCheckInterval repeats a report to a global leader that is being elected, or still reaches the forwarder's zone.
+	timeoutCheckInterval = 100 * time.Millisecond
+)
+
+func isReportCurrent(now, reportTime time.Duration) bool {
+	return reportTime != 0 && now-reportTime <= timeoutReportLifetime
+}
+
+// holdsForMostTransports reports whether matches is true for more than half of the transports of forwarders.
+func holdsForMostTransports(matches func(*transport) bool, forwarders ...*forwarder) bool {
+	margin := 0
+	for _, f := range forwarders {
+		margin -= len(f.transports)
+		for t := range f.transports {
+			if matches(t) {
+				margin += 2
+			}
+		}
+	}
+	return margin > 0
+}
+
+// ReportMediaTimeout records that a client receives nothing on a transport. If that holds for
+// most of the meeting's transports on one forwarder, it appears in Effects.TimedOutForwarders.
+func (c *Coordinator) ReportMediaTimeout(now time.Duration, index uint32, transportID uint16) {
+	t := c.members[index].findTransport(func(t *transport) bool { return t.id == transportID && t.state == stateActive })
+	if t != nil {
+		t.mediaTimeoutTime, t.forwarder.lastMediaTimeoutTime, t.member.timedOutForwarder = now, now, t.forwarder
+	}
+}
+
+func (t *transport) recordConnection(isConnected bool) {
+	if isConnected && !t.hasKeys {
+		t.member.timedOutForwarder, t.member.triedForwarders, t.member.prefersFallback = nil, nil, t.forwarder.isFallback
+	}
+	t.hasKeys = isConnected
+}
+
+func (c *Coordinator) reportTimedOutForwarders(now time.Duration) {
+	for _, f := range c.forwarders {
+		if f.isCloseSent || !f.isTimedOut && !isReportCurrent(now, f.lastMediaTimeoutTime) {
+			continue
+		}
+		if now >= f.nextTimeoutCheckTime {
+			f.nextTimeoutCheckTime = now + timeoutCheckInterval
+			if f.updateTimeout(now); f.isTimedOut {
+				c.effects.TimedOutForwarders = append(c.effects.TimedOutForwarders, f.incarnation)
+			}
+		}
+		c.wakeAt(f.nextTimeoutCheckTime)
+	}
+}
+
+func (f *forwarder) updateTimeout(now time.Duration) {
+	f.isTimedOut = f.lastMediaTimeoutTime != 0 && holdsForMostTransports(func(t *transport) bool { return t.isTimedOut(now) }, f)
+}
+
+// A client reports a timeout once, and then replaces its transport. The timeout lasts until a handshake completes.
+func (t *transport) isTimedOut(now time.Duration) bool {
+	return isReportCurrent(now, t.mediaTimeoutTime) || t.forwarder != nil && t.member.timedOutForwarder == t.forwarder && t.member.isAwaitingHandshake()
+}
+
+// HasMediaTimeout reports whether a ReportMediaTimeout of the member with index still counts.
+func (c *Coordinator) HasMediaTimeout(now time.Duration, index uint32) bool {
+	m := c.members[index]
+	return m != nil && m.findTransport(func(t *transport) bool { return t.isTimedOut(now) }) != nil
+}
+
+// HasLostMostClients reports whether the forwarders get no feedback on most of the meeting's transports.
+func (c *Coordinator) HasLostMostClients(now time.Duration) bool {
+	return isReportCurrent(now, c.lastFeedbackTimeoutTime) &&
+		holdsForMostTransports(func(t *transport) bool { return isReportCurrent(now, t.feedbackTimeoutTime) }, c.forwarders...)
+}
+
+func (m *member) isAwaitingHandshake() bool {
+	newest := m.findNewestTransport()
+	return m.isConnected && newest != nil && !newest.hasKeys
+}
