@@ -66,6 +66,8 @@ type admission struct {
 	isMove bool
 	// isPreemptible is set once every forwarder has refused to reserve the layout.
 	isPreemptible bool
+	// needsHandOver is set by an Admit while the transport has a predecessor.
+	needsHandOver bool
 }
 
 type extensionState struct {
@@ -90,10 +92,10 @@ func (c *Coordinator) Acquire(now time.Duration, index uint32, request Request) 
 	}
 	remoteUfrag := request.Parameters.GetRemoteIceUfrag()
 	t := m.findTransport(func(t *transport) bool {
-		return t.id == request.TransportID && t.remoteUfrag == remoteUfrag && !t.isAdopted()
+		return t.id == request.TransportID && t.remoteUfrag == remoteUfrag && !t.isAdopted
 	})
 	if t == nil {
-		c.releaseTransports(m, func(t *transport) bool { return t.id == request.TransportID || t.state != stateActive })
+		c.releaseTransports(m, func(t *transport) bool { return t.id == request.TransportID || !t.isActive() })
 		m.discardAssociation()
 		m.subscription = cmp.Or(request.Subscription, m.subscription)
 		c.startAdmission(now, m, request)
@@ -123,16 +125,21 @@ func (c *Coordinator) activateTransport(now time.Duration, t *transport) {
 	// The newest transport that may have sent media stays until its hand-over.
 	var previous *transport
 	for _, other := range m.transports {
-		if other.state == stateActive && !other.isHeld() && (previous == nil || other.id >= previous.id) {
+		if other.state == stateSending && (previous == nil || other.id >= previous.id) {
 			previous = other
 		}
 	}
 	t.followsPredecessor = previous != nil && previous.id == m.lastTransportID
 	c.releaseTransports(m, func(other *transport) bool { return other != t && (other != previous || other.id == 0) })
-	if previous != nil && previous.state == stateActive {
+	if previous != nil && previous.isActive() {
 		c.expireTransport(now, previous)
 	}
-	t.state, t.admission, m.lossRequestID = stateActive, nil, 0
+	state := stateSending
+	if t.needsHandOver {
+		state = stateHeld
+	}
+	c.enterActiveState(now, t, state)
+	t.admission, m.lossRequestID = nil, 0
 	m.lastTransportID, m.HasMedia = max(m.lastTransportID, t.id), m.HasMedia || t.id != 0
 	if incarnation := t.forwarder.incarnation; t.id != 0 {
 		m.triedForwarders = append(slices.DeleteFunc(m.triedForwarders, func(tried uint64) bool { return tried == incarnation }), incarnation)
@@ -193,7 +200,8 @@ func (c *Coordinator) restartAdmission(now time.Duration, t *transport) {
 		t.deadline = now + admissionTimeout
 	}
 	c.detachTransport(t)
-	t.state, t.grant = stateWaiting, nil
+	t.setState(stateWaiting)
+	t.grant = nil
 	c.waiting = append(c.waiting, t)
 }
 
@@ -297,12 +305,10 @@ func (c *Coordinator) sendAdmit(t *transport, f *forwarder) {
 	if t.id != 0 && t.member.subscription != nil {
 		admit.Tiles = convertTiles(t.member.subscription)
 	}
-	if t.findPredecessor() != nil {
-		c.holdSuccessor(t)
-	}
-	admit.IsHeld, admit.IsSuccessor = t.isHeld(), t.isHeld() || t.id > 1 && c.mayHaveSeenPublisher(t.member)
+	t.needsHandOver = t.needsHandOver || t.findPredecessor() != nil
+	admit.IsHeld, admit.IsSuccessor = t.needsHandOver, t.needsHandOver || t.id > 1 && c.mayHaveSeenPublisher(t.member)
 	f.attachTransport(t)
-	t.state = stateAdmitting
+	t.setState(stateAdmitting)
 	t.requestID = c.sendRequest(f, &clusterpb.Command{Kind: &clusterpb.Command_Admit{Admit: admit}})
 	c.requests[t.requestID] = t
 }
@@ -312,9 +318,10 @@ func (c *Coordinator) handleAdmitAnswer(now time.Duration, t *transport, event *
 	switch signaling.ErrorCode(refusal.GetCode()) {
 	case "":
 		delete(c.requests, t.requestID)
-		t.state, t.grant = stateAdmitted, event.GetAdmitted()
-		if t.isAdopted() {
-			c.activateAdoption(now, t)
+		t.setState(stateAdmitted)
+		t.grant = event.GetAdmitted()
+		if t.isAdopted {
+			c.activateTransport(now, t)
 		} else if t.isMove {
 			c.activateTransport(now, t)
 			c.notifyMember(t.member, &signaling.ServerMessage{Reservation: &signaling.Reservation{Forwarder: f.incarnation}})
@@ -351,7 +358,7 @@ func (c *Coordinator) failAdmission(t *transport, err *signaling.Error) {
 	if err.Code != signaling.CodeInvalidRequest {
 		t.member.countReplacement(-1)
 	}
-	if t.isAdopted() {
+	if t.isAdopted {
 		// An offer gets the refusal and its retry interval to the client.
 		t.member.discardAssociation()
 		c.queueMove(t.member)

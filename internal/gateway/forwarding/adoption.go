@@ -12,28 +12,6 @@ import (
 // adoptionTimeout is how long a client may take to reach its successor. It is then told to open a new connection.
 const adoptionTimeout = 2 * time.Second
 
-// adoptionPhase is the progress of a transport that continues the previous one.
-type adoptionPhase uint8
-
-const (
-	// adoptionNone is a transport with a handshake of its own, or one that an earlier owner has admitted.
-	adoptionNone adoptionPhase = iota
-	// adoptionAdmitting waits for a forwarder.
-	adoptionAdmitting
-	// adoptionUnannounced is active, and waits for the hand-over of its predecessor.
-	adoptionUnannounced
-	// adoptionAnnounced waits for the connectivity check of a client that was given the credentials.
-	adoptionAnnounced
-	adoptionComplete
-)
-
-func (t *transport) isAdopted() bool { return t.adoptionPhase != adoptionNone }
-
-// isAwaitingCheck reports whether t is an active adoption whose client has not reached the forwarder.
-func (t *transport) isAwaitingCheck() bool {
-	return t.adoptionPhase == adoptionUnannounced || t.adoptionPhase == adoptionAnnounced
-}
-
 // adoptionState is what a successor needs to continue a member's newest transport. It outlives
 // that transport's forwarder, exists only in memory, and is zero if the member needs a new connection.
 type adoptionState struct {
@@ -49,7 +27,7 @@ type adoptionState struct {
 // recordAssociation follows each report of t's state. It keeps association, which may be nil, if t is its member's newest transport.
 func (c *Coordinator) recordAssociation(now time.Duration, t *transport, association *clusterpb.Association) {
 	if t.isAwaitingCheck() && t.hasKeys {
-		t.adoptionPhase, t.releaseTime, t.switchTime = adoptionComplete, 0, now
+		t.releaseTime, t.switchTime = 0, now
 		delete(c.expiring, t)
 		c.queueMove(t.member)
 		if old := t.findPredecessor(); old != nil {
@@ -74,9 +52,7 @@ func (m *member) discardAssociation() {
 
 // IsAwaitingAdoption reports whether the member with index is about to get an adopt, or a rehome if that fails.
 func (c *Coordinator) IsAwaitingAdoption(index uint32) bool {
-	return c.members[index].findTransport(func(t *transport) bool {
-		return t.adoptionPhase == adoptionAdmitting || t.adoptionPhase == adoptionUnannounced
-	}) != nil
+	return c.members[index].findTransport((*transport).isUnannounced) != nil
 }
 
 // startAdoption admits the transport that continues m's newest one. The client is told when a forwarder has accepted it.
@@ -98,31 +74,29 @@ func (c *Coordinator) startAdoption(now time.Duration, m *member) bool {
 			UplinkPayloadTypes: payloadTypes,
 		},
 	})
-	t.adoptionPhase, t.payloadTypes = adoptionAdmitting, payloadTypes
+	t.isAdopted, t.payloadTypes = true, payloadTypes
 	return true
 }
 
 // isMoveCancelled reports whether t would adopt a transport that may stay, as when the target of its move has refused it.
 func (t *transport) isMoveCancelled() bool {
 	old := t.findPredecessor()
-	return t.isAdopted() && old != nil && !old.forwarder.isLeaving && old.releaseTime == 0
+	return t.isAdopted && old != nil && !old.forwarder.isLeaving && old.releaseTime == 0
 }
 
-// activateAdoption starts t. That raises lastTransportID, so this owner announces no other forwarder for the same transport ID.
-func (c *Coordinator) activateAdoption(now time.Duration, t *transport) {
-	t.adoptionPhase = adoptionUnannounced
-	c.activateTransport(now, t)
-	if !t.isHeld() {
+// enterActiveState gives the client of an adoption the credentials as soon as state permits that. t has raised
+// lastTransportID by then, so this owner announces no other forwarder for the same transport ID.
+func (c *Coordinator) enterActiveState(now time.Duration, t *transport, state transportState) {
+	wasUnannounced := t.isUnannounced()
+	if t.setState(state); state == stateHeld {
+		c.moves.successors = append(c.moves.successors, t)
+	}
+	if wasUnannounced && !t.isUnannounced() {
 		c.announceAdoption(now, t)
 	}
 }
 
-// announceAdoption gives the client the credentials of t, if t is an adoption that waits for that.
 func (c *Coordinator) announceAdoption(now time.Duration, t *transport) {
-	if t.adoptionPhase != adoptionUnannounced {
-		return
-	}
-	t.adoptionPhase = adoptionAnnounced
 	t.releaseTime, c.expiring[t] = now+adoptionTimeout, struct{}{}
 	adopt := &signaling.Adopt{
 		TransportID:  t.id,

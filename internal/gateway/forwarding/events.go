@@ -26,9 +26,9 @@ func (c *Coordinator) HandleEvent(now time.Duration, incarnation uint64, event *
 			c.recordAssociation(now, t, kind.TransportState.Association)
 			if kind.TransportState.IsPreempted {
 				c.dropTransports(now, f, func(other *transport) bool { return other == t })
-			} else if t.grant == nil && t.hasKeys && t.reportDeadline == 0 && t.findPredecessor() != nil {
+			} else if t.grant == nil && t.state == stateSending && t.hasKeys && t.reportDeadline == 0 && t.findPredecessor() != nil {
 				// An earlier owner has begun this move.
-				c.holdSuccessor(t)
+				c.enterActiveState(now, t, stateHeld)
 			}
 		}
 	case *clusterpb.Event_FeedbackTimeout:
@@ -40,13 +40,13 @@ func (c *Coordinator) HandleEvent(now time.Duration, incarnation uint64, event *
 			c.handleHandedOver(now, t, kind.HandedOver)
 		}
 	case *clusterpb.Event_ViewerStatus:
-		if t := c.findTransport(f, kind.ViewerStatus.Transport); t != nil && t.state == stateActive && !t.isSuperseded() {
+		if t := c.findTransport(f, kind.ViewerStatus.Transport); t != nil && t.isActive() && !t.isSuperseded() {
 			c.handleViewerStatus(t, kind.ViewerStatus)
 		}
 	case *clusterpb.Event_LayoutState:
 		if t := c.findTransport(f, kind.LayoutState.Transport); t != nil {
 			t.layoutState = kind.LayoutState
-			if t.state == stateActive && !t.isSuperseded() {
+			if t.isActive() && !t.isSuperseded() {
 				c.relayViewerStatus(t, cmp.Or(t.viewerStatus, &clusterpb.ViewerStatus{}))
 			}
 		}
@@ -119,7 +119,7 @@ func (c *Coordinator) relayLayerDemand(t *transport, report *clusterpb.LayerDema
 	others := slices.DeleteFunc(t.layerDemands, func(other signaling.LayerDemand) bool { return other.SourceID == demand.SourceID })
 	t.layerDemands = append(others, demand)
 	// A successor reports the demand of every camera, also of one that is off.
-	isRepeated := t.isAdopted() && *isKnown && demand.LayerCount == *lastLayerCount
+	isRepeated := t.isAdopted && *isKnown && demand.LayerCount == *lastLayerCount
 	if t == t.member.findNewestTransport() && !isRepeated {
 		*lastLayerCount, *isKnown = demand.LayerCount, true
 		c.notifyMember(t.member, &signaling.ServerMessage{LayerDemand: &demand})

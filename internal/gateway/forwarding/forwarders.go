@@ -141,7 +141,7 @@ func (c *Coordinator) dropTransports(now time.Duration, f *forwarder, isLost fun
 	for _, t := range f.listTransports() {
 		switch {
 		case !isLost(t):
-		case t.state == stateActive:
+		case t.isActive():
 			c.forgetTransport(t)
 			c.queueMove(t.member)
 		default:
@@ -170,7 +170,7 @@ func (c *Coordinator) sendSync(now time.Duration, f *forwarder) {
 
 // sendRosterSync makes f release every admission that is not an active one of a member, and report the rest.
 func (c *Coordinator) sendRosterSync(now time.Duration, f *forwarder) {
-	c.dropTransports(now, f, func(t *transport) bool { return t.state != stateActive })
+	c.dropTransports(now, f, func(t *transport) bool { return !t.isActive() })
 	roster := &clusterpb.RosterIndexes{MemberIndexes: make([]uint32, 0, len(c.members))}
 	for index, m := range c.members {
 		if m.isCommitted {

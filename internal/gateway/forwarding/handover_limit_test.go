@@ -19,6 +19,6 @@ func TestOnlyServerRefusalsPostponeMoveWithoutLimit(t *testing.T) {
 			f.openTransport(viewerIndex, transportID, nil)
 			f.advanceTime(2 * time.Second)
 		}
-		assert.Equal(t, isKept, previous.state == stateActive, "refusal code %q", refusalCode)
+		assert.Equal(t, isKept, previous.isActive(), "refusal code %q", refusalCode)
 	}
 }

@@ -33,7 +33,7 @@ func holdsForMostTransports(matches func(*transport) bool, forwarders ...*forwar
 // ReportMediaTimeout records that a client receives nothing on a transport. If that holds for
 // most of the meeting's transports on one forwarder, it appears in Effects.TimedOutForwarders.
 func (c *Coordinator) ReportMediaTimeout(now time.Duration, index uint32, transportID uint16) {
-	t := c.members[index].findTransport(func(t *transport) bool { return t.id == transportID && t.state == stateActive })
+	t := c.members[index].findTransport(func(t *transport) bool { return t.id == transportID && t.isActive() })
 	if t != nil {
 		t.mediaTimeoutTime, t.forwarder.lastMediaTimeoutTime, t.member.timedOutForwarder = now, now, t.forwarder
 	}

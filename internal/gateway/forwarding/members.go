@@ -37,19 +37,6 @@ type member struct {
 	prefersFallback bool
 }
 
-type transportState uint8
-
-const (
-	// stateWaiting has no forwarder yet.
-	stateWaiting transportState = iota
-	// stateAdmitting has an unanswered Admit.
-	stateAdmitting
-	// stateAdmitted holds capacity but carries no media.
-	stateAdmitted
-	stateActive
-	stateReleased
-)
-
 // transport is one admission. Its id is zero for a reservation without media.
 type transport struct {
 	member *member
@@ -59,17 +46,23 @@ type transport struct {
 	forwarder *forwarder
 	// requestID is that of the last Admit. A roster sync with a higher one reports the transport.
 	requestID uint64
-	// admission is nil in stateActive.
+	// admission is nil in the active states.
 	*admission
 	// grant and remoteUfrag are empty for a transport that an earlier owner admitted.
 	grant       *clusterpb.Admitted
 	remoteUfrag string
 	// hasKeys is true while the forwarder reports the transport as connected.
-	hasKeys       bool
-	adoptionPhase adoptionPhase
+	hasKeys bool
+	// isAdopted means that this owner has admitted it with the keys of the previous transport.
+	isAdopted bool
+	// switchTime is when the client reached an adopted transport, or zero.
+	switchTime time.Duration
 	// payloadTypes is signaling.Adopt.PayloadTypes.
 	payloadTypes map[uint32]uint32
-	succession
+	// reportDeadline is set when the predecessor gets HandOver.
+	reportDeadline time.Duration
+	// followsPredecessor is false if a transport between the two has been active. The predecessor's positions are then outdated.
+	followsPredecessor bool
 	// mediaTimeoutTime and feedbackTimeoutTime are when the client and the forwarder last reported that they receive nothing, or zero.
 	mediaTimeoutTime, feedbackTimeoutTime time.Duration
 	// releaseTime is when a replaced or leaving transport is released unasked.
@@ -97,7 +90,7 @@ func (m *member) findTransport(matches func(*transport) bool) *transport {
 func (m *member) findNewestTransport() *transport {
 	var newest *transport
 	for _, t := range m.transports {
-		if t.state == stateActive && (newest == nil || t.id >= newest.id) {
+		if t.isActive() && (newest == nil || t.id >= newest.id) {
 			newest = t
 		}
 	}
@@ -107,7 +100,7 @@ func (m *member) findNewestTransport() *transport {
 // findPredecessor returns the earlier transport that may still deliver the member's media, or nil. It need
 // not have keys: its handshake may complete, or be reported, after its successor's admission.
 func (t *transport) findPredecessor() *transport {
-	return t.member.findTransport(func(other *transport) bool { return other.state == stateActive && other.id != 0 && other.id < t.id })
+	return t.member.findTransport(func(other *transport) bool { return other.isActive() && other.id != 0 && other.id < t.id })
 }
 
 // isSuperseded reports whether a later transport of the member is connected.
@@ -164,7 +157,7 @@ func (c *Coordinator) Connect(index uint32) {
 func (c *Coordinator) Disconnect(index uint32) {
 	if m := c.members[index]; m != nil {
 		m.isConnected = false
-		c.releaseTransports(m, func(t *transport) bool { return t.id != 0 && t.state != stateActive })
+		c.releaseTransports(m, func(t *transport) bool { return t.id != 0 && !t.isActive() })
 	}
 }
 
@@ -179,7 +172,7 @@ func (c *Coordinator) Resume(index uint32, used []signaling.TransportReference) 
 		m.discardAssociation()
 	}
 	c.releaseTransports(m, func(t *transport) bool {
-		return t.id != 0 && t.state == stateActive && !slices.Contains(used, signaling.TransportReference{TransportID: t.id, Forwarder: t.forwarder.incarnation})
+		return t.id != 0 && t.isActive() && !slices.Contains(used, signaling.TransportReference{TransportID: t.id, Forwarder: t.forwarder.incarnation})
 	})
 	for _, reference := range used {
 		m.HasMedia = true
@@ -205,7 +198,7 @@ func (c *Coordinator) CloseTransport(index uint32, transportID uint16) {
 	if transportID == m.adoption.transportID {
 		m.discardAssociation()
 	}
-	c.releaseTransports(m, func(t *transport) bool { return t.id == transportID && t.id != 0 && t.state == stateActive })
+	c.releaseTransports(m, func(t *transport) bool { return t.id == transportID && t.id != 0 && t.isActive() })
 }
 
 // FindReservation returns the incarnation that holds the reservation of a member without media, or zero.
@@ -237,12 +230,12 @@ func (c *Coordinator) recoverTransport(m *member, id uint16, f *forwarder) *tran
 	if m.findTransport(func(t *transport) bool { return t.id == id }) != nil {
 		return nil
 	}
-	t := &transport{member: m, id: id, state: stateActive}
+	t := &transport{member: m, id: id, state: stateSending}
 	m.transports = append(m.transports, t)
 	m.lastTransportID, m.HasMedia = max(m.lastTransportID, id), m.HasMedia || id != 0
 	f.attachTransport(t)
 	for _, other := range m.transports {
-		if other.state == stateActive && other.releaseTime == 0 && other != m.findNewestTransport() {
+		if other.isActive() && other.releaseTime == 0 && other != m.findNewestTransport() {
 			// The earlier owner has left a move unfinished. Its failover has used up the rest of handoverTimeout.
 			other.releaseTime, c.expiring[other] = c.startTime+recoveryTimeout, struct{}{}
 		}
@@ -267,8 +260,8 @@ func (c *Coordinator) releaseTransport(t *transport) {
 // forgetTransport removes t without telling its forwarder.
 func (c *Coordinator) forgetTransport(t *transport) {
 	c.detachTransport(t)
-	wasActive := t.state == stateActive
-	t.state = stateReleased
+	wasActive := t.isActive()
+	t.setState(stateReleased)
 	if wasActive && t.member.findNewestTransport() == nil {
 		t.member.lossRequestID = c.lastRequestID
 	}

@@ -30,11 +30,11 @@ type moveState struct {
 
 // needsMove reports whether m has no transport, and is getting none, on a forwarder that stays.
 func (m *member) needsMove() bool {
-	isStaying := func(t *transport) bool { return t.state != stateActive || !t.forwarder.isLeaving }
+	isStaying := func(t *transport) bool { return !t.isActive() || !t.forwarder.isLeaving }
 	if newest := m.findNewestTransport(); newest != nil && (newest.isAwaitingCheck() || newest.releaseTime == 0 && isStaying(newest)) {
 		return false
 	}
-	return m.isCommitted && m.findTransport(func(t *transport) bool { return t.state != stateActive }) == nil
+	return m.isCommitted && m.findTransport(func(t *transport) bool { return !t.isActive() }) == nil
 }
 
 func (c *Coordinator) queueMove(m *member) {

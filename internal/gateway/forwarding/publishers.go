@@ -67,7 +67,7 @@ func (p *publisherState) buildEntries(memberIndex uint32) (entries []*clusterpb.
 		return nil
 	}
 	for _, t := range m.transports {
-		if t.state == stateActive && t.id != 0 {
+		if t.isActive() && t.id != 0 {
 			entries = append(entries, &clusterpb.Publisher{
 				Transport:            t.getKey(),
 				ForwarderIncarnation: t.forwarder.incarnation,
@@ -99,7 +99,7 @@ func (c *Coordinator) syncPublishers(now time.Duration) {
 func (c *Coordinator) mayHaveSeenPublisher(m *member) bool {
 	for _, publisher := range c.publishers.members {
 		isEarlier := func(t *transport) bool {
-			return t.state == stateActive && (m.lossRequestID == 0 || t.requestID <= m.lossRequestID)
+			return t.isActive() && (m.lossRequestID == 0 || t.requestID <= m.lossRequestID)
 		}
 		if m.isCommitted && publisher != m && publisher.findTransport(isEarlier) != nil {
 			return true
