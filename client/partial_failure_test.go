@@ -146,7 +146,7 @@ func testFailedStoreReads(t *testing.T, isStoreReachable bool) {
 	stopProxies()
 	if isStoreReachable {
 		waitForAPIStatus(http.StatusServiceUnavailable)
-		// A complaint leads to a demotion after 3 s, or 8 s after the leader's start.
+		// A report leads to a demotion after 2 s, or 7 s after the leader's start.
 		require.Never(t, func() bool {
 			return slices.ContainsFunc(cluster.Processes, func(process *localcluster.Process) bool {
 				return strings.Contains(process.ReadLogTail(), "moving their meetings")
@@ -171,7 +171,7 @@ func TestUnreachableLeaderResigns(t *testing.T) {
 		require.Eventually(t, func() bool { leader = cluster.FindGlobalLeader(); return leader != nil }, stepTimeout, conditionPollInterval)
 		heal := cluster.Partition(gateways, []*localcluster.Process{leader}, localcluster.DirectionBoth)
 		if restartsGateways {
-			// They cannot register, and so complain without an incarnation.
+			// They cannot register, and so report without an incarnation.
 			localcluster.KillAll(gateways)
 			require.NoError(t, gateways[0].Start())
 		}

@@ -15,3 +15,5 @@ A cluster with forwarders on fewer than three addresses, or with `lease.outage_d
 **Open.** Without witnesses, a relay port that is blocked for other forwarders but not for the zone controllers still gets the peer fenced first. With two forwarders, no third end exists that could tell them apart. With more, the leader could name some to probe; that was not tried. `TestBlockedRelayPortFencesNoPeerWithoutWitnesses` is expected to fail.
 
 **Test.** `TestForwarderWithBlockedRelayPortReportsItsWitnesses`, `TestBlockedRelayPortIsReportedWithoutWitnesses`, and the case "the same with one relay peer" of `TestLeaderActsOnTheNodeThatFailedPathsHaveInCommon`.
+
+**Closed** by [path constraints](../path-constraints.md), which replaced this mechanism and its tests.

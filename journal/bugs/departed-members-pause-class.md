@@ -23,3 +23,5 @@ A browser also closes a transport that has gone silent, to continue elsewhere. S
 **Open.** If most clients crash, or their notifications are lost, the others still pause. The forwarder then receives exactly what it does from clients that are cut off, so a fix would bring back two groups that do not know of each other.
 
 **Test.** `TestClientsThatCloseJustBeforeAPartitionPauseNoMeeting` and the others in its file, `TestCloseSendsOneBye`. `TestClientsThatCrashJustBeforeAPartitionPauseNoMeeting` is expected to fail.
+
+**Closed** by [path constraints](../path-constraints.md), which replaced this mechanism and its tests.

@@ -13,3 +13,5 @@
 **Still open.** A fallback that one member uses is kept, even if another does not reach it. Replacing it would only exchange the victim. A second fallback was not attempted: a report of a failed relay does not say which fallback it concerns.
 
 **Test.** `TestFallbackReturnsToTheOnlyZoneThatItsMemberReaches`, `TestUnreachedFallbackIsReplacedWithExponentialBackoff`, `TestFallbackReportsRetryingMembersOnlyWhileNobodyIsConnected`. `TestMemberThatDoesNotReachAUsedFallbackGetsAnother` is an expected failure.
+
+**Closed** by [path constraints](../path-constraints.md), which replaced this mechanism and its tests.

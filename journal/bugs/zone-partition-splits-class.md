@@ -31,3 +31,5 @@ No rule unites an even split's class if its minority reaches only the old half: 
 | An owner without a leader sends the remaining minority to another zone's gateway | It helps only members who reach both halves. It would also disconnect them in a store outage, or send them to a lost zone, and both clients would need a new instruction. Not tried |
 
 **Test.** `TestMinorityInACutOffZoneIsSentToAnotherZone`, `TestCutOffZoneServesNoMinorityOfAMeeting`, `TestOwnerInCutOffZoneClosesTheConnectionsOfASilentMajority`. `TestMembersWhoStillReachAPartitionedZoneStayWithTheirClass` is expected to fail.
+
+**Later.** [Path constraints](../path-constraints.md) replaced the pause by a redirection, which also reaches those members of an even split who reach both halves.
