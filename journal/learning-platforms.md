@@ -42,7 +42,7 @@ go-oidc fetches the platform's keys after every invalid signature, and never dro
 
 ## Speed
 
-`BenchmarkLaunches`, three to nine runs of 10,000 requests per row, one version after the other. Real processes (2 gateways, 2 shards) and the load share 4 cores of a 32-vCPU AMD EPYC VM with a load average of about 75. The CPU times include idle work, about 0.4 cores for the controllers.
+An earlier `BenchmarkLaunches` with single requests, three to nine runs of 10,000 requests per row, one version after the other. Real processes (2 gateways, 2 shards) and the load share 4 cores of a 32-vCPU AMD EPYC VM with a load average of about 75. The CPU times include idle work, about 0.4 cores for the controllers.
 
 | Request | Per second | Gateways, µs | Controllers and shards, µs |
 |---|---|---|---|
@@ -57,4 +57,27 @@ go-oidc fetches the platform's keys after every invalid signature, and never dro
 
 The guess that the leader's confirmation dominates was wrong, and batching was dropped: etcd already batches the round trip. The profiles are flat, with system calls and scheduling at the top.
 
-10,000 launches/s were not run. By these figures, LTI needs about 11 cores, which gateways and shards divide. Canvas's `create` and `join` need about 9, of which the global group has half. Moodle adds two `getMeetingInfo`, each with two calls of the leader and a confirmation in a group commit, so the leader is the likely limit. The next step is to read the lesson and its owner from the meeting's shard.
+## 10,000 launches/s
+
+The benchmark now runs whole launches, one in 30 by a teacher. Three alternating runs of 40,000, with 4 gateways, 2 shards and the load as real processes on an idle 32-core AMD EPYC VM:
+
+| Launch | Before, per second | After | Controllers before, µs | After |
+|---|---|---|---|---|
+| Moodle | 7,910, 7,450, 8,080 | 16,120, 15,250, 14,280 | 881 to 938 | 154 to 163 |
+| Canvas | 13,810, 14,090, 14,540 | 20,490, 20,010, 16,150 | 437 to 457 | 127 to 147 |
+| LTI | 13,940, 11,670, 14,290 | 14,850, 14,730, 12,120 | 323 to 359 | 236 to 293 |
+
+The 99th percentile is at most 34 ms. Moodle's launch cost three calls of the leader and a place in a group commit.
+
+| Change | Reason or gain |
+|---|---|
+| The owner answers `getMeetingInfo` from its committed roster | The leader has just named it. Only a deposed owner can be stale, until it learns of that |
+| A teacher's launch is logged instead of audited | It was a write to the global group. The history database instead would refuse teachers during its outages |
+| Each gateway batches its lookups, which also return the owner | By itself, in one run on 4 busy cores: Moodle 1,810 to 2,370 per second, Canvas 2,710 to 4,250. A lookup joins no call that has begun, so it is still linearizable |
+| Cache the lesson in the gateway | Not tried: a `join` after `end` would get a token |
+
+`getMeetingInfo` lists every attendee, so launching an assembly from Moodle is quadratic. That was not measured.
+
+## Independent check
+
+A model that had not written the adapters read them against Canvas's `big_blue_button_conference.rb`, and Moodle's `meeting.php` and `bigbluebutton_proxy.php`. It sent their parameters to real processes and killed the owner gateway with the leader (`TestLaunchesSurviveCrashesOfOwnerGatewayAndLeader`). It found no wrong answer.

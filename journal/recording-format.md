@@ -66,3 +66,35 @@ After `SIGSTOP` for 15 s, a recorder stored that time as a still picture, and ma
 | 200 | 80 | 0.75 | 311, 311, 306, 338 | 1,247 | 5 |
 
 On an idle 32-core VM, three runs of 200 recordings for 50 s still had 6, 118 and 9 gaps, at 0.77, 0.73 and 0.79 cores. Which process caused the gaps was not established. At 80 recordings, system calls took 47% of the samples, and WebM encoding 7%. The next step would be `client.Engine` on one batched socket.
+
+## The gaps at 200 recordings
+
+The benchmark now counts published and stored frames. A temporary log had each picture's delay from its publisher.
+
+| Guess | Evidence |
+|---|---|
+| The publishers' uplinks | Wrong: 120,011 pictures had no stall, discard or reduced layer |
+| Keyframes, since nearly every gap ended at one | Wrong. Only a keyframe is marked, so 1 of 60 delays showed |
+| Garbage collection | A part: 3 cycles per second of 30 to 80 ms, for 300 MB/s of allocations |
+| The recorder falls behind | Right: all 200 sessions were 300 to 900 ms late at once, while timers were hardly late. Files took half of the CPU time |
+
+A frame that was over 500 ms late was dated by its arrival. That made a gap without a missing picture. The backlog then overlapped itself, and its audio was dropped **without a mark**: 6,104 frames in 8 s on a busy machine, beside 2 lost pictures.
+
+| Change | Effect |
+|---|---|
+| Upload from memory, and use the spool only after a failure or 1 s. Two copies fewer per picture | 0.85 to 0.76 cores, and 685 to 359 reports of a delay, in one run each on the busy machine |
+| Trust timestamps for up to 3 s, and close a segment by the media's progress | A stall of up to 2.5 s changes no stored byte (`TestFramesThatAStallHasDelayedKeepTheirTimes`) |
+| A longer fixed delay of the segments | Not tried: every crash would lose that much more |
+
+Alternating runs of real processes on an idle 32-core AMD EPYC VM:
+
+| Version | Seconds | Cores | MB | Longest delay, ms | Gaps | Lost audio frames | Lost pictures |
+|---|---|---|---|---|---|---|---|
+| Before | 20 | 0.78, 0.71, 0.68 | 273 to 328 | 884, 366, 523 | 5, 0, 1 | 1,724, 0, 0 | 0 |
+| After | 40 | 0.67, 0.71, 0.68 | 285 to 298 | Under 300 | 0 | 0, 0, 1 | 0 |
+
+The one frame's cause is unknown; the host withheld 41 CPU seconds in that run. A recorder that stalls for over 1 s still gets its video suspended by the forwarder, which is a marked gap. S3 as the storage was not measured.
+
+## The first layer
+
+With a camera alone, 12 of 12 recordings of Go publishers started at 720p, as did one from Chromium with a screen. Camera and screen of 1,200 kbps each exceed the default estimate of 2,500 kbps. If the keyframe then precedes the first probe, the camera has 360p for 1 s: 2 of 4 runs. `Offer.EstimateKbps` would not help, by reading: the forwarder treats it as a failover and withholds enhancement layers until a sample. The fix is an initial estimate for recorders in `Admit`.

@@ -73,7 +73,7 @@ func (u *upload) addSegment(ctx context.Context, segment capturedSegment) error 
 	return err
 }
 
-// uploadDirectly reports whether the storage has the segment. The way through the spool costs a quarter of a full recorder's CPU time.
+// uploadDirectly reports whether the storage has the segment. That saves the spool's write, read and deletion.
 func (u *upload) uploadDirectly(ctx context.Context, name string, content []byte) bool {
 	if u.spooledCount.Load() > 0 {
 		return false
