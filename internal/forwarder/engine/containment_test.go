@@ -23,7 +23,7 @@ func TestContainPanicInItsSessionOrMeeting(t *testing.T) {
 			viewer.loop.SetTiles(wireMeetingKey, viewer.config.Key, []*clusterpb.Tile{{Slot: 1000}})
 		}, []bool{true, true, false, true, true}},
 		"relay message": {func(_, viewer *session) { viewer.slots[0].source.streams[0].log = nil }, []bool{true, true, false, false, true}},
-		"maintenance":   {func(_, viewer *session) { viewer.meeting.sources[0] = nil }, []bool{true, true, false, false, true}},
+		"maintenance":   {func(_, viewer *session) { viewer.meeting.maintainedSources[0] = nil }, []bool{true, true, false, false, true}},
 		"closing": {func(_, viewer *session) {
 			viewer.slots[0].subscriberIndex = 1000
 			viewer.loop.RemoveSession(wireMeetingKey, viewer.config.Key)

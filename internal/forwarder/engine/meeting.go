@@ -27,6 +27,8 @@ type meeting struct {
 	sessions map[SessionKey]*session
 	// sources holds every source that has a stream or a subscriber.
 	sources map[uint32]*source
+	// maintainedSources omits the sources that are off and have no pending work. Each member offers three sources.
+	maintainedSources map[uint32]*source
 	// streams holds every stream that has a route or a publisher on this loop.
 	streams map[relay.StreamID]*stream
 
@@ -43,7 +45,8 @@ func newMeeting(loop *Loop) *meeting {
 		sources:  map[uint32]*source{},
 		streams:  map[relay.StreamID]*stream{},
 
-		breakoutRooms: map[uint8]*room{},
+		maintainedSources: map[uint32]*source{},
+		breakoutRooms:     map[uint8]*room{},
 	}
 }
 
@@ -99,6 +102,7 @@ func (m *meeting) ensureSource(id uint32) *source {
 	if m.sources[id] == nil {
 		m.sources[id] = newSource(m, id)
 	}
+	m.sources[id].startMaintenance()
 	return m.sources[id]
 }
 
@@ -132,20 +136,8 @@ func (m *meeting) runMaintenance() {
 			session.abortTransport()
 		}
 	}
-	for _, stream := range m.listStreams() {
-		stream.expireLinks()
-		if stream.uplink != nil && stream.uplink.session.isCommitted && !stream.isForwarded && !stream.source.isScreen {
-			// A camera that comes on would otherwise start with every layer.
-			stream.uplink.reportDemand(1, false)
-		}
-	}
-	for id, source := range ordered.Entries(m.sources) {
-		source.refreshRates()
-		source.raiseFanOutLimit()
-		source.recomputeDemand()
-		if source.streamCount == 0 && len(source.subscribers) == 0 {
-			delete(m.sources, id)
-		}
+	for _, source := range ordered.Entries(m.maintainedSources) {
+		source.runMaintenance()
 	}
 	m.state.Usage.ClientBytes.Add(m.clientBytes)
 	m.state.Usage.RelayBytes.Add(m.relayBytes)

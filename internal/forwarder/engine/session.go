@@ -160,6 +160,7 @@ func (s *session) repeatEvents() {
 	s.viewing.status.isStale = true
 	for _, uplink := range s.getUplinks() {
 		uplink.demand.isReported = false
+		uplink.stream.source.startMaintenance()
 	}
 }
 

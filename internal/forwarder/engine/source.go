@@ -30,8 +30,8 @@ type source struct {
 	// streams holds the streams that may be forwarded, newest generation first.
 	// There are two during a planned move.
 	streams []*stream
-	// streamCount also counts the streams that may not be forwarded.
-	streamCount int
+	// allStreams also holds the streams that may not be forwarded.
+	allStreams  []*stream
 	subscribers []*slot
 	// fanOutTime is when the latest keyframe arrived. With hasConcurrentKeyframe, the loop was still sending another one.
 	fanOutTime            time.Duration
@@ -55,6 +55,31 @@ func newSource(meeting *meeting, id uint32) *source {
 	source.room = meeting.ensureRoom(signaling.SourceID(id).GetMemberIndex())
 	source.rates, source.permittedLayer = new(allocation.Meter).GetRates(meeting.loop.now), packetlog.TopLayer
 	return source
+}
+
+// startMaintenance follows each change that gives a source that is off some work for runMaintenance.
+func (s *source) startMaintenance() { s.meeting.maintainedSources[s.id] = s }
+
+func (s *source) runMaintenance() {
+	for _, stream := range s.allStreams {
+		stream.expireLinks()
+		if stream.uplink != nil && stream.uplink.session.isCommitted && !stream.isForwarded && !s.isScreen {
+			// A camera that comes on would otherwise start with every layer.
+			stream.uplink.reportDemand(1, false)
+		}
+	}
+	s.refreshRates()
+	s.raiseFanOutLimit()
+	s.recomputeDemand()
+	if len(s.streams) > 0 || len(s.subscribers) > 0 {
+		return
+	}
+	if len(s.allStreams) == 0 {
+		delete(s.meeting.sources, s.id)
+	}
+	if len(s.allStreams) == 0 || (s.audio || s.layerCount == 0) && s.fanOutLimit == (fanOutLimit{}) {
+		delete(s.meeting.maintainedSources, s.id)
+	}
 }
 
 func (s *source) addSubscriber(slot *slot) {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
@@ -56,8 +57,9 @@ type stream struct {
 }
 
 func newStream(source *source, id relay.StreamID) *stream {
-	source.streamCount++
-	return &stream{source: source, id: id, log: source.createLog(id.Generation)}
+	created := &stream{source: source, id: id, log: source.createLog(id.Generation)}
+	source.allStreams = append(source.allStreams, created)
+	return created
 }
 
 func (s *source) createLog(generation uint16) *packetlog.Log {
@@ -93,8 +95,9 @@ func (s *stream) updateForwarding() {
 	}
 	if !s.isRouted && s.uplink == nil {
 		delete(s.source.meeting.streams, s.id)
-		s.source.streamCount--
+		s.source.allStreams = slices.DeleteFunc(s.source.allStreams, func(candidate *stream) bool { return candidate == s })
 	}
+	s.source.startMaintenance()
 }
 
 // ingestPacket stores a packet from the publisher or from a relay, and passes it on.
