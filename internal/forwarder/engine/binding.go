@@ -46,9 +46,12 @@ func (l *Loop) yieldProcessor() {
 }
 
 func (l *Loop) sleepForPollInterval() {
-	if l.isBound {
-		sleepThread(l.batching.getPollInterval())
-	} else {
-		l.config.System.Sleep(l.batching.getPollInterval())
+	switch duration := l.batching.getPollInterval(); {
+	case l.isBound:
+		sleepThread(duration)
+	case l.holder != nil:
+		l.holder.sleepAndPoll(duration)
+	default:
+		l.config.System.Sleep(duration)
 	}
 }

@@ -10,3 +10,12 @@ func ListPermittedCores() []int { return nil }
 func setThreadCores([]int) {}
 
 func sleepThread(duration time.Duration) { time.Sleep(duration) }
+
+// processorHolder needs Linux, as Config.Cores does.
+type processorHolder struct{}
+
+func newProcessorHolder() (*processorHolder, error) { return nil, nil }
+
+func (*processorHolder) sleepAndPoll(time.Duration) {}
+
+func (*processorHolder) close() {}

@@ -74,6 +74,8 @@ type Loop struct {
 	nextDelayedAudioTime time.Duration
 	// isBound is true while the goroutine of Run is locked to a thread on the loop's own core.
 	isBound bool
+	// holder is nil unless this is the only loop, and the process has one core.
+	holder *processorHolder
 
 	inbox inbox
 	// ended is closed when Run returns.
@@ -108,8 +110,14 @@ func newLoop(config Config, index int, socket udp.Socket, siblings []*Loop) *Loo
 func (l *Loop) HasProgress() bool { return l.readClock() < time.Duration(l.progressDeadline.Load()) }
 
 // Run serves the loop's socket until ctx ends or the socket fails.
-func (l *Loop) Run(ctx context.Context) error {
+func (l *Loop) Run(ctx context.Context) (err error) {
 	defer close(l.ended)
+	if len(l.config.Cores) == 1 && len(l.siblings) == 1 {
+		if l.holder, err = newProcessorHolder(); err != nil {
+			return err
+		}
+		defer l.holder.close()
+	}
 	defer l.unbindCore()
 	defer context.AfterFunc(ctx, l.socket.Wake)()
 	defer l.handshakes.group.Wait()
