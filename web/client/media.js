@@ -327,8 +327,9 @@ export class MediaConnection {
     const report = await transport.peerConnection.getStats().catch(() => null);
     if (!report || transport !== this.transport || transport.isFenced) return;
     const statistics = [.../** @type {Map<string, object>} */ (/** @type {unknown} */ (report)).values()];
-    const needsTURN = this.#turnPolicy.observeStatistics(statistics) && !transport.hasTURN;
-    if (needsTURN) transport.restartICE(this.#turnPolicy.getServer()).catch(() => this.#abandonTransport(transport));
+    // An answer, and in Firefox an adoption, has just started the allocations of a transport with TURN. Older ones may be lost with the forwarder's zone.
+    const hasNewAllocations = transport.hasTURN && (IS_FIREFOX || !transport.isConnected());
+    if (this.#turnPolicy.observeStatistics(statistics) && !hasNewAllocations) transport.restartICE(this.#turnPolicy.getServer()).catch(() => this.#abandonTransport(transport));
     if (!transport.isConnected()) return;
     if (this.voiceActivity.observeStatistics(statistics, (trackID) => transport.findAudioSourceID(trackID))) queueMicrotask(this.#listener.onChange);
     if (this.cpuMonitor.observeStatistics(statistics, performance.now())) {

@@ -2,6 +2,8 @@ import { PATH_POLL_INTERVAL_MS } from './path_monitor.js';
 
 /** signaling.DirectPathTimeout, after the poll in which the checks began. Polls are counted, so that a stalled page does not blame the path. */
 const DIRECT_PATH_POLL_COUNT = 1000 / PATH_POLL_INTERVAL_MS + 1;
+/** A relayed session waits less, because its server may be lost with the forwarder, and no direct path needs a head start. */
+const RELAYED_PATH_POLL_COUNT = 2;
 
 /** Decides when a session uses TURN, and in which order. A session with a direct path opens no allocation. It has no I/O. */
 export class TURNPolicy {
@@ -14,7 +16,7 @@ export class TURNPolicy {
   /** @type {string[]} The servers whose paths have gone silent, the latest last. */
   #demotedURLs = [];
   /** @type {number | null} Null unless a new forwarder has yet to answer a check. */
-  #unansweredPollCount = null;
+  #remainingPollCount = null;
   /** @type {Set<string>} The candidate pairs that had succeeded at the previous poll. */
   #succeededPairIDs = new Set();
 
@@ -26,7 +28,7 @@ export class TURNPolicy {
 
   /** Starts the timeout for the forwarder of an answer or adoption. */
   expectResponse() {
-    this.#unansweredPollCount = 0;
+    this.#remainingPollCount = this.#needsTURN ? RELAYED_PATH_POLL_COUNT : DIRECT_PATH_POLL_COUNT;
   }
 
   /**
@@ -35,7 +37,7 @@ export class TURNPolicy {
    */
   observeStatistics(statistics) {
     const pairs = statistics.filter((entry) => entry.type === 'candidate-pair' && entry.state === 'succeeded');
-    if (pairs.some((pair) => !this.#succeededPairIDs.has(pair.id))) this.#unansweredPollCount = null;
+    if (pairs.some((pair) => !this.#succeededPairIDs.has(pair.id))) this.#remainingPollCount = null;
     this.#succeededPairIDs = new Set(pairs.map((pair) => pair.id));
     const selectedID = statistics.find((entry) => entry.type === 'transport')?.selectedCandidatePairId;
     const selectedPair = pairs.find((pair) => pair.id === selectedID || pair.selected);
@@ -45,7 +47,7 @@ export class TURNPolicy {
       this.#needsTURN = local.candidateType === 'relay' || Boolean(local.relayProtocol);
       this.#selectedURL = local.url ?? '';
     }
-    if (this.#unansweredPollCount === null || ++this.#unansweredPollCount !== DIRECT_PATH_POLL_COUNT) return false;
+    if (this.#remainingPollCount === null || --this.#remainingPollCount !== 0) return false;
     this.#needsTURN = true;
     return this.credentials !== undefined;
   }

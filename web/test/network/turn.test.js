@@ -32,14 +32,20 @@ test('viewers behind a firewall that passes only TLS survive the loss of a forwa
       context.diagnostic(`${id}, ${name}: longest gap ${(await summarizeFrames(page, 2000)).longestGapMs} ms`);
     }));
   };
+  const crashForwarder = async (name, injectFurtherFault) => {
+    const { address } = await getForwarderCandidate(teacher);
+    await surviveFault(name, () => [site.killForwarder(address), injectFurtherFault?.()], (page) => waitForOtherForwarder(page, address));
+    return address;
+  };
 
-  const { address: forwarderAddress } = await getForwarderCandidate(teacher);
-  await surviveFault('forwarder crash', () => site.killForwarder(forwarderAddress), (page) => waitForOtherForwarder(page, forwarderAddress));
+  await site.restartForwarder(await crashForwarder('forwarder crash'));
   // A paused server stands for a lost machine, which closes no connection. Each fault leaves all viewers on the other server.
   for (const address of TURN_ADDRESSES) {
     await surviveFault(`pause of ${address}`, () => site.killTURNServer(address, 'SIGSTOP'));
     site.killTURNServer(address, 'SIGCONT');
   }
-  await surviveFault(`crash of ${TURN_ADDRESSES[0]}`, () => site.killTURNServer(TURN_ADDRESSES[0], 'SIGKILL'));
+  await crashForwarder('loss of a forwarder and a TURN server', () => site.killTURNServer(TURN_ADDRESSES[0], 'SIGSTOP'));
+  site.killTURNServer(TURN_ADDRESSES[0], 'SIGCONT');
+  await surviveFault(`crash of ${TURN_ADDRESSES[1]}`, () => site.killTURNServer(TURN_ADDRESSES[1], 'SIGKILL'));
   assert.equal((await getLocalCandidate(teacher)).relayProtocol, undefined);
 });
