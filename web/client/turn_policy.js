@@ -15,10 +15,10 @@ export class TURNPolicy {
   #selectedURL = '';
   /** @type {string[]} The servers whose paths have gone silent, the latest last. */
   #demotedURLs = [];
-  /** @type {number | null} Null unless a new forwarder has yet to answer a check. */
+  /** @type {number | null} Null unless the path to a new forwarder has yet to be selected. */
   #remainingPollCount = null;
-  /** @type {Set<string>} The candidate pairs that had succeeded at the previous poll. */
-  #succeededPairIDs = new Set();
+  /** @type {string | undefined} That of the last working path. */
+  #selectedPairID;
 
   /** @returns {RTCIceServer | undefined} Undefined unless the session needs TURN, and the cluster has it. */
   getServer() {
@@ -33,22 +33,21 @@ export class TURNPolicy {
 
   /**
    * @param {any[]} statistics The entries of an RTCStatsReport.
-   * @returns {boolean} True once, when a new forwarder has not answered in time.
+   * @returns {boolean} True once, when no path to a new forwarder was selected in time.
    */
   observeStatistics(statistics) {
-    const pairs = statistics.filter((entry) => entry.type === 'candidate-pair' && entry.state === 'succeeded');
-    if (pairs.some((pair) => !this.#succeededPairIDs.has(pair.id))) this.#remainingPollCount = null;
-    this.#succeededPairIDs = new Set(pairs.map((pair) => pair.id));
     const selectedID = statistics.find((entry) => entry.type === 'transport')?.selectedCandidatePairId;
-    const selectedPair = pairs.find((pair) => pair.id === selectedID || pair.selected);
+    const selectedPair = statistics.find((entry) => entry.type === 'candidate-pair' && entry.state === 'succeeded' && (entry.id === selectedID || entry.selected));
     const local = selectedPair && statistics.find((entry) => entry.id === selectedPair.localCandidateId);
     if (local) {
+      if (selectedPair.id !== this.#selectedPairID) this.#remainingPollCount = null;
+      this.#selectedPairID = selectedPair.id;
       // Behind a NAT, a relayed candidate has the type prflx.
       this.#needsTURN = local.candidateType === 'relay' || Boolean(local.relayProtocol);
       this.#selectedURL = local.url ?? '';
     }
     if (this.#remainingPollCount === null || --this.#remainingPollCount !== 0) return false;
-    this.#needsTURN = true;
+    this.handleInterruption(true);
     return this.credentials !== undefined;
   }
 

@@ -23,6 +23,7 @@ test('TURN starts once, when a new forwarder has not answered for five polls', (
   assert.deepEqual(listTimeoutPolls(policy, directPath), []);
   assert.equal(policy.getServer(), undefined);
   assert.deepEqual(listTimeoutPolls(policy, directPath), [5], 'the previous forwarder of an adoption does not count');
+  assert.deepEqual(listTimeoutPolls(policy, []), [5]);
   assert.deepEqual(listTimeoutPolls(policy, []), [2], 'a session that needs TURN waits for two polls');
   assert.deepEqual(policy.getServer().urls, URLS);
   policy.observeStatistics(describePath('second', { candidateType: 'host' }));
