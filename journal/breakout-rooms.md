@@ -39,7 +39,7 @@ The last run's score is that of its partition, not of the rooms. The first guess
 | Without the rooms | 49% |
 | Without the partition: the gateway and the forwarder still die during the rooms | 100% |
 
-The isolated zone had 148 of the 222 viewers, with the lecture. Their media continued until the zone was fenced, 4.8 s after the start of the partition. The move to another zone then froze it for up to 2.3 s, most of it in resumes that were refused as `unavailable`. `fault_exclusion_ms` counts from the fault and had ended, and 1% of a run this short is under 0.5 s. Until the fence the zone could commit nothing, so its classes also returned from their rooms up to 5 s late.
+The isolated zone had the lecture, and so most of the viewers. Their media continued until the zone was fenced, 4.8 s after the start of the partition. The move to another zone then froze it for up to 2.3 s, most of it in resumes that were refused as `unavailable`. `fault_exclusion_ms` counts from the fault and had ended, and 1% of a run this short is under 0.5 s. Until the fence the zone could commit nothing, so its classes also returned from their rooms up to 5 s late.
 
 Single runs on four cores of a busy AMD EPYC VM.
 

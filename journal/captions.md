@@ -44,6 +44,19 @@ A caption's time is on the owner's clock. Both clients learn that clock's offset
 | 1 × 3,000 | 41, 312 ms |
 | 300 × 10, all at the same instant | 212, 334 ms |
 
+### Real speech
+
+The threshold of -40 dBFS and the pauses were guesses. To check them, Chromium's fake microphone played the five LibriVox sentences of Debian's `pocketsphinx-testdata` (25 s, 71 words, one reader), between 14 s without speech on each side, through the real page and gateway. PocketSphinx 0.8 with its US English model then decoded the posted files, and for comparison the whole input. One run each.
+
+| Input | Files | Word errors in the files | In the whole input |
+|---|---|---|---|
+| -26 dBFS, 24 kbps | 6, with 81 kB | 27 | 22 |
+| -26 dBFS, 16 kbps | 6, with 58 kB | 29 | 22 |
+| -46 dBFS, 24 kbps | 6 | 28 | 22 |
+| -26 dBFS with pink noise at -39 dBFS, 24 kbps | 6 | 34 | 32 |
+
+No sentence was omitted, and nothing was sent without speech. The quiet and the noisy input are on the wrong sides of the threshold, so the detector relies on the browser's gain control and noise suppression. A file reached the page as a caption 0.13 to 0.67 s after its last speech, with a server that answers at once. The added errors may come from the codec, the browser's processing, or this decoder's start on each short file; they were not separated. 24 kbps stays.
+
 ## Open
 
-No real speech or model was used. The threshold of -40 dBFS and the pauses of the utterance detector are guesses, and rely on the browser's noise suppression. There is no interim text: a typed caption appears with Enter, and an automatic one after its utterance.
+No server with a current model was tested, and no child's voice or classroom. There is no interim text: a typed caption appears with Enter, and an automatic one after its utterance.

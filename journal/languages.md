@@ -8,7 +8,7 @@ The pages were English in every browser. They have no build step and no dependen
 | Plurals | `Intl.PluralRules`, with one entry per form | An ICU MessageFormat library: a runtime dependency for four messages |
 | Who selects the language | The page, from `navigator.languages` | The gateway, from `Accept-Language`: the cached page and the service worker's copy would vary |
 | Device names in sentences | One whole sentence per device | A parameter: "camera" is feminine and "microphone" masculine in all three languages |
-| Errors | A text per error code. The playback endpoint got an `Error-Code` header | Translating the servers' messages, which name fields for developers |
+| Errors | A text per error code. The playback endpoint got an `Error-Code` header, and a refused launch a page instead of plain text | Translating the servers' messages, which name fields for developers |
 
 A translated page makes one more request at its first visit. A test extracts the messages from the markup and the scripts, and compares them with each catalog. It cannot see a literal that nobody marked, so the browser test also fails on any Latin word of an Arabic page.
 

@@ -128,13 +128,16 @@ func WriteMeetingPage(writer http.ResponseWriter, token string) {
 
 var getAssets = sync.OnceValues(loadAssets)
 
-// splitMeetingPage returns the page before and after tokenElement, with absolute paths to its files.
+// splitMeetingPage returns the page before and after tokenElement.
 var splitMeetingPage = sync.OnceValues(func() (head, tail []byte) {
-	assets, _ := getAssets()
-	page := bytes.ReplaceAll(assets["index.html"].content, []byte(`="`+assetPrefix), []byte(`="/`+assetPrefix))
-	head, tail, _ = bytes.Cut(page, []byte(tokenElement))
+	head, tail, _ = bytes.Cut(readPageWithAbsolutePaths("index.html"), []byte(tokenElement))
 	return head, tail
 })
+
+func readPageWithAbsolutePaths(name string) []byte {
+	assets, _ := getAssets()
+	return bytes.ReplaceAll(assets[name].content, []byte(`="`+assetPrefix), []byte(`="/`+assetPrefix))
+}
 
 // loadAssets returns the embedded files by path, and a hash of all of them.
 func loadAssets() (assets map[string]*asset, version string) {

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
 func TestUnchangedFileIsNotSentAgain(t *testing.T) {
@@ -35,6 +37,15 @@ func TestPostedTokenStaysTextAndIsNotCached(t *testing.T) {
 	NewHandler().ServeHTTP(response, request)
 	require.Contains(t, response.Body.String(), `content="&#34;&gt;&lt;b&gt;">`)
 	require.Equal(t, "no-store", response.Header().Get("Cache-Control"))
+}
+
+func TestRefusalStaysTextAndCanBeFramed(t *testing.T) {
+	request, response := httptest.NewRequest(http.MethodGet, "/join", nil), httptest.NewRecorder()
+	request.Header.Set("Accept", "text/html,*/*")
+	WriteRefusalPage(response, request, http.StatusForbidden, &signaling.Error{Code: signaling.CodeForbidden, Message: "<b>"})
+	require.Equal(t, http.StatusForbidden, response.Code)
+	require.Contains(t, response.Body.String(), `data-error-code="forbidden">&lt;b&gt;</small>`)
+	require.NotContains(t, response.Header().Get("Content-Security-Policy"), "frame-ancestors")
 }
 
 func TestPageRefersToCompressedImmutableFiles(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/web"
 )
 
@@ -11,7 +12,7 @@ import (
 func (r *router) serveRedirectLink(writer http.ResponseWriter, request *http.Request) {
 	token, err := r.keyring.RedeemRedirectTicket(request.URL.Query().Get(web.TicketParameter), time.Now())
 	if err != nil {
-		http.Error(writer, "This link has expired or is incomplete. Open the meeting again from your school's portal.", http.StatusForbidden)
+		web.WriteRefusalPage(writer, request, http.StatusForbidden, &signaling.Error{Code: signaling.CodeTokenExpired, Message: "the ticket has expired or is incomplete"})
 		return
 	}
 	web.WriteMeetingPage(writer, token)

@@ -3,6 +3,7 @@ import { test } from 'node:test';
 import { checkAccessibility } from './support/axe.js';
 import { joinMeeting, launchChromium, openPage, pressButton, waitUntil } from './support/browser.js';
 import { startCluster } from './support/cluster.js';
+import { openSection } from './support/screens.js';
 
 const CONTROL_ROLES = ['button', 'checkbox', 'combobox', 'textbox', 'searchbox', 'DisclosureTriangle'];
 
@@ -112,6 +113,15 @@ test('a screen reader and a keyboard reach every control of the meeting page', a
     for (const selector of ['#people-list [data-member-id="Ada"] .actions', 'dialog [value="message"]']) await pressButton(teacher, selector);
     await teacher.keyboard.type('hello\n');
     await waitForAnnouncement(student, 'private message');
+  });
+
+  await context.test('the captions', async () => {
+    await openSection(teacher, 'captions');
+    await teacher.type('#caption-text', 'Good morning\n');
+    await waitUntil('a live region has the caption', () => teacher.$('#transcript[role="log"] .cue'));
+    const names = await checkControls(teacher);
+    for (const name of ['Show captions over the video', 'Speaker', 'Caption', 'Download captions']) assert.ok(names.includes(name), `${name} in ${names}`);
+    assert.ok(!names.includes('Automatic captions for everyone'), 'the cluster has no speech-to-text server');
   });
 
   await context.test('the dashboard and its sign-in', async () => {

@@ -53,7 +53,9 @@ test('every screen follows the language of the browser', async (context) => {
     await checkArabicScreen(teacher, 'people');
     for (const selector of ['#lobby-list .admit', '#people-list [data-member-id="student"] .actions']) await pressButton(teacher, selector);
     await checkArabicScreen(teacher, 'actions');
-    await pressButton(teacher, 'dialog [value="allow_captions"]');
+    for (const selector of ['dialog [value="allow_captions"]', '#devices']) await pressButton(teacher, selector);
+    await checkArabicScreen(teacher, 'devices');
+    await teacher.keyboard.press('Escape');
   });
 
   await context.test('speech leaves the page only under automatic captions, which appear over a shared screen', async () => {
@@ -125,11 +127,14 @@ test('every screen follows the language of the browser', async (context) => {
     await waitForText(await openPage(firefox, cluster.createLink({ id: 'other', role: 'viewer' })), '#join', french['Join the class']);
   });
 
-  await context.test('the end of the lesson, and a playback link that is incomplete', async () => {
+  await context.test('the end of the lesson, and links that are incomplete', async () => {
     for (const selector of ['#end-meeting', 'dialog [value="end"]']) await pressButton(teacher, selector);
     await waitForText(teacher, '#ended-reason', arabic['The teacher ended the meeting.']);
     await checkArabicScreen(teacher, 'end');
     const player = await openPage(browser, `${cluster.gateway_urls[0]}/playback.html`, preferLanguage('ar'));
     await waitForText(player, '#problem', arabic['Open the complete link to the recording that your school gave you.']);
+    await player.goto(`${cluster.gateway_urls[0]}/join?ticket=incomplete`);
+    await waitForText(player, '#reason', arabic['This link has expired or is incomplete.']);
+    await checkScreen(player, 'ar-expired-link');
   });
 });

@@ -1,7 +1,10 @@
 import assert from 'node:assert/strict';
+import { readdirSync, readFileSync } from 'node:fs';
 import { test } from 'node:test';
 import arabic from '../locales/ar.js';
 import french from '../locales/fr.js';
+import { SignalingError } from '../client/connection.js';
+import { describeError } from '../page/errors.js';
 import { DIRECTIONS_BY_LANGUAGE, selectLocale, Translator } from '../page/localization.js';
 import { listMessages } from './support/messages.js';
 
@@ -21,6 +24,14 @@ for (const language of DIRECTIONS_BY_LANGUAGE.keys()) {
     }
   });
 }
+
+test('every error code of the protocol has a message', (context) => {
+  context.mock.method(console, 'error', () => {});
+  const directory = new URL('../../api/signaling/', import.meta.url);
+  const codes = readdirSync(directory).flatMap((name) => readFileSync(new URL(name, directory), 'utf8').match(/(?<=ErrorCode = ")\w+/g) ?? []);
+  assert.ok(codes.includes('forbidden'));
+  assert.deepEqual(codes.filter((code) => !messages.includes(describeError(new SignalingError({ code, message: '' }), ''))), []);
+});
 
 test('the first preferred locale with a catalog is selected', () => {
   assert.equal(selectLocale(['de-CH', 'fr-CH', 'en']), 'fr-CH');

@@ -26,10 +26,9 @@ func (s *Services) LaunchMeeting(ctx context.Context, writer http.ResponseWriter
 }
 
 // WriteLaunchError shows err to the user of a browser.
-func WriteLaunchError(writer http.ResponseWriter, err error) {
+func WriteLaunchError(writer http.ResponseWriter, request *http.Request, err error) {
 	refusal := httpapi.ConvertError(err)
-	writer.Header().Set("Cache-Control", "no-store")
-	http.Error(writer, "The meeting cannot be opened: "+refusal.Message+".\n\nOpen it again from your course.", httpapi.GetStatusCode(refusal))
+	web.WriteRefusalPage(writer, request, httpapi.GetStatusCode(refusal), refusal)
 }
 
 // NormalizeText returns a name or title as one line of at most maxBytes, because the user of a launch cannot correct it.

@@ -104,7 +104,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	statusCode := http.StatusOK
 	switch {
 	case err != nil && callName == "join" && isBrowserJoin(request.URL.Query()):
-		platform.WriteLaunchError(writer, err)
+		platform.WriteLaunchError(writer, request, err)
 		return
 	case err != nil:
 		response, statusCode = describeFailure(err)

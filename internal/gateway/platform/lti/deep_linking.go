@@ -67,7 +67,7 @@ func writeDeepLinkingResponse(writer http.ResponseWriter, school *admin.School, 
 	if err != nil {
 		return err
 	}
-	return writeFormPage(writer, formPage{settings.ReturnURL, "_self", "Add this course's video meeting", url.Values{"JWT": {signedToken}}})
+	return writeFormPage(writer, formPage{settings.ReturnURL, "_self", "Add this course’s video meeting", url.Values{"JWT": {signedToken}}})
 }
 
 // serveKeySet responds with the public keys that verify the school's deep linking responses.

@@ -41,7 +41,7 @@ func NewHandler(services *platform.Services, nonces *NonceStore) http.Handler {
 				err = serveRequest(writer, request, school)
 			}
 			if err != nil {
-				platform.WriteLaunchError(writer, err)
+				platform.WriteLaunchError(writer, request, err)
 			}
 		})
 	}
