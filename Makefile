@@ -53,3 +53,4 @@ typecheck: web/node_modules
 
 generate:
 	go tool -modfile=tools/generate/go.mod buf generate
+	go run ./api/signaling/internal/jsgen

@@ -13,8 +13,6 @@ import (
 const (
 	// statisticsDelay is the mean time in which the browser client, which polls its statistics, sees a sender report.
 	statisticsDelay = 125 * time.Millisecond
-	// initialRetransmissionTimeout is the time after which TCP first repeats a handshake (RFC 6298).
-	initialRetransmissionTimeout = time.Second
 	// A sender report has its packet count at packetCountOffset, and at least senderReportBytes.
 	packetCountOffset, senderReportBytes = 20, 28
 )
@@ -38,7 +36,7 @@ func (m *membership) handleAddressChange(now time.Duration) {
 
 // handlePathRecovery replaces a connection that was opened during an outage of the link. TCP would repeat its handshake seconds later.
 func (m *membership) handlePathRecovery(now time.Duration) {
-	if c := &m.connection; c.isOpening && now-c.openTime >= initialRetransmissionTimeout {
+	if c := &m.connection; c.isOpening && now-c.openTime >= signaling.InitialRetransmissionTimeout {
 		c.failureCount = 0
 		m.replaceConnection(now, errGatewaySilent, 0)
 	}

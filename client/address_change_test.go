@@ -30,9 +30,9 @@ func TestKeepTransportThroughOutageAndReconnectWhenItEnds(t *testing.T) {
 	forwarder.isSilent, h.isGatewaySilent = true, true
 	h.advanceTime(2 * pathFailureTimeout)
 	for openedCount := len(h.openedURLs); openedCount == len(h.openedURLs); {
-		h.advanceTime(minReconnectionDelay)
+		h.advanceTime(signaling.MinReconnectionDelay)
 	}
-	h.advanceTime(initialRetransmissionTimeout)
+	h.advanceTime(signaling.InitialRetransmissionTimeout)
 	staleConnection := h.connection
 
 	forwarder.isSilent = false

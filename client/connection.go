@@ -8,19 +8,6 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
-const (
-	// firstMessageTimeout limits each of the TCP, TLS and WebSocket handshakes, and the wait for the
-	// first message. It doubles with every second failed connection, so that clients do not amplify a
-	// gateway's overload.
-	firstMessageTimeout    = 2 * time.Second
-	maxFirstMessageTimeout = 8 * time.Second
-	// maxRoundTripTime bounds the measured round trip, which includes the delay of a busy gateway.
-	maxRoundTripTime = time.Second
-	// The first reconnection is immediate. Later ones wait a random share of a doubling interval.
-	minReconnectionDelay = 50 * time.Millisecond
-	maxReconnectionDelay = 800 * time.Millisecond
-)
-
 var (
 	errGatewaySilent     = errors.New("client: the gateway sent no message in time")
 	errGatewayOverloaded = errors.New("client: the gateway has no processor time for a new connection")
@@ -87,7 +74,7 @@ func (c *gatewayConnection) closeSocket() {
 func (c *gatewayConnection) scheduleReconnection(now, earliestTime time.Duration) {
 	var delay time.Duration
 	if c.failureCount > 0 {
-		limit := min(minReconnectionDelay<<min(c.failureCount, 8), maxReconnectionDelay)
+		limit := min(signaling.MinReconnectionDelay<<min(c.failureCount, 8), signaling.MaxReconnectionDelay)
 		delay = limit/2 + time.Duration(c.random.Int64N(int64(limit/2)))
 	}
 	c.deadline = max(now+delay, earliestTime)
@@ -168,7 +155,7 @@ func (c *gatewayConnection) followHandshakes() bool {
 	if progress.Elapsed == 0 {
 		return false
 	}
-	c.progressTime, c.roundTripTime = c.openTime+progress.Elapsed, min(progress.RoundTripTime, maxRoundTripTime)
+	c.progressTime, c.roundTripTime = c.openTime+progress.Elapsed, min(progress.RoundTripTime, signaling.MaxRoundTripTime)
 	c.deadline = c.getHandshakeDeadline()
 	return true
 }
@@ -179,9 +166,8 @@ func (c *gatewayConnection) getRetransmissionAllowance() time.Duration { return 
 
 // getHandshakeDeadline also allows the time that a replacement would need to get as far, which covers TCP's backoff.
 func (c *gatewayConnection) getHandshakeDeadline() time.Duration {
-	const handshakeCount = 3
-	replacementTime := min(c.progressTime-c.openTime, handshakeCount*c.roundTripTime) + c.roundTripTime
-	return c.progressTime + min(firstMessageTimeout<<min(c.failureCount/2, 8), maxFirstMessageTimeout) + max(c.getRetransmissionAllowance(), replacementTime)
+	replacementTime := min(c.progressTime-c.openTime, signaling.HandshakeCount*c.roundTripTime) + c.roundTripTime
+	return c.progressTime + min(signaling.FirstMessageTimeout<<min(c.failureCount/2, 8), signaling.MaxFirstMessageTimeout) + max(c.getRetransmissionAllowance(), replacementTime)
 }
 
 // mergeGatewayURLs lists current, then announced from a random index, then the configured URLs, without

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/api/signaling"
+
 	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
@@ -84,7 +86,7 @@ func TestAddressChangeDuringHandshakesDoesNotDelayJoin(t *testing.T) {
 	runCase("two-changes", func(h *monitoredHost) time.Duration { return measureJoinDelay(h, 100*time.Millisecond, 2) })
 	runCase("resume-after-outage", func(h *monitoredHost) time.Duration {
 		// The outage ends two connections. The third one's TCP handshake succeeds with its second retransmission.
-		const handshakeDuration = 3 * initialRetransmissionTimeout
+		const handshakeDuration = 3 * signaling.InitialRetransmissionTimeout
 		h.acknowledgeJoin(testRoundTripTime)
 		h.waitForNextConnection()
 		h.waitForNextConnection()

@@ -15,7 +15,7 @@ func TestRetryOfAdmitAllRepeatsFirstLobbyVersion(t *testing.T) {
 	h.engine.Moderate(h.now, signaling.Moderate{Action: signaling.ActionAdmitAll})
 	require.EqualValues(t, 11, h.takeMessage().LobbyVersion)
 	h.receive(&signaling.ServerMessage{Lobby: &signaling.Lobby{Count: 2, Version: 12}})
-	h.advanceTime(answerTimeout)
+	h.advanceTime(signaling.AnswerTimeout)
 	require.EqualValues(t, 11, h.takeMessage().LobbyVersion)
 }
 

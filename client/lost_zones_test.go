@@ -32,7 +32,7 @@ func TestResumeThatTheOwnerDoesNotAnswerSkipsItsZoneOnce(t *testing.T) {
 	announced.GatewayZones = []string{"north", "north", "north", "north", "south", "west"}
 	ownerZoneURLs := announced.GatewayURLs[:4]
 	refuseResume := func() (nextURL string) {
-		h.advanceTime(unavailableGatewayTimeout)
+		h.advanceTime(signaling.UnavailableGatewayTimeout)
 		h.receive(&signaling.ServerMessage{RequestID: h.messages[len(h.messages)-1].RequestID, Error: &signaling.Error{Code: signaling.CodeOutcomeUnknown, RetryAfterMs: 1}})
 		for h.isGatewaySilent = true; h.connection == 0; {
 			h.advanceTime(time.Millisecond)
@@ -98,7 +98,7 @@ func TestLeaveAZoneEarlyOnlyIfItsGatewayAndForwarderStopTogether(t *testing.T) {
 		h.receive(joined)
 		forwarder.sendPicture(1, 1, true)
 		forwarder.isSilent, h.isGatewaySilent, h.openedURLs, h.messages = testCase.isForwarderSilent, testCase.isGatewaySilent, nil, nil
-		h.advanceTime(signaling.HeartbeatInterval + zoneLossHeartbeatMargin + 10*time.Millisecond)
+		h.advanceTime(signaling.HeartbeatInterval + signaling.ZoneLossHeartbeatMargin + 10*time.Millisecond)
 		if !testCase.leaves {
 			require.Empty(t, h.openedURLs, name)
 			continue

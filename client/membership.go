@@ -11,16 +11,10 @@ import (
 )
 
 const (
-	// unavailableGatewayTimeout is how long a gateway may fail to reach the meeting's owner or the store
-	// before the next one is tried. A member that stayed on a partitioned gateway would expire.
-	unavailableGatewayTimeout = 2 * time.Second
 	// overloadRetryInterval is the mean delay after a refused handshake. It doubles with each such
 	// refusal, because the refusals of all waiting clients take processor time from the joins.
 	overloadRetryInterval    = 1500 * time.Millisecond
 	maxOverloadRetryInterval = 6 * time.Second
-	// joinRepeatDelay is the age at which a join is repeated on a connection that delivers other
-	// messages. It doubles with each repetition, so that a slow store does not multiply the joins.
-	joinRepeatDelay = 500 * time.Millisecond
 )
 
 var errJoinUnanswered = errors.New("client: the gateway did not answer the join in time")
@@ -130,7 +124,7 @@ func (m *membership) handleConnectionError(now time.Duration, refusal *signaling
 func (m *membership) isGatewayCutOff(now time.Duration, refusal *signaling.Error) bool {
 	c := &m.connection
 	isUnavailable := refusal.Code == signaling.CodeUnavailable || refusal.Code == signaling.CodeOutcomeUnknown
-	return isUnavailable && c.isOpen && len(c.gatewayURLs) > 1 && now >= c.progressTime+unavailableGatewayTimeout+c.roundTripTime
+	return isUnavailable && c.isOpen && len(c.gatewayURLs) > 1 && now >= c.progressTime+signaling.UnavailableGatewayTimeout+c.roundTripTime
 }
 
 // sendJoin sends the join, or the resume of a member, on the open connection.

@@ -94,12 +94,12 @@ func (m *membership) sendFirstRequest(now time.Duration, queue []*request) {
 }
 
 // repeatOverdueJoin follows each message. A lost acknowledgement then delays the first picture by
-// about one heartbeat instead of joinAnswerTimeout, which still ends the connection.
+// about one heartbeat instead of signaling.JoinAnswerTimeout, which still ends the connection.
 // From renewalTime on, a repetition would replace the connection and lose its answer.
 func (m *membership) repeatOverdueJoin(now time.Duration) {
 	r := m.requests.join
 	if r == nil || !r.isInFlight || r.deadline == never || r.message.Join.Resume || now >= m.requests.renewalTime ||
-		now < r.startTime+m.connection.roundTripTime+joinRepeatDelay<<min(r.repeatCount, 8) {
+		now < r.startTime+m.connection.roundTripTime+signaling.JoinRepeatDelay<<min(r.repeatCount, 8) {
 		return
 	}
 	deadline := r.deadline

@@ -30,7 +30,7 @@ func TestOutageDoesNotLengthenTheRetryAfterARefusedHandshake(t *testing.T) {
 	h := startEngine(t, Config{DisableMedia: true, JoinTimeout: time.Minute})
 	for range 5 {
 		h.engine.HandleConnectionClosed(h.now, h.connection, ErrNoAnswer)
-		h.advanceTime(maxReconnectionDelay)
+		h.advanceTime(signaling.MaxReconnectionDelay)
 	}
 	h.engine.HandleConnectionClosed(h.now, h.connection, errGatewayOverloaded)
 	h.messages = nil

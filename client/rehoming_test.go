@@ -155,7 +155,7 @@ func TestReportSilenceToEachGatewayThatHoldsTheResume(t *testing.T) {
 	require.Equal(t, &signaling.TransportReference{TransportID: 1, Forwarder: 1}, h.takeMessage().ReportSilence)
 
 	h.engine.HandleConnectionClosed(h.now, h.connection, ErrNoAnswer)
-	h.advanceTime(2 * minReconnectionDelay)
+	h.advanceTime(2 * signaling.MinReconnectionDelay)
 	resume := h.takeMessage()
 	require.EqualValues(t, 1, resume.Join.SilentForwarder)
 	h.receive(buildJoined(resume))
@@ -181,7 +181,7 @@ func TestLeaveAZoneAfterTwoOfItsNodesAreSilent(t *testing.T) {
 		forwarder.isSilent, h.isGatewaySilent, h.openedURLs = isForwarderSilent, true, nil
 		h.advanceTime(signaling.HeartbeatTimeout)
 		if !isForwarderSilent {
-			h.advanceTime(firstMessageTimeout + 2*minReconnectionDelay)
+			h.advanceTime(signaling.FirstMessageTimeout + 2*signaling.MinReconnectionDelay)
 		}
 		require.Contains(t, h.openedURLs, "https://south")
 	}

@@ -135,7 +135,7 @@ func TestReportOutcomesOfOverlappingChatAndLeave(t *testing.T) {
 			require.ErrorIs(t, h.engine.membership.requests.getAbandonedError(requestID, nil), ErrOutcomeUnknown)
 		}
 	})
-	for name, delay := range map[string]time.Duration{"FirstAttemptRefused": 0, "RepetitionRefused": 2 * answerTimeout} {
+	for name, delay := range map[string]time.Duration{"FirstAttemptRefused": 0, "RepetitionRefused": 2 * signaling.AnswerTimeout} {
 		t.Run(name, func(t *testing.T) {
 			h := startMember(t)
 			chatID, leaveID := h.engine.SendChat(h.now, "text"), h.engine.Leave(h.now)

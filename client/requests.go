@@ -8,16 +8,6 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
-const (
-	// answerTimeout repeats a request on a connection that still has heartbeats. It exceeds a slow commit.
-	answerTimeout = 2 * time.Second
-	// joinAnswerTimeout also covers placement and admission.
-	joinAnswerTimeout = 4 * time.Second
-	// uncertainJoinLifetime is how long a join that may have been applied is repeated under its IDs.
-	// Later the member can have expired and its meeting been deleted, and a repetition would apply twice.
-	uncertainJoinLifetime = 10 * time.Second
-)
-
 // request is a message that is repeated under one ID until its answer is final.
 type request struct {
 	id uint64
@@ -85,7 +75,7 @@ func (q *requestTracker) isReadyToSend(now time.Duration, r *request) bool {
 
 func (q *requestTracker) startAttempt(now time.Duration, r *request, message *signaling.ClientMessage) {
 	message.RequestID = r.id
-	r.message, r.isInFlight, r.deadline = message, true, now+answerTimeout+q.connection.getRetransmissionAllowance()
+	r.message, r.isInFlight, r.deadline = message, true, now+signaling.AnswerTimeout+q.connection.getRetransmissionAllowance()
 	if message.Join != nil {
 		r.deadline = q.getJoinDeadline(now)
 	}
@@ -98,7 +88,7 @@ func (q *requestTracker) startAttempt(now time.Duration, r *request, message *si
 
 // getJoinDeadline returns the answer timeout of a join that leaves at sendTime.
 func (q *requestTracker) getJoinDeadline(sendTime time.Duration) time.Duration {
-	return max(sendTime+joinAnswerTimeout+q.connection.getRetransmissionAllowance(), q.connection.deadline)
+	return max(sendTime+signaling.JoinAnswerTimeout+q.connection.getRetransmissionAllowance(), q.connection.deadline)
 }
 
 // extendDeadlines follows a fragment. An answer may be in its message or behind it.
@@ -120,7 +110,7 @@ func (q *requestTracker) failAttempt(now time.Duration, r *request, cause error,
 			if r.deadline == never {
 				uncertainSince = now
 			}
-			q.renewalTime = min(q.renewalTime, uncertainSince+uncertainJoinLifetime)
+			q.renewalTime = min(q.renewalTime, uncertainSince+signaling.UncertainJoinLifetime)
 		}
 	}
 	r.isInFlight, r.deadline = false, now+delay

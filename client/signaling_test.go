@@ -92,7 +92,7 @@ func TestReportLastRefusalAtJoinTimeout(t *testing.T) {
 func TestRepeatUnansweredJoinOnSameConnectionAndThenOnAnotherGateway(t *testing.T) {
 	h := startEngine(t, Config{DisableMedia: true})
 	first := h.takeMessage()
-	h.advanceTime(joinAnswerTimeout - time.Millisecond)
+	h.advanceTime(signaling.JoinAnswerTimeout - time.Millisecond)
 	require.Equal(t, []*signaling.ClientMessage{first, first}, h.messages)
 	h.messages, h.isGatewaySilent = nil, true
 	h.advanceTime(2 * time.Millisecond)
@@ -112,7 +112,7 @@ func TestRenewSessionIDOnlyIfJoinOutcomeStaysUnknown(t *testing.T) {
 			h.messages = nil
 			h.advanceTime(time.Second + time.Millisecond)
 		}
-		h.advanceTime(maxReconnectionDelay)
+		h.advanceTime(signaling.MaxReconnectionDelay)
 		last := h.messages[len(h.messages)-1]
 		require.Equal(t, isRenewed, signaling.IsRenewalOf(last.Join.SessionID, first.Join.SessionID))
 		require.Equal(t, isRenewed, last.RequestID > first.RequestID)
@@ -141,7 +141,7 @@ func TestRenewSessionIDAfterProcessPauseWithJoinInFlight(t *testing.T) {
 	h := startEngine(t, Config{DisableMedia: true})
 	first := h.takeMessage()
 	h.now, h.isGatewaySilent = h.now+time.Minute, true
-	h.advanceTime(maxReconnectionDelay)
+	h.advanceTime(signaling.MaxReconnectionDelay)
 	require.NotEmpty(t, h.messages)
 	require.True(t, signaling.IsRenewalOf(h.messages[0].Join.SessionID, first.Join.SessionID))
 }
@@ -202,7 +202,7 @@ func TestSendOneRosterRequestAtATimeAndRepeatIt(t *testing.T) {
 	leaveID := h.engine.Leave(h.now)
 	first := h.takeMessage()
 	require.Equal(t, changeID, first.RequestID)
-	h.advanceTime(answerTimeout)
+	h.advanceTime(signaling.AnswerTimeout)
 	require.Equal(t, first, h.takeMessage())
 
 	acknowledgement := &signaling.ServerMessage{RequestID: changeID, Acknowledgement: &signaling.Acknowledgement{RosterVersion: 11}}

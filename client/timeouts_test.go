@@ -52,7 +52,7 @@ func TestJoinWithOneSecondRoundTripAndLostSegments(t *testing.T) {
 func TestReplaceGatewayThatStopsAfterTCPHandshake(t *testing.T) {
 	h := startMonitoredEngine(t)
 	h.completeHandshake(testRoundTripTime, testRoundTripTime)
-	h.advanceTime(firstMessageTimeout + 2*testRoundTripTime)
+	h.advanceTime(signaling.FirstMessageTimeout + 2*testRoundTripTime)
 	require.Len(t, h.openedURLs, 2)
 }
 

@@ -7,9 +7,6 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
-// zoneLossHeartbeatMargin is how late a heartbeat may be once a forwarder of the gateway's zone has stopped too (journal/zone-loss.md).
-const zoneLossHeartbeatMargin = 200 * time.Millisecond
-
 // getZoneLossDeadline returns when the gateway counts as lost together with a forwarder in zone, whose last datagram arrived
 // at arrivalTime. That is never if the gateway has sent a message since, or if no other zone could take the session.
 func (m *membership) getZoneLossDeadline(zone string, arrivalTime time.Duration) time.Duration {
@@ -18,7 +15,7 @@ func (m *membership) getZoneLossDeadline(zone string, arrivalTime time.Duration)
 		!slices.ContainsFunc(c.announcedZones, func(other string) bool { return other != zone }) {
 		return never
 	}
-	return c.deadline - (signaling.HeartbeatTimeout - signaling.HeartbeatInterval) + zoneLossHeartbeatMargin
+	return c.deadline - (signaling.HeartbeatTimeout - signaling.HeartbeatInterval) + signaling.ZoneLossHeartbeatMargin
 }
 
 func (m *membership) leaveZone(now time.Duration, zone string) {

@@ -1,7 +1,5 @@
 /** @import { ServerMessage } from './messages.js' */
 
-/** The limit of one caption's text in UTF-8. */
-export const MAX_CAPTION_BYTES = 1000;
 /** Exceeds the captions that a resume repeats. */
 const MAX_REMEMBERED_ID_COUNT = 1000;
 

@@ -1,7 +1,7 @@
-/** @import { ChatPosition, ServerMessage } from './messages.js' */
+/** @import { Chat, ChatPosition, ServerMessage } from './messages.js' */
 
-/** The limit of one message's text in UTF-8. */
-export const MAX_CHAT_BYTES = 1000;
+/** @typedef {Omit<Chat, 'text'>} ChatAudience Has one of its properties. */
+
 /** Exceeds the messages that one replay can repeat. */
 const MAX_REMEMBERED_KEY_COUNT = 5000;
 

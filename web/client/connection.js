@@ -1,4 +1,5 @@
-/** @import { ErrorBody, GatewayList, RequestBody, ServerMessage } from './messages.js' */
+/** @import { ErrorBody, ServerMessage, Waiting } from './messages.js' */
+/** @import { RequestBody } from './requests.js' */
 /** @import { StallMonitor } from './stall_monitor.js' */
 
 const SIGNALING_PATH = '/v1/signal?fragments=1';
@@ -314,7 +315,7 @@ export class GatewayConnection {
     };
   }
 
-  /** @param {GatewayList} list */
+  /** @param {Waiting} list */
   #addGateways({ gateway_urls: urls = [], gateway_zones: zones = [] }) {
     this.#gatewayURLs = [...new Set([...this.#gatewayURLs, ...urls.map(normalizeURL)])];
     zones.forEach((zone, index) => this.#gatewayZones.set(normalizeURL(urls[index]), zone));
@@ -327,6 +328,7 @@ export class GatewayConnection {
    */
   #handleUnopenedSocket() {
     const meanMs = Math.min(UNOPENED_RETRY_INTERVAL_MS * 2 ** this.#failureCount, MAX_UNOPENED_RETRY_INTERVAL_MS);
+    /** @type {ErrorBody} */
     const refusal = { code: 'unavailable', message: 'the server is overloaded or unreachable', retry_after_ms: Math.floor(meanMs * (0.5 + Math.random())) };
     this.#reconnect(this.#hasJoined ? null : new SignalingError(refusal));
   }

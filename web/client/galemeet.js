@@ -1,8 +1,7 @@
 // The browser client of galemeet. docs/browser-client.md shows how to embed it.
 
 export { MeetingSession } from './session.js';
-export { MAX_CAPTION_BYTES } from './captions.js';
-export { MAX_CHAT_BYTES } from './chat.js';
+export { MAX_CAPTION_BYTES, MAX_CHAT_BYTES, MAX_SPOTLIGHT_COUNT } from './protocol.js';
 export { SignalingError } from './connection.js';
-export { canPublish, MAX_SPOTLIGHT_COUNT } from './permissions.js';
+export { canPublish } from './permissions.js';
 export { getSourceID } from './sources.js';

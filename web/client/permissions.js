@@ -1,9 +1,6 @@
 /** @import { Member, Settings } from './messages.js' */
 /** @import { SourceKind } from './sources.js' */
 
-/** The most members that the action `spotlight` accepts. */
-export const MAX_SPOTLIGHT_COUNT = 4;
-
 /**
  * Predicts the gateway's decision, so that a page can disable a button.
  * @param {Member} member

@@ -2,12 +2,10 @@
 
 /** @import { LinkSample } from './quality.js' */
 
+import { IMPAIRED_QUALITY_REPORT_INTERVAL_MS, MAX_QUALITY_PERIOD_COUNT, QUALITY_REPORT_INTERVAL_MS } from './protocol.js';
 import { createGrowthGetter, MIN_PACKET_COUNT } from './quality.js';
 
 const SAMPLE_MS = 5000;
-const REPORT_INTERVAL_MS = 120_000;
-const IMPAIRED_REPORT_INTERVAL_MS = 20_000;
-const MAX_PERIOD_COUNT = 32;
 /** A longer time without a poll is a sleep or an outage, about which nothing is known. */
 const MAX_POLL_GAP_MS = 5000;
 /** Two polls without a frame. The browser's own freezeCount also counts a slot's change of source, and a static screen. */
@@ -141,7 +139,7 @@ export class QualityReporter {
     if (sample.durationMs < SAMPLE_MS) return;
     this.#finishSample();
     const isUrgent = !this.#hasReported || this.#unsentPeriods.some((period) => period.isImpaired());
-    if (timeMs - this.#reportTimeMs >= (isUrgent ? IMPAIRED_REPORT_INTERVAL_MS : REPORT_INTERVAL_MS)) this.flushPeriods(timeMs);
+    if (timeMs - this.#reportTimeMs >= (isUrgent ? IMPAIRED_QUALITY_REPORT_INTERVAL_MS : QUALITY_REPORT_INTERVAL_MS)) this.flushPeriods(timeMs);
   }
 
   /**
@@ -156,7 +154,7 @@ export class QualityReporter {
   }
 
   #finishSample() {
-    if (this.#sample && !this.#unsentPeriods.at(-1)?.mergePeriod(this.#sample)) this.#unsentPeriods = [...this.#unsentPeriods, this.#sample].slice(-MAX_PERIOD_COUNT);
+    if (this.#sample && !this.#unsentPeriods.at(-1)?.mergePeriod(this.#sample)) this.#unsentPeriods = [...this.#unsentPeriods, this.#sample].slice(-MAX_QUALITY_PERIOD_COUNT);
     this.#sample = null;
   }
 

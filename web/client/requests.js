@@ -1,7 +1,9 @@
 /** @import { GatewayConnection } from './connection.js' */
-/** @import { RequestBody, ServerMessage } from './messages.js' */
+/** @import { ServerMessage } from './messages.js' */
 
 import { createEndedError } from './connection.js';
+
+/** @typedef {Partial<Record<'change' | 'leave' | 'moderate' | 'chat' | 'vote' | 'caption' | 'offer', object>> & {lobby_version?: number}} RequestBody */
 
 /**
  * Sends roster requests one at a time, and chat messages with votes, and captions, likewise, because the gateway applies them in the order of arrival.

@@ -1,5 +1,6 @@
-/** @import { ActionParameters, ChatAudience, Lobby, LobbyParticipant, Member, Offer, Poll, ServerMessage, Timetable } from './messages.js' */
+/** @import { Lobby, LobbyParticipant, Member, Moderate, Offer, Poll, ServerMessage, Timetable } from './messages.js' */
 /** @import { CaptionOptions } from './captions.js' */
+/** @import { ChatAudience } from './chat.js' */
 /** @import { ConnectionCounters } from './connection.js' */
 /** @import { SourceVersions } from './publications.js' */
 /** @import { SourceKind, TileRequest } from './sources.js' */
@@ -47,6 +48,8 @@ import { OWN_SOURCE_ID } from './voice_activity.js';
  * `refused` is retried automatically. `waiting` is the lobby. `ended` is final.
  * @typedef {'idle' | 'joining' | 'refused' | 'waiting' | 'joined' | 'reconnecting' | 'ended'} SessionState
  */
+
+/** @typedef {Omit<Moderate, 'action' | 'participant_id' | 'duration_s'> & {lobbyVersion?: number, durationSeconds?: number}} ActionParameters */
 
 const DEFAULT_SLOT_LAYERS = [2, 0, 0, 0, 0];
 const LEAVE_TIMEOUT_MS = 2000;

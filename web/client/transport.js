@@ -7,17 +7,17 @@ import { CameraEncoder } from './camera.js';
 import { LAYERS, SCALABILITY_MODES, selectEncodingBuilder, TOP_LAYER } from './camera_modes.js';
 import { FrameGate } from './frame_gate.js';
 import { startFrameRepetition } from './frame_repetition.js';
+import { MAX_AUDIO_SLOT_COUNT } from './protocol.js';
 import { SCREEN_FRAME_RATES, SOURCE_KINDS } from './sources.js';
 import { startLipSync } from './synchronization.js';
 import { limitSendRate, UPLINK_POLL_INTERVAL_MS, UplinkProber } from './uplink.js';
 
 /** Firefox has its own ICE agent. It accepts a successor's credentials only in answer to an ICE restart. */
-export const IS_FIREFOX = navigator.userAgent.includes('Firefox/');
+export const IS_FIREFOX = globalThis.navigator?.userAgent?.includes('Firefox/') ?? false;
 /** @type {RTCConfiguration} */
 const CONFIGURATION = { bundlePolicy: 'max-bundle' };
 /** An ICE restart discards unfinished allocations, which need about six round trips. */
 const TURN_RESTART_INTERVAL_MS = 3000;
-const AUDIO_SLOT_COUNT = 3;
 const MICROPHONE_BITRATE = 32_000;
 const SCREEN_BITRATE = 500_000;
 /** A camera's dropped picture needs no prompt repetition, unlike a slide. */
@@ -102,7 +102,7 @@ export class Transport {
     this.#camera = new CameraEncoder(/** @type {RTCRtpSender} */ (this.#senders.get('camera')), buildEncodings);
     // A probe that fails leaves the browser's own, slower recovery.
     this.#uplinkProbeTimer = setInterval(() => this.#probeUplink().catch(() => {}), UPLINK_POLL_INTERVAL_MS);
-    this.#audioReceivers = this.#addReceivers('audio', AUDIO_SLOT_COUNT);
+    this.#audioReceivers = this.#addReceivers('audio', MAX_AUDIO_SLOT_COUNT);
     this.#audioTracks = this.#audioReceivers.map(({ track }) => frame?.exportAudioTrack(track) ?? track);
     this.#videoReceivers = this.#addReceivers('video', videoSlotCount);
     this.#frameGates = this.#videoReceivers.map(() => new FrameGate());

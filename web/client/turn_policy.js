@@ -1,7 +1,8 @@
 import { PATH_POLL_INTERVAL_MS } from './path_monitor.js';
+import { DIRECT_PATH_TIMEOUT_MS } from './protocol.js';
 
-/** signaling.DirectPathTimeout, after the poll in which the checks began. Polls are counted, so that a stalled page does not blame the path. */
-const DIRECT_PATH_POLL_COUNT = 1000 / PATH_POLL_INTERVAL_MS + 1;
+/** The timeout starts after the poll in which the checks began. Polls are counted, so that a stalled page does not blame the path. */
+const DIRECT_PATH_POLL_COUNT = DIRECT_PATH_TIMEOUT_MS / PATH_POLL_INTERVAL_MS + 1;
 /** A relayed session waits less, because its server may be lost with the forwarder, and no direct path needs a head start. */
 const RELAYED_PATH_POLL_COUNT = 2;
 

@@ -1,5 +1,7 @@
 /** @import { ServerMessage } from '../client/messages.js' */
 
+import { PATH, SUBPROTOCOL } from '../client/protocol.js';
+
 const REQUEST_TIMEOUT_MS = 15_000;
 /** Covers TLS, an allocation, ICE and DTLS at a round trip of 500 ms. */
 const CONNECT_TIMEOUT_MS = 6000;
@@ -11,7 +13,7 @@ export class RefusalError extends Error {}
 export class PathProber {
   /** @type {NonNullable<ServerMessage['joined']>['turn']} */
   turn;
-  #socket = new WebSocket(`${location.origin.replace(/^http/, 'ws')}/v1/signal`, 'galemeet.v1');
+  #socket = new WebSocket(`${location.origin.replace(/^http/, 'ws')}${PATH}`, SUBPROTOCOL);
   #lastRequestID = 0;
   #lastTransportID = 0;
 

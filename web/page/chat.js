@@ -1,4 +1,5 @@
-/** @import { ChatAudience, ChatMessage, LobbyParticipant } from '../client/messages.js' */
+/** @import { ChatAudience } from '../client/chat.js' */
+/** @import { ChatMessage, LobbyParticipant } from '../client/messages.js' */
 /** @import { MeetingSession } from '../client/session.js' */
 
 import { MAX_CHAT_BYTES, SignalingError } from '../client/galemeet.js';

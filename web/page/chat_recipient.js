@@ -1,4 +1,5 @@
-/** @import { ChatAudience, LobbyParticipant } from '../client/messages.js' */
+/** @import { ChatAudience } from '../client/chat.js' */
+/** @import { LobbyParticipant } from '../client/messages.js' */
 /** @import { MeetingSession } from '../client/session.js' */
 
 import { findElement, KeyedList } from './dom.js';

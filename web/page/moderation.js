@@ -1,5 +1,5 @@
-/** @import { ActionParameters, LobbyParticipant, Member } from '../client/messages.js' */
-/** @import { MeetingSession } from '../client/session.js' */
+/** @import { AbsencePolicy, LobbyParticipant, Member } from '../client/messages.js' */
+/** @import { ActionParameters, MeetingSession } from '../client/session.js' */
 /** @import { ActionTracker } from './actions.js' */
 /** @import { Choice } from './dialog.js' */
 
@@ -100,7 +100,7 @@ export class TeacherControls {
         this.moderate(checkbox.checked ? enableAction : disableAction);
       });
     }
-    this.#absenceSelect.addEventListener('change', () => this.moderate('set_teacher_absence', { policy: this.#absenceSelect.value }));
+    this.#absenceSelect.addEventListener('change', () => this.moderate('set_teacher_absence', { policy: /** @type {AbsencePolicy} */ (this.#absenceSelect.value) }));
     handleClick('#admit-all', ({ timeStamp }) => this.moderate('admit_all', { lobbyVersion: this.#trimLobbyHistory(timeStamp)[0]?.version }));
     // A closed tab has no later page that could report the action.
     addEventListener('beforeunload', (event) => this.isApplying() && event.preventDefault());

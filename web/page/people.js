@@ -10,6 +10,7 @@ import { getDisplayName, getRoomName, renderAvatar, searchNames } from './names.
 
 /** Bounds the rendering cost in an assembly. The search reaches the other members. */
 const MAX_ROW_COUNT = 100;
+/** @type {Record<string, string>} */
 const ROLE_TEXTS = defineMessages({ teacher: 'Teacher', student: '', viewer: 'View only' });
 const PERMISSION_TEXTS = defineMessages({ speak: 'May speak', muted: 'Microphone blocked' });
 

@@ -2,12 +2,9 @@
 /** @import { MeetingSession } from '../client/session.js' */
 /** @import { TeacherControls } from './moderation.js' */
 
+import { MAX_POLL_OPTION_BYTES, MAX_POLL_OPTION_COUNT, MAX_POLL_QUESTION_BYTES } from '../client/protocol.js';
 import { findElement, setText } from './dom.js';
 import { translate } from './localization.js';
-
-const MAX_QUESTION_BYTES = 500;
-const MAX_OPTION_BYTES = 200;
-const MAX_OPTION_COUNT = 10;
 
 /** A teacher's next poll. */
 export class PollForm {
@@ -45,9 +42,9 @@ export class PollForm {
 function findProblem({ question, options }) {
   const countBytes = (/** @type {string} */ text) => new TextEncoder().encode(text).length;
   if (!question) return translate('Write a question.');
-  if (countBytes(question) > MAX_QUESTION_BYTES) return translate('The question is too long.');
-  if (options.length < 2 || options.length > MAX_OPTION_COUNT) return translate('Write 2 to {count} answers, one per line.', { count: MAX_OPTION_COUNT });
+  if (countBytes(question) > MAX_POLL_QUESTION_BYTES) return translate('The question is too long.');
+  if (options.length < 2 || options.length > MAX_POLL_OPTION_COUNT) return translate('Write 2 to {count} answers, one per line.', { count: MAX_POLL_OPTION_COUNT });
   if (new Set(options).size < options.length) return translate('Two answers are the same.');
-  const longIndex = options.findIndex((option) => countBytes(option) > MAX_OPTION_BYTES);
+  const longIndex = options.findIndex((option) => countBytes(option) > MAX_POLL_OPTION_BYTES);
   return longIndex < 0 ? '' : translate('Answer {number} is too long.', { number: longIndex + 1 });
 }

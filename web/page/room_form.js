@@ -2,12 +2,11 @@
 /** @import { MeetingSession } from '../client/session.js' */
 /** @import { TeacherControls } from './moderation.js' */
 
+import { MAX_ROOM_PARTICIPANT_COUNT } from '../client/protocol.js';
 import { cloneTemplate, findElement, KeyedList, setText, setVisible } from './dom.js';
 import { translate } from './localization.js';
 import { getDisplayName, getRoomName } from './names.js';
 import { readItem, writeItem } from './storage.js';
-
-const MAX_ROOM_PARTICIPANT_COUNT = 1000;
 
 /** A teacher's plan for breakout rooms. The browser keeps the assigned groups for the meeting's next lessons. */
 export class RoomForm {

@@ -1,0 +1,43 @@
+package signaling
+
+import "time"
+
+// The timeouts and retry intervals of the Go client and the browser client.
+// Both run the traces in testdata/traces (journal/client-policy.md).
+const (
+	// FirstMessageTimeout limits the wait for a connection's first message, and each handshake whose end the client can see.
+	// It doubles with every second failed connection, so that clients do not amplify a gateway's overload.
+	FirstMessageTimeout    = 2 * time.Second
+	MaxFirstMessageTimeout = 8 * time.Second
+	// HandshakeCount is the number of round trips of the TCP, TLS and WebSocket handshakes.
+	HandshakeCount = 3
+	// MaxRoundTripTime bounds the measured round trip, which includes the delay of a busy gateway. The timeouts grow
+	// by two round trips: that of an exchange, and another in which TCP repairs a lost segment.
+	MaxRoundTripTime = time.Second
+	// InitialRetransmissionTimeout is the time after which TCP first repeats a handshake (RFC 6298).
+	InitialRetransmissionTimeout = time.Second
+	// ZoneLossHeartbeatMargin is how late a heartbeat may be once a forwarder of the gateway's zone has stopped too (journal/zone-loss.md).
+	ZoneLossHeartbeatMargin = 200 * time.Millisecond
+
+	// MinReconnectionDelay doubles with each failed connection after the first, or with each pass over gateways that refuse.
+	// A client waits between half and all of the result.
+	MinReconnectionDelay = 50 * time.Millisecond
+	// MaxReconnectionDelay lets a member reach a gateway that serves again before it expires.
+	MaxReconnectionDelay = 800 * time.Millisecond
+
+	// AnswerTimeout repeats a request on a connection that still has heartbeats. It exceeds a slow commit.
+	AnswerTimeout = 2 * time.Second
+	// TranscriptionAnswerTimeout replaces it for a Caption with Audio, whose repetition would load the uplink for nothing.
+	TranscriptionAnswerTimeout = 30 * time.Second
+	// JoinAnswerTimeout also covers placement and admission. The client then tries the next gateway.
+	JoinAnswerTimeout = 4 * time.Second
+	// JoinRepeatDelay is the age at which a join is repeated on a connection that delivers other
+	// messages. It doubles with each repetition, so that a slow store does not multiply the joins.
+	JoinRepeatDelay = 500 * time.Millisecond
+	// UnavailableGatewayTimeout is how long a gateway may fail to reach the meeting's owner or the store
+	// before the next one is tried. A member that stayed on a partitioned gateway would expire.
+	UnavailableGatewayTimeout = 2 * time.Second
+	// UncertainJoinLifetime is how long a join that may have been applied is repeated under its IDs.
+	// Later the member can have expired and its meeting been deleted, and a repetition would apply twice.
+	UncertainJoinLifetime = 10 * time.Second
+)
