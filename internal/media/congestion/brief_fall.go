@@ -10,8 +10,6 @@ const fallRecoveryRatio = 2
 type briefFall struct {
 	// duration is the time until updateTime for which the estimate has left the layers no margin, up to lateQueueDelay.
 	duration, updateTime time.Duration
-	// Until upshiftEnd, a fall means that the latest upshift has failed.
-	upshiftEnd time.Duration
 }
 
 func (f *briefFall) updateDuration(now time.Duration, hasMargin bool) {
@@ -26,7 +24,7 @@ func (f *briefFall) updateDuration(now time.Duration, hasMargin bool) {
 func (c *Controller) toleratesFall(now time.Duration) bool {
 	f := &c.fall
 	switch {
-	case c.isUplink || c.isContended(now) || c.ceiling.isActive() && !c.isVarying(now) || now < f.upshiftEnd && !c.isVarying(now):
+	case c.isUplink || c.isContended(now):
 		return false
 	case c.queue.isOverflowing(now) && !c.isFallWithinNoise() || c.projectQueueDelay(now) > restartDelay || now < c.lastBacklogTime+2*UpdateInterval:
 		return false

@@ -1,12 +1,8 @@
 package congestion
 
-import "time"
-
 const (
-	// capacitySampleCount and capacityWindow bound the samples of one estimate. A longer window
-	// averages more jitter away and follows small changes later.
+	// capacitySampleCount bounds the samples of one estimate. More average more jitter away and follow small changes later.
 	capacitySampleCount = 16
-	capacityWindow      = 1500 * time.Millisecond
 
 	// maxWindowSeconds bounds the serialization time in a window. A link that is nearly full supplies
 	// it quickly, and there a small fall of the capacity matters.
@@ -21,24 +17,15 @@ const (
 	// A sample below minSampleBytes adds more noise than information to a window.
 	minSampleBytes = 500
 
-	// With no queue, a fall by less than significantDeviations of the window's noise is followed
-	// by only marginalDecay per sample. Jitter has outliers that small samples
-	// mistake for one, and a real overload queues.
+	// significantDeviations of a window's noise exceed the outliers of the jitter.
 	significantDeviations = 5
-	marginalDecay         = 0.97
 
-	// modelError is the relative error of a sample that averaging does not remove.
-	modelError = 0.02
-
-	// reboundGain bounds the error of a rate that was measured during an overload, or under unknown jitter.
+	// reboundGain bounds the error of a rate that was measured during an overload.
 	reboundGain = 1.3
-)
 
-type capacitySample struct {
-	transfer
-	// milliseconds is the wrapping time of the feedback.
-	milliseconds uint32
-}
+	// hiddenLimitGain is the ratio of two rates that no error of a measurement explains.
+	hiddenLimitGain = 2
+)
 
 // capacityEstimator averages the serialization time per byte since the last change of capacity. It
 // extends its window from the newest sample backwards for as long as the confidence intervals of all
@@ -56,7 +43,7 @@ type capacityEstimator struct {
 	pending transfer
 
 	newestIndex, sampleCount uint8
-	samples                  [capacitySampleCount]capacitySample
+	samples                  [capacitySampleCount]transfer
 }
 
 func (e *capacityEstimator) reset(initial rate) {
@@ -66,7 +53,7 @@ func (e *capacityEstimator) reset(initial rate) {
 // addSample updates the estimate, and reports whether it used the sample. noiseSeconds is the standard
 // deviation of one train's duration, and isOverloadLikely that the transport's own queue stands, loses packets
 // or has just overflowed.
-func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseSeconds float32, isOverloadLikely bool) bool {
+func (e *capacityEstimator) addSample(sample transfer, noiseSeconds float32, isOverloadLikely bool) bool {
 	// Selecting small samples by their duration would select the outliers of the jitter.
 	if e.pending.add(sample); e.pending.byteCount < minSampleBytes && !(isOverloadLikely && sample.byteCount > 0) {
 		return false
@@ -74,7 +61,7 @@ func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseS
 	sample, e.pending = e.pending, transfer{}
 	e.newestIndex = (e.newestIndex + 1) % capacitySampleCount
 	e.sampleCount = min(e.sampleCount+1, capacitySampleCount)
-	e.samples[e.newestIndex] = capacitySample{transfer: sample, milliseconds: uint32(now.Milliseconds())}
+	e.samples[e.newestIndex] = sample
 
 	window := e.selectWindow(noiseSeconds)
 	window.seconds = max(window.seconds, 0)
@@ -92,10 +79,6 @@ func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseS
 	if e.sampleCount == 1 && window.seconds > significantDeviations*deviation {
 		confirmed = latest // The initial value is no measurement.
 	}
-	isSignificant := window.seconds-window.byteCount/float32(e.estimate) > significantDeviations*deviation
-	if !isOverloadLikely && !isSignificant {
-		confirmed = max(confirmed, e.estimate*marginalDecay)
-	}
 	e.estimate, e.latest, e.upperBound = confirmed, latest, max(upperBound, confirmed)
 	lowerBound = min(lowerBound, e.estimate)
 	e.lowerBound, e.provenRate = lowerBound, min(lowerBound, e.lowerBound)
@@ -105,7 +88,7 @@ func (e *capacityEstimator) addSample(now time.Duration, sample transfer, noiseS
 // discountSamples replaces all samples by the smallest one at the estimate, which the next ones outweigh.
 func (e *capacityEstimator) discountSamples() {
 	e.sampleCount = min(e.sampleCount, 1)
-	e.samples[e.newestIndex].transfer = transfer{byteCount: minSampleBytes, seconds: minSampleBytes / float32(e.estimate), trainCount: 1}
+	e.samples[e.newestIndex] = transfer{byteCount: minSampleBytes, seconds: minSampleBytes / float32(e.estimate), trainCount: 1}
 }
 
 // getUncertainty returns the ratio of the estimate to its lower bound.
@@ -127,7 +110,6 @@ func weighByPrecision(sample transfer) transfer {
 
 // selectWindow returns the weighted sum of the newest samples that are consistent with one capacity.
 func (e *capacityEstimator) selectWindow(noiseSeconds float32) transfer {
-	newestTime := e.samples[e.newestIndex].milliseconds
 	// A sample whose trainCount is 0 continues the train of the sample before it. joined sums such samples.
 	var window, joined, newerThanJoined transfer
 	var totalSeconds float32
@@ -135,17 +117,17 @@ func (e *capacityEstimator) selectWindow(noiseSeconds float32) transfer {
 	lowest, highest := float32(-1), float32(1)
 	for age := range e.sampleCount {
 		sample := &e.samples[(e.newestIndex-age)%capacitySampleCount]
-		if newestTime-sample.milliseconds > uint32(capacityWindow/time.Millisecond) || totalSeconds > maxWindowSeconds {
+		if totalSeconds > maxWindowSeconds {
 			break
 		}
 		if joined.trainCount > 0 {
 			newerThanJoined, joined = window, transfer{}
 		}
-		joined.add(sample.transfer)
+		joined.add(*sample)
 		totalSeconds += sample.seconds
 		extended := newerThanJoined
 		extended.add(weighByPrecision(joined))
-		margin := changeDeviations*noiseSeconds*sqrt(extended.trainCount) + modelError*extended.seconds
+		margin := changeDeviations * noiseSeconds * sqrt(extended.trainCount)
 		perByte := 1 / extended.byteCount
 		mean := extended.seconds * perByte
 		if age > 0 && (mean < lowest || mean > highest) {

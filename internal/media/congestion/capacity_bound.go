@@ -15,6 +15,9 @@ const (
 	riseThreshold = 8
 	riseAllowance = 0.3
 
+	// The excess of a trial doubles every trialDoublingTime plus two round trips.
+	trialDoublingTime = 300 * time.Millisecond
+
 	// maxBucketBytes is the largest token bucket that a trial empties, and bucketQueueBytes the smallest queue behind one.
 	maxBucketBytes   = 64_000
 	bucketQueueBytes = 4000
@@ -54,10 +57,6 @@ func (b *capacityBound) isTokenBucketPossible(now time.Duration) bool {
 func (c *Controller) updateBound(now time.Duration) {
 	b, e, noiseSeconds := &c.bound, &c.capacity, c.delay.getSpacingNoise()
 	sample, upperBound := e.samples[e.newestIndex], e.upperBound
-	if c.delay.jitterSampleCount < jitterWindowCount && c.delay.jitter >= initialJitter {
-		// The jitter may be several times its estimate.
-		upperBound = max(upperBound, e.estimate*reboundGain)
-	}
 	b.rate, b.updateTime = clampRate(b.rate*(1+boundDriftPerSecond*rate(toSeconds(now-b.updateTime)))), now
 	if upperBound < b.rate && (c.delay.isOwnQueue || e.estimate*keepShare < c.allocatedRate) {
 		b.setRate(upperBound, noiseSeconds)

@@ -122,7 +122,7 @@ func TestQueueOfACollapseIsProjectedUntilItIsAboutToDrain(t *testing.T) {
 }
 
 func TestStallOfTheReceiverCostsNoLayer(t *testing.T) {
-	for stall := 50 * time.Millisecond; stall < emptyQueueAllowance; stall += 37 * time.Millisecond {
+	for stall := 50 * time.Millisecond; stall < 900*time.Millisecond; stall += 37 * time.Millisecond {
 		l := newClosedLoop(t, link.Config{RateKbps: 5000, QueueDuration: time.Second}, 0)
 		l.advance(t, stall)
 		l.resetExtremes()
@@ -132,7 +132,7 @@ func TestStallOfTheReceiverCostsNoLayer(t *testing.T) {
 	}
 }
 
-func TestBriefFallWhoseQueueDrainsQuicklySetsNoCeiling(t *testing.T) {
+func TestBriefFallWhoseQueueDrainsQuicklySetsNoBound(t *testing.T) {
 	l := newClosedLoop(t, link.Config{RateKbps: 15_000, QueueBytes: 150_000}, 0)
 	l.setRate(320)
 	l.advance(t, 250*time.Millisecond)
@@ -149,7 +149,7 @@ func TestBriefFallWhoseQueueDrainsQuicklySetsNoCeiling(t *testing.T) {
 	require.Equal(t, 1310, l.highestKbps)
 }
 
-func TestTokenBucketKeepsItsCeilingUntilItsRateRises(t *testing.T) {
+func TestTokenBucketKeepsItsBoundUntilItsRateRises(t *testing.T) {
 	l := newClosedLoop(t, link.Config{RateKbps: 800, TokenBucketBytes: 30_000, QueueBytes: 8000}, 0)
 	l.advance(t, time.Second)
 	l.resetExtremes()

@@ -17,16 +17,15 @@ const (
 	minGrowthDuration = 200 * time.Millisecond
 
 	// Beside other traffic only short bursts measure the capacity. Its mean covers capacityMeanCount reports, and
-	// restarts at a change by twice the estimate's uncertainty, or by maxCapacityNoiseRatio.
-	capacityMeanCount     = 32
-	maxCapacityNoiseRatio = 1.4
+	// restarts at a change by twice the estimate's uncertainty, or by reboundGain.
+	capacityMeanCount = 32
 )
 
 // contention recognizes a download, which fills the queue whatever the transport sends.
 type contention struct {
 	// endTime is the time until which contentionShare applies.
 	endTime time.Duration
-	// lossTime is the latest time at which sustained loss started a contention instead of a ceiling.
+	// lossTime is the latest time at which sustained loss started a contention.
 	lossTime time.Duration
 	// lastQueueTime and lastEmptyTime are the latest times with and without a standing queue.
 	lastQueueTime, lastEmptyTime time.Duration
@@ -34,8 +33,8 @@ type contention struct {
 	foreignStart time.Duration
 	// lowestDelay is the least delay since the other traffic's queue was last seen to grow.
 	lowestDelay time.Duration
-	// startRate and startCapacity are the allocated rate and the capacity when the contention started.
-	startRate, startCapacity rate
+	// startRate is the allocated rate when the contention started.
+	startRate rate
 	// meanCapacity is the rate to which contentionShare applies. It covers meanCount reports.
 	meanCapacity rate
 	meanCount    uint8
@@ -69,7 +68,7 @@ func (c *Controller) updateContendedCapacity(now time.Duration) {
 	t, capacity := &c.contention, c.capacity.estimate
 	t.meanCount = min(t.meanCount+1, capacityMeanCount)
 	t.meanCapacity += (capacity - t.meanCapacity) / rate(t.meanCount)
-	noiseRatio := min(2*c.capacity.getUncertainty()-1, maxCapacityNoiseRatio)
+	noiseRatio := min(2*c.capacity.getUncertainty()-1, reboundGain)
 	if !c.delay.hasForeignQueue() && !c.isContended(now) || max(t.meanCapacity, capacity) > min(t.meanCapacity, capacity)*noiseRatio {
 		t.meanCapacity, t.meanCount = capacity, c.capacity.sampleCount
 	}
@@ -78,10 +77,7 @@ func (c *Controller) updateContendedCapacity(now time.Duration) {
 func (c *Controller) detectContention(now time.Duration, r report) {
 	t, d := &c.contention, &c.delay
 	if !c.isContended(now) {
-		t.startRate, t.startCapacity = c.allocatedRate, c.capacity.estimate
-	} else if c.capacity.estimate < min(t.startCapacity*collapseShare/c.capacity.getUncertainty(), t.startRate/raiseShare) && !t.hasLastingForeignQueue(now) {
-		// A full queue had cut the bursts short. They now show the fall that filled it.
-		c.attributeQueueToCollapse(now)
+		t.startRate = c.allocatedRate
 	}
 	if d.isOwnQueue && t.foreignStart == 0 {
 		t.endTime = 0 // Only loss had suggested a download, and the own queue explains it.

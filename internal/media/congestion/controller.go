@@ -40,9 +40,6 @@ const (
 
 	// standingQueueDelay is the least queueing delay that jitter does not explain.
 	standingQueueDelay = 25 * time.Millisecond
-
-	// controlWindowCount is the number of packets in meanControlBytes.
-	controlWindowCount = 256
 )
 
 // Config holds the initial state of a Controller.
@@ -65,7 +62,6 @@ type Controller struct {
 	delay      delayTracker
 	capacity   capacityEstimator
 	bound      capacityBound
-	ceiling    ceiling
 	prober     prober
 	loss       lossTracker
 	contention contention
@@ -74,7 +70,7 @@ type Controller struct {
 	fall       briefFall
 	random     rand.PCG
 
-	// pathRate is the lower of the capacity and the ceiling, and estimate the transport's share of it.
+	// pathRate is the sustained capacity, and estimate the transport's share of it.
 	pathRate, estimate        rate
 	allocatedRate, demandRate rate
 	// capacityBeforeCollapse is the mean capacity at the latest start of stateCollapsed.
@@ -86,17 +82,14 @@ type Controller struct {
 	state                state
 	// overloadEnd is stateDuration after the layers last exceeded the estimate, whichever state applies.
 	overloadEnd time.Duration
-	// Some tile has been over restartDelay behind from backlogStart to lastBacklogTime.
-	backlogStart, lastBacklogTime time.Duration
-	hasRoundTripTime              bool
-	isUplink                      bool
+	// lastBacklogTime is the latest time at which a tile was over restartDelay behind.
+	lastBacklogTime  time.Duration
+	hasRoundTripTime bool
+	isUplink         bool
 	// hasDefaultEstimate means that neither feedback nor a previous transport has supplied an estimate.
 	hasDefaultEstimate bool
 	// controlBytes is the size of the RTCP that has followed the latest RTP packet.
 	controlBytes int
-	// A packet's recorded size includes the RTCP before it, which is small enough to pass a full queue. lostControlBytes
-	// estimates it, as meanControlBytes each, for the packets that were lost since the latest received one.
-	meanControlBytes, lostControlBytes float32
 
 	protection  protection
 	pacingLimit pacingLimit
@@ -172,7 +165,7 @@ func (c *Controller) HandlePathChange(now time.Duration) {
 		c.delay.interruptSequence()
 		return
 	}
-	c.ceiling, c.loss, c.protection = ceiling{setTime: now}, lossTracker{ignoreUntil: now}, protection{}
+	c.loss, c.protection = lossTracker{ignoreUntil: now}, protection{}
 	c.contention, c.pacingLimit, c.variation = contention{}, pacingLimit{}, variation{}
 	c.backoff = backoff{}
 	c.queue = queueModel{rate: c.pathRate, updateTime: now, coveredBytes: c.history.bytesInFlight}
@@ -191,7 +184,6 @@ func (c *Controller) RecordSentPacket(now time.Duration, ipBytes int) uint16 {
 		spacingBytes += c.controlBytes
 	}
 	c.controlBytes = 0
-	c.meanControlBytes += (float32(spacingBytes-ipBytes) - c.meanControlBytes) / controlWindowCount
 	c.pacer.consumeBudget(now, ipBytes)
 	return c.history.addPacket(now, spacingBytes)
 }
@@ -213,9 +205,7 @@ func (c *Controller) SetRates(allocatedKbps, demandKbps int) {
 		c.pacer.retransmissionDebtEnd = 0
 		// The packets of the old layers are lost at the transport's own queue.
 		c.loss.ignoreUntil = max(c.loss.ignoreUntil, c.pacer.lastSendTime+2*UpdateInterval)
-	}
-	if c.allocatedRate < c.demandRate && rateFromKbps(allocatedKbps)*keepShare > c.allocatedRate {
-		c.fall.upshiftEnd = c.pacer.lastSendTime + stateDuration
+		c.shared.holdReleasedRate(c.pacer.lastSendTime, c.allocatedRate)
 	}
 	c.allocatedRate, c.demandRate = rateFromKbps(allocatedKbps), rateFromKbps(demandKbps)
 }

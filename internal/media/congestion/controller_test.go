@@ -139,7 +139,7 @@ func TestOverdueFeedbackIsSolicitedWhileNoMediaFlows(t *testing.T) {
 	require.Positive(t, path.controller.TakeProbeBytes(path.now+time.Minute))
 }
 
-func TestLateBacklogShedsLayersAndPausesTilesOnlyAfterCollapse(t *testing.T) {
+func TestLateBacklogPausesTilesOnlyAfterCollapse(t *testing.T) {
 	path := newTestPath(2000)
 	controller := path.controller
 	controller.SetRates(1700, 1700)
@@ -153,16 +153,7 @@ func TestLateBacklogShedsLayersAndPausesTilesOnlyAfterCollapse(t *testing.T) {
 	}
 	path.exchangeBursts(t, 40)
 	require.Equal(t, TileContinues, observeBacklog(lateQueueDelay/2))
-	require.Greater(t, controller.GetLimits(path.now).EnhancementKeepKbps, 1700)
-	require.Equal(t, TileRequestsKeyframe, observeBacklog(2*lateQueueDelay))
-	require.Less(t, controller.GetLimits(path.now).EnhancementKeepKbps, 1500)
-	require.Greater(t, controller.GetLimits(path.now).KeepKbps, 1700)
-	for end := path.now + 2*stateDuration; path.now < end; {
-		path.exchangeBursts(t, 1)
-		require.Equal(t, TileRequestsKeyframe, observeBacklog(2*lateQueueDelay))
-	}
-	require.Less(t, controller.GetLimits(path.now).KeepKbps, 1500)
-	require.Greater(t, controller.GetLimits(path.now+stateDuration).KeepKbps, 1700)
+	require.Equal(t, TileContinues, observeBacklog(2*lateQueueDelay))
 
 	path.setRate(1000)
 	path.exchangeBursts(t, 3)

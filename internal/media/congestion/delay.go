@@ -29,9 +29,7 @@ const (
 	// standing delay to be its own queue.
 	ownQueueShare = 0.7
 
-	// A delay is not the own queue if the bursts are foreignDeviations of their noise shorter than foreignQueueShare
-	// of what an own queue would make them.
-	foreignQueueShare = 0.95
+	// A delay is not the own queue if the bursts are foreignDeviations of their noise shorter than an own queue would make them.
 	foreignDeviations = 2
 
 	// A delay whose cause is undecided after maxUndecidedSeconds gets the likelier one. Under heavy jitter, a
@@ -231,11 +229,11 @@ func (d *delayTracker) finishReport(now time.Duration, capacity rate, isOverload
 		fillsLink := d.busyPeriods.byteCount >= ownQueueShare*float32(capacity)*(d.busyPeriods.seconds-changeDeviations*d.getSpacingNoise())
 		if d.isOwnQueue && !fillsLink {
 			// Either the capacity has fallen or other traffic has taken over the queue.
-			d.decideDelayCause(capacity)
+			d.decideDelayCause()
 			d.forgetDelayCause()
 		} else if d.delayedGaps.trainCount > 0 {
 			d.isOwnQueue = d.isOwnQueue || fillsLink && isOverloaded && !d.hasForeignQueue()
-			d.decideDelayCause(capacity)
+			d.decideDelayCause()
 		}
 		d.ownQueueDelay, d.queueDelay, d.reportMinDelay = d.reportMinDelay-d.floorDelay, d.reportMinDelay-d.baseDelay, unknownDelay
 	}
@@ -258,18 +256,14 @@ func (d *delayTracker) forgetDelayCause() {
 }
 
 // decideDelayCause sets isOwnQueue, or raises floorDelay, once the bursts are long enough to decide.
-func (d *delayTracker) decideDelayCause(capacity rate) {
+func (d *delayTracker) decideDelayCause() {
 	all := d.delayedBursts
 	all.add(d.delayedGaps)
 	saturatedSeconds := d.delayedBursts.byteCount / all.byteCount * all.seconds
 	deviation := d.getSpacingNoise() * sqrt(max(d.delayedBursts.trainCount, 1))
 	// Less than two packets of other traffic may be STUN or RTCP, whose arrival no feedback reports.
 	hasOtherPackets := d.delayedBursts.seconds*(all.byteCount+2*minBurstBytes) < all.seconds*d.delayedBursts.byteCount
-	margin := foreignDeviations * deviation
-	if all.byteCount > collapseShare*float32(capacity)*(all.seconds-d.getSpacingNoise()) {
-		margin += deviation // The known capacity leaves no room for other traffic.
-	}
-	if hasOtherPackets && d.delayedBursts.seconds < foreignQueueShare*saturatedSeconds-margin {
+	if hasOtherPackets && d.delayedBursts.seconds < keepShare*saturatedSeconds-foreignDeviations*deviation {
 		d.floorDelay, d.isOwnQueue = d.reportMinDelay, false
 	} else {
 		// In an own queue all packets are held alike, so half of the hold is between the two hypotheses.

@@ -67,7 +67,6 @@ func (c *Controller) readStatuses(now time.Duration, parser *twcc.Parser) report
 		r.lastSendTime = sendTime
 		if !status.IsReceived || ipBytes == 0 {
 			c.delay.followsRepetition = c.delay.followsRepetition || ipBytes == 0
-			c.lostControlBytes += c.meanControlBytes
 			r.lostCount++
 			r.lostBytes += ipBytes
 			continue
@@ -79,8 +78,7 @@ func (c *Controller) readStatuses(now time.Duration, parser *twcc.Parser) report
 			// The size is clamped, so the rest of the repeated packets before it would look like other traffic.
 			c.delay.interruptSequence()
 		}
-		c.delay.addPacket(sendTime, status.Arrival, ipBytes+int32(c.lostControlBytes), c.capacity.estimate)
-		c.lostControlBytes = 0
+		c.delay.addPacket(sendTime, status.Arrival, ipBytes, c.capacity.estimate)
 	}
 	sendSpan, arrivalSpan := c.delay.previousSendTime-previousSendTime, c.delay.previousArrival-previousArrival
 	// Longer spans mean that the transport was idle or the receiver's clock stepped.
@@ -108,13 +106,10 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 	c.protection.observeLoss(now, r)
 	c.detectContention(now, r)
 	c.updateVariation(now, r)
-	c.updateCeiling(now, r, hasSample)
+	c.reactToLoss(now, r)
 	c.updateBackoff(now, r)
 	c.updateBoundTrial(now, r)
 	c.pathRate = c.getSustainedRate(now)
-	if c.ceiling.isActive() {
-		c.pathRate = min(c.pathRate, c.ceiling.limit)
-	}
 	capacity := c.capacity.estimate
 	if hasSample || c.delay.ownQueueDelay > standingQueueDelay {
 		// Pacing follows an unconfirmed decrease until the next feedback. A wrong one delays few packets.
@@ -123,7 +118,7 @@ func (c *Controller) updateEstimate(now time.Duration, r report) {
 	c.updateQueueModel(now, capacity)
 	c.setEstimate(now, min(c.pathRate, c.getCapacityShare(now)))
 	// A trial's padding must not use up the media's budget.
-	pacedRate := min(max(c.limitPacingRate(now, c.getPacedShare(now)), c.getTrialRate(now), c.getBoundTrialRate(now)), capacity)
+	pacedRate := min(max(c.limitPacingRate(now, min(c.getPacedShare(now), c.getSharedPacingRate(now))), c.getBoundTrialRate(now)), capacity)
 	if c.HasShallowQueue() && c.IsRecovering(now) {
 		pacedRate /= pacingGain // The backlog of a downshift would overflow the queue again.
 	}
@@ -147,7 +142,7 @@ func (c *Controller) updateCapacity(now time.Duration, r report) (hasSample bool
 		// The link was busy throughout, so its delivery rate replaces the samples of single bursts.
 		serialized, c.capacity.sampleCount, c.capacity.pending = d.ownBacklog, 0, transfer{}
 	}
-	hasSample = c.capacity.addSample(now, serialized, d.getSpacingNoise(), d.ownQueueDelay > standingQueueDelay || r.lostCount > 1)
+	hasSample = c.capacity.addSample(serialized, d.getSpacingNoise(), d.ownQueueDelay > standingQueueDelay || r.lostCount > 1)
 	if r.lostBytes > r.receivedBytes && d.queueDelay > standingQueueDelay && c.capacity.latest*hiddenLimitGain < c.capacity.estimate {
 		// A stall loses nothing, so the overflow confirms the fall. A full queue may pass no second burst for seconds.
 		c.capacity.estimate, hasSample = c.capacity.latest, true

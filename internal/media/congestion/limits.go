@@ -12,15 +12,12 @@ const (
 	keepShare  = 0.96
 	raiseShare = 0.885
 
-	// boundShare is the share of the capacity's lower bound up to which they are added.
-	boundShare = 0.93
-
 	// A missing base layer is a frozen tile, so base layers are added up to baseRaiseShare. While no
 	// queue stands, they are kept within the estimate's uncertainty, up to maxBaseKeepShare.
 	baseRaiseShare   = 0.915
 	maxBaseKeepShare = 1.06
 
-	// sheddingShare is the share of the estimate that layers may use in stateLate.
+	// sheddingShare is the share of the estimate that layers may use while a queue must drain.
 	sheddingShare = 0.7
 )
 
@@ -35,13 +32,9 @@ func (c *Controller) GetLimits(now time.Duration) allocation.Limits {
 	baseKeep, baseRaise := c.getBaseLimits(now, current)
 	if c.toleratesFall(now) {
 		baseKeep = max(baseKeep, c.allocatedRate/keepShare)
-		if (c.isVarying(now) || c.allocatedRate >= c.demandRate) && !c.ceiling.isActive() {
-			baseRaise = max(baseRaise, c.variation.meanCapacity*meanRaiseShare) // A new tile may start during the fall.
-			baseKeep = max(baseKeep, baseRaise)
-		}
 	}
 	if c.isVarying(now) {
-		keep, raise = min(keep, c.variation.meanCapacity*meanKeepShare), min(raise, c.variation.meanCapacity*meanRaiseShare)
+		keep, raise = min(keep, c.variation.meanCapacity*keepShare), min(raise, c.variation.meanCapacity*raiseShare)
 	}
 	if c.delay.hasForeignQueue() && now-c.contention.foreignStart < 2*stateDuration && !c.isContended(now) {
 		// It is not known yet whether this is a download, which would take an added layer away again.
@@ -66,9 +59,7 @@ func (c *Controller) GetLimits(now time.Duration) allocation.Limits {
 func (c *Controller) getEnhancementLimits(current state) (keep, raise rate) {
 	switch current {
 	case stateSteady:
-		return c.estimate * keepShare, min(min(c.estimate, c.bound.rate)*raiseShare, c.capacity.provenRate*boundShare)
-	case stateLate:
-		return c.estimate * sheddingShare, 0
+		return c.estimate * keepShare, min(min(c.estimate, c.bound.rate)*raiseShare, c.capacity.provenRate*keepShare)
 	case stateCollapsed:
 		// A layer that barely fits is lost again to the estimate's noise, and there is no time for a second keyframe.
 		return min(c.estimate*sheddingShare, c.capacity.lowerBound*keepShare), 0
@@ -85,20 +76,16 @@ func (c *Controller) getBaseLimits(now time.Duration, current state) (keep, rais
 	keep, raise = c.estimate*keepShare, min(c.estimate*baseRaiseShare, max(min(c.capacity.provenRate*maxBaseKeepShare, c.bound.rate*baseRaiseShare), oneTile))
 	hasOwnQueue := c.delay.ownQueueDelay > standingQueueDelay+c.delay.jitter
 	switch {
-	case c.isContended(now) && !c.ceiling.isActive():
+	case c.isContended(now):
 		// The download yields, so no queue of the transport's own would ever reveal an estimate that is too high.
 		return keep, c.estimate * baseRaiseShare
-	case current == stateLate:
-		if c.stateEnd-c.stateStart >= 2*stateDuration {
-			keep = c.estimate * sheddingShare
-		}
 	case current != stateSteady && c.queue.isOverflowing(now) && c.delay.queueDelay < shortQueueDelay:
 		// The queue holds no burst, so the repairs and the backlog need more room.
 		keep = c.estimate * raiseShare
 		raise = min(raise, keep)
 	case current != stateSteady && c.delay.queueDelay > 2*standingQueueDelay:
 		keep = c.estimate * baseRaiseShare
-	case !hasOwnQueue && !c.ceiling.isActive():
+	case !hasOwnQueue:
 		uncertainRate := c.estimate * min(c.capacity.getUncertainty()*keepShare-(1-keepShare), maxBaseKeepShare)
 		keep = max(keep, min(uncertainRate, c.bound.rate*keepShare))
 		if current == stateOverloaded && now-c.stateStart < lateQueueDelay {

@@ -27,8 +27,6 @@ type lossTracker struct {
 	// runStart, runReceivedBytes and runLostBytes describe the packets since score was last 0.
 	runStart                       time.Duration
 	runReceivedBytes, runLostBytes float32
-	// runCapacity is the capacity before them.
-	runCapacity rate
 	// ignoreUntil excludes the packets whose loss the transport's own overload explains.
 	ignoreUntil time.Duration
 }
@@ -37,6 +35,32 @@ func (l *lossTracker) updateMeanShare(r report) {
 	l.meanShare = (l.meanShare*lossWindowCount + float32(r.lostCount)) / (lossWindowCount + float32(r.receivedCount+r.lostCount))
 	if r.firstSendTime < l.ignoreUntil {
 		l.meanShare = 0
+	}
+}
+
+// reactToLoss answers sustained loss with the share beside a download, or else bounds the capacity by the delivered rate.
+func (c *Controller) reactToLoss(now time.Duration, r report) {
+	l := &c.loss
+	if c.shared.IsCongested {
+		l.score = 0 // The loss is not on the viewer's own link.
+		return
+	}
+	if c.capacity.estimate*keepShare < c.allocatedRate {
+		// The overload explains the loss of the packets in flight.
+		l.score, l.ignoreUntil = 0, max(l.ignoreUntil, now)
+	}
+	c.updateLossScore(r)
+	lossyRate := c.measureLossyRate(r)
+	if lossyRate == 0 {
+		return
+	}
+	l.score, l.ignoreUntil = 0, now
+	// On a link of this size, or without other viewers, a download that starts is the likeliest cause. Its share may suffice.
+	isDownloadLikely := suspectRatio*c.allocatedRate > c.capacity.estimate || c.shared.HasSeparateQueue
+	if isDownloadLikely && c.delay.queueDelay > standingQueueDelay && now-c.contention.lossTime > 2*stateDuration {
+		c.contention.endTime, c.contention.lossTime = now+contentionDuration, now
+	} else {
+		c.bound.lowerToLossyRate(now, lossyRate, c.delay.getSpacingNoise())
 	}
 }
 
@@ -52,7 +76,7 @@ func (c *Controller) updateLossScore(r report) {
 		credit, maxChange = queueLossShare, lossScoreThreshold/2
 	}
 	if l.score == 0 {
-		l.runStart, l.runReceivedBytes, l.runLostBytes, l.runCapacity = r.lastSendTime, 0, 0, c.capacity.estimate
+		l.runStart, l.runReceivedBytes, l.runLostBytes = r.lastSendTime, 0, 0
 	} else {
 		l.runReceivedBytes += float32(r.receivedBytes)
 		l.runLostBytes += float32(r.lostBytes)
@@ -63,7 +87,7 @@ func (c *Controller) updateLossScore(r report) {
 }
 
 // measureLossyRate returns the delivery rate if loss has lasted long enough to be congestion, and otherwise 0.
-func (c *Controller) measureLossyRate(now time.Duration, r report) rate {
+func (c *Controller) measureLossyRate(r report) rate {
 	l := &c.loss
 	duration := r.lastSendTime - l.runStart
 	if l.score < lossScoreThreshold || duration < minLossDuration || r.lostCount == 0 {

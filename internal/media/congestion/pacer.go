@@ -25,13 +25,6 @@ const (
 	// minBurstBytes lets two packets leave together, so that their spacing can be measured.
 	minBurstBytes = 1400
 
-	// maxDebtDuration bounds how long traffic that ignores the budget can block media.
-	maxDebtDuration = 200 * time.Millisecond
-
-	// Video waits when feedback is missing for restartDelay, or for emptyQueueAllowance while none has
-	// shown a queue or an overload. It is then more likely lost or delayed on its own path.
-	emptyQueueAllowance = 900 * time.Millisecond
-
 	// inFlightRetryInterval is the time between bursts at the limit on bytes in flight. The receiver
 	// reports a lost packet only after a later one arrives, so sending never stops entirely.
 	inFlightRetryInterval = 150 * time.Millisecond
@@ -68,7 +61,8 @@ func (p *pacer) getBudgetBytes(now time.Duration) float32 {
 
 func (p *pacer) consumeBudget(now time.Duration, ipBytes int) {
 	if now > p.lastSendTime {
-		p.budgetBytes = max(p.getBudgetBytes(now), -p.pacingRate.getBytesIn(maxDebtDuration))
+		// Traffic that ignores the budget blocks media for at most shortQueueDelay.
+		p.budgetBytes = max(p.getBudgetBytes(now), -p.pacingRate.getBytesIn(shortQueueDelay))
 		p.lastSendTime = now
 	}
 	p.budgetBytes -= float32(ipBytes)
@@ -142,7 +136,7 @@ func (c *Controller) isQueueFull(now time.Duration) bool {
 func (c *Controller) isFeedbackMissing(now time.Duration) bool {
 	allowance := restartDelay
 	if c.delay.queueDelay <= standingQueueDelay && c.getState(now) == stateSteady {
-		allowance = emptyQueueAllowance
+		allowance = stateDuration // Feedback is then more likely lost or delayed on its own path.
 	}
 	if now-c.queue.updateTime <= allowance {
 		return false

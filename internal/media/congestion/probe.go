@@ -15,10 +15,6 @@ const (
 	// it adds if the capacity has not risen. The smallest queue holds 50 ms.
 	probeDuration = 30 * time.Millisecond
 
-	// On a link with jitter a probe lasts probeDeviations times the noise, up to twice probeDuration.
-	// The interval stretches with it.
-	probeDeviations = 8
-
 	// paddingPacketBytes is the IP size of an RTP packet that holds only the largest padding.
 	paddingPacketBytes = 331
 
@@ -39,9 +35,6 @@ const (
 	initialProbeCount = 2
 	initialProbeBytes = 2500
 
-	// probeFollowUpGain is the rise of the estimate after which the next probe is due at once.
-	probeFollowUpGain = 1.3
-
 	// One slow sample below suspectRatio times the allocated rate can be the first sign of an empty token bucket.
 	// The next may take seconds if the excess is small, so padding provokes it.
 	suspectRatio = 4
@@ -55,7 +48,7 @@ type prober struct {
 	verificationEnd time.Duration
 	// paddedUntil is the time up to which continuous padding is sent.
 	paddedUntil time.Duration
-	// lastEstimate is the capacity estimate when nextTime was set.
+	// lastEstimate is the capacity estimate when nextTime was set. After a rise by reboundGain, the next probe is due at once.
 	lastEstimate rate
 	// initialProbeCount is the number of initial probes that remain.
 	initialProbeCount int32
@@ -66,7 +59,7 @@ type prober struct {
 // every burst that leaves no backlog, and every UpdateInterval if there is no media.
 func (c *Controller) TakeProbeBytes(now time.Duration) int {
 	var probeBytes int
-	switch trialRate := max(c.getTrialRate(now), c.getBoundTrialRate(now)); {
+	switch trialRate := c.getBoundTrialRate(now); {
 	case c.measureOverdueTime(now) > lateQueueDelay:
 		c.prober.paddedUntil = now
 	case c.shared.PaddingKbps > 0:
@@ -75,8 +68,8 @@ func (c *Controller) TakeProbeBytes(now time.Duration) int {
 		probeBytes = c.takePaddingBytes(now, trialRate-c.allocatedRate)
 	case c.backoff.limit > 0 && c.getBackoffPaddingRate(now) > 0:
 		probeBytes = c.takePaddingBytes(now, c.getBackoffPaddingRate(now))
-	case now < c.prober.verificationEnd && c.getState(now) == stateSteady && !c.ceiling.isActive() && c.delay.queueDelay <= toleratedQueueDelay:
-		probeBytes = c.takePaddingBytes(now, c.allocatedRate*(trialHeadroom-1))
+	case now < c.prober.verificationEnd && c.getState(now) == stateSteady && c.delay.queueDelay <= toleratedQueueDelay:
+		probeBytes = c.takePaddingBytes(now, c.allocatedRate*(reboundGain-1))
 	default:
 		c.prober.paddedUntil = now
 		probeBytes = c.takeTrainBytes(now)
@@ -108,26 +101,18 @@ func (c *Controller) takeTrainBytes(now time.Duration) int {
 		// the whole link, so those of a few transports would keep the shared queue full.
 		return 0
 	}
-	isRising := c.capacity.estimate > p.lastEstimate*probeFollowUpGain
-	if c.demandRate <= c.allocatedRate || c.ceiling.isActive() && c.ceiling.isHiddenFromBursts() || now < p.nextTime && !isRising {
+	if c.demandRate <= c.allocatedRate || now < p.nextTime && c.capacity.estimate <= p.lastEstimate*reboundGain {
 		return 0
 	}
 	// The queueing delay of a transport that has stopped sending is out of date.
 	if c.delay.ownQueueDelay > probeDuration && now-c.pacer.lastSendTime < probeInterval/2 {
 		return 0
 	}
-	stretch := min(max(probeDeviations*c.delay.getSpacingNoise()/toSeconds(probeDuration), 1), 2)
-	interval := time.Duration(stretch * float32(probeInterval))
-	if c.allocatedRate < rateFromKbps(oneTileKbps)/2 {
-		interval /= 2 // There is no video that a probe could delay.
-	}
-	p.nextTime, p.lastEstimate = now+c.drawJittered(interval), c.capacity.estimate
-	isProven := min(c.capacity.estimate*raiseShare, c.capacity.provenRate*boundShare) >= c.demandRate && !c.ceiling.isActive()
-	if isProven {
+	p.nextTime, p.lastEstimate = now+c.drawJittered(probeInterval), c.capacity.estimate
+	if min(c.capacity.estimate*raiseShare, c.capacity.provenRate*keepShare) >= c.demandRate {
 		return 0
 	}
-	probeBytes := min((c.capacity.lowerBound+c.capacity.estimate)/2, 2*c.demandRate).getBytesIn(probeDuration) * stretch
-	return clampProbeBytes(probeBytes)
+	return clampProbeBytes(min((c.capacity.lowerBound+c.capacity.estimate)/2, 2*c.demandRate).getBytesIn(probeDuration))
 }
 
 // takePaddingBytes returns the whole padding packets that have accrued at paddingRate. The remainder

@@ -16,7 +16,7 @@ func TestProbesAloneRaiseALowEstimateUnderJitter(t *testing.T) {
 			if probeBytes := controller.takeTrainBytes(now); probeBytes > 0 {
 				spacedBytes := float32((probeBytes - 1) / paddingPacketBytes * paddingPacketBytes)
 				sample := transfer{byteCount: spacedBytes, seconds: spacedBytes / float32(rateFromKbps(6000))}
-				controller.capacity.addSample(now, sample, controller.delay.getSpacingNoise(), false)
+				controller.capacity.addSample(sample, controller.delay.getSpacingNoise(), false)
 			}
 		}
 

@@ -27,5 +27,5 @@ func (c *Controller) ObserveRepair(now, age time.Duration) {
 
 // NeedsProtection reports whether the sender should repeat packets unasked, as far as its limits allow.
 func (c *Controller) NeedsProtection(now time.Duration) bool {
-	return now < min(c.protection.lateRepairExpiry, c.protection.lossExpiry) && !c.ceiling.isActive() && !c.IsRecovering(now)
+	return now < min(c.protection.lateRepairExpiry, c.protection.lossExpiry) && !c.IsRecovering(now)
 }

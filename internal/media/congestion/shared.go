@@ -6,10 +6,6 @@ import "time"
 // attributed to a bottleneck other than the transport's own link.
 const spareCapacityRatio = 1.25
 
-// sharedDrainDuration is the time in which all transports behind an overloaded bottleneck pause, and its
-// queue makes room for their keyframes.
-const sharedDrainDuration = 140 * time.Millisecond
-
 // Observation is what recent feedback says about a bottleneck that other transports may share.
 type Observation struct {
 	// SendSpan and ArrivalSpan are the time that the reported packets covered at the sender and at the
@@ -48,8 +44,32 @@ type SharedControl struct {
 type sharedPath struct {
 	SharedControl
 	observation Observation
-	// lastOverloadTime is the latest time with IsOverloaded. drainEnd is sharedDrainDuration after the first.
+	// lastOverloadTime is the latest time with IsOverloaded. From the first until drainEnd, all transports behind the
+	// bottleneck pause, so that its queue makes room for their keyframes.
 	lastOverloadTime, drainEnd time.Duration
+	// releasedRate is the allocated rate before a downshift. Its layers are sent until their keyframes, by releaseEnd.
+	releasedRate rate
+	releaseEnd   time.Duration
+}
+
+func (s *sharedPath) holdReleasedRate(now time.Duration, allocatedRate rate) {
+	if now >= s.releaseEnd {
+		s.releasedRate = 0
+	}
+	s.releasedRate, s.releaseEnd = max(s.releasedRate, allocatedRate), now+stateDuration
+}
+
+// getSharedPacingRate keeps keyframes and slides at the sender while a coordinator controls the bottleneck. A whole
+// meeting gets them at once, so at the rate of the viewers' own links they would overflow the shared queue.
+func (c *Controller) getSharedPacingRate(now time.Duration) rate {
+	s, layerRate := &c.shared, c.allocatedRate
+	if !s.HasFairShare && !s.IsCongested {
+		return rateFromKbps(MaxKbps)
+	}
+	if now < s.releaseEnd {
+		layerRate = max(layerRate, s.releasedRate)
+	}
+	return max(layerRate/raiseShare, rateFromKbps(oneTileKbps)) + rateFromKbps(s.PaddingKbps)
 }
 
 // TakeObservation returns the observation since the previous call, or false if there is none.
@@ -66,7 +86,7 @@ func (c *Controller) SetSharedControl(now time.Duration, control SharedControl) 
 		return
 	}
 	if now > c.shared.lastOverloadTime+stateDuration {
-		c.shared.drainEnd = now + sharedDrainDuration
+		c.shared.drainEnd = now + shortQueueDelay
 	}
 	c.shared.lastOverloadTime = now
 }

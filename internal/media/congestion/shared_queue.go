@@ -13,8 +13,6 @@ const (
 
 // sharedQueue describes the bottleneck's whole queue, whoever fills it.
 type sharedQueue struct {
-	// delay is the latest report's minimum over baseDelay.
-	delay, baseDelay time.Duration
 	// lastBusyTime is the latest time with more delay than jitter, and lastLosslessTime without loss in a queue.
 	lastBusyTime, lastLosslessTime time.Duration
 	// The delay has risen riseCount times since the queue was empty, last to riseDelay.
@@ -26,18 +24,14 @@ type sharedQueue struct {
 	isOverflowing bool
 }
 
-// addReport takes a report with a positive arrivalSpan. keepsBaseDelay stops baseDelay from rising with that of d,
-// which comes to include a queue that never drains.
-func (q *sharedQueue) addReport(now time.Duration, r report, d *delayTracker, keepsBaseDelay bool) {
+// addReport takes a report with a positive arrivalSpan.
+func (q *sharedQueue) addReport(now time.Duration, r report, d *delayTracker) {
 	decay := max(1-toSeconds(r.arrivalSpan)/toSeconds(deliveryWindow), 0)
 	q.deliveredBytes = q.deliveredBytes*decay + float32(r.receivedBytes)
 	q.lostBytes = q.lostBytes*decay + float32(r.lostBytes)
 	q.arrivalSeconds = q.arrivalSeconds*decay + toSeconds(r.arrivalSpan)
 
-	if !keepsBaseDelay || d.baseDelay < q.baseDelay {
-		q.baseDelay = d.baseDelay
-	}
-	if q.delay = d.queueDelay + d.baseDelay - q.baseDelay; q.delay > toleratedQueueDelay+d.jitter*3/2 {
+	if d.queueDelay > toleratedQueueDelay+d.jitter*3/2 {
 		q.lastBusyTime = now
 	}
 	if d.queueDelay < standingQueueDelay {
@@ -46,7 +40,7 @@ func (q *sharedQueue) addReport(now time.Duration, r report, d *delayTracker, ke
 		q.riseDelay, q.riseCount = d.queueDelay, q.riseCount+1
 	}
 
-	if q.delay <= standingQueueDelay || q.lostBytes <= queueLossShare*q.deliveredBytes {
+	if d.queueDelay <= standingQueueDelay || q.lostBytes <= queueLossShare*q.deliveredBytes {
 		q.lastLosslessTime = now
 	}
 	q.isOverflowing = r.lostCount > 0 && now > q.lastLosslessTime+lateQueueDelay && q.lostBytes > randomLossShare*q.deliveredBytes

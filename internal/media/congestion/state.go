@@ -6,7 +6,7 @@ const (
 	// collapseShare is the share of the allocated rate below which the old layers cannot last until a keyframe.
 	collapseShare = 0.85
 
-	// stateDuration is the time for which a state outlasts its cause, and the deadline of the escalations.
+	// stateDuration is the time for which a state outlasts its cause.
 	// Downshifts have twice this time.
 	stateDuration = time.Second
 )
@@ -29,9 +29,6 @@ const (
 	stateSteady state = iota
 	// stateOverloaded: the estimate has fallen below the layers. Tiles keep their old layer until its keyframe.
 	stateOverloaded
-	// stateLate: pictures wait for lateQueueDelay, or stay behind by restartDelay, whatever the estimate says.
-	// Enhancement layers are shed, and base layers too if that lasts for stateDuration.
-	stateLate
 	// stateCollapsed: the path's rate has fallen below collapseShare of the layers. The state lasts until its
 	// queue has drained.
 	stateCollapsed

@@ -16,17 +16,6 @@ func TestBaseLayersAreKeptWithinTheUncertaintyUntilAQueueStands(t *testing.T) {
 	require.Less(t, controller.GetLimits(time.Second).KeepKbps, 920)
 }
 
-func TestFallWithinTheNoiseNeedsAQueue(t *testing.T) {
-	for _, isOverloadLikely := range []bool{false, true} {
-		var estimator capacityEstimator
-		estimator.reset(rateFromKbps(280))
-		for range 2 {
-			estimator.addSample(time.Second, transfer{byteCount: 156, seconds: 0.009}, 0.002, isOverloadLikely)
-		}
-		require.Equal(t, isOverloadLikely, estimator.estimate.toKbps() < 250)
-	}
-}
-
 func TestProbeRefutesStaleEstimateOfPreviousTransportInOneRoundTrip(t *testing.T) {
 	path := newTestPath(600)
 	path.controller.Reset(path.now, Config{InitialKbps: 40_000})
@@ -75,10 +64,10 @@ func TestCollapseLastsUntilOwnOrSharedQueueHasDrained(t *testing.T) {
 	require.False(t, own.controller.hasQueueOfCollapse(own.now))
 
 	shared := New(time.Hour, Config{})
-	for _, elapsed := range []time.Duration{0, sharedDrainDuration / 2, sharedDrainDuration} {
+	for _, elapsed := range []time.Duration{0, shortQueueDelay / 2, shortQueueDelay} {
 		shared.SetSharedControl(time.Hour+elapsed, SharedControl{IsOverloaded: true})
-		require.Equal(t, elapsed < sharedDrainDuration, shared.IsDraining(time.Hour+elapsed))
-		require.Equal(t, elapsed < sharedDrainDuration, shared.ObserveTile(time.Hour+elapsed, 0, true) == TilePauses)
+		require.Equal(t, elapsed < shortQueueDelay, shared.IsDraining(time.Hour+elapsed))
+		require.Equal(t, elapsed < shortQueueDelay, shared.ObserveTile(time.Hour+elapsed, 0, true) == TilePauses)
 	}
 }
 
@@ -115,20 +104,22 @@ func TestQueueIsShallowAfterLossAtAShortDelay(t *testing.T) {
 	}
 }
 
-func TestCeilingEndsAtASharedBottleneckAndOnANewPath(t *testing.T) {
-	for _, endCeiling := range []func(*Controller, time.Duration){
-		func(c *Controller, now time.Duration) { c.SetSharedControl(now, SharedControl{IsCongested: true}) },
-		(*Controller).HandlePathChange,
-	} {
-		path := newTestPath(5000)
-		path.exchangeBursts(t, 10)
-		path.controller.setCeiling(path.now, rateFromKbps(500))
+func TestCoordinatedTransportPacesKeyframesAtTheRateOfItsLayers(t *testing.T) {
+	path := newTestPath(20_000)
+	controller := path.controller
+	getPacingKbps := func() int {
 		path.exchangeBursts(t, 2)
-		require.Equal(t, 500, path.controller.EstimateKbps())
-		endCeiling(path.controller, path.now)
-		path.exchangeBursts(t, 2)
-		require.Greater(t, path.controller.GetLimits(path.now).RaiseKbps, 2000)
+		return controller.pacer.pacingRate.toKbps()
 	}
+	controller.SetRates(1300, 1300)
+	path.exchangeBursts(t, 10)
+	require.Greater(t, getPacingKbps(), 10_000)
+	controller.SetSharedControl(path.now, SharedControl{HasFairShare: true})
+	require.InDelta(t, 1300*pacingGain/raiseShare, getPacingKbps(), 1)
+	controller.SetRates(600, 1300)
+	require.InDelta(t, 1300*pacingGain/raiseShare, getPacingKbps(), 1, "the old layer lasts until its keyframe")
+	path.exchangeBursts(t, 20)
+	require.InDelta(t, 600*pacingGain/raiseShare, getPacingKbps(), 1)
 }
 
 // A trickle of feedback must not keep the tiles on a link that delivers almost nothing.

@@ -43,14 +43,7 @@ func (c *Controller) ObserveTile(now, backlog time.Duration, isAboveTarget bool)
 	if isAboveTarget && (backlog > restartDelay || !c.isQueueFull(now)) || c.getState(now) == stateCollapsed && backlog > lateQueueDelay {
 		return TilePauses
 	}
-	if now > c.lastBacklogTime+2*UpdateInterval {
-		c.backlogStart = now
-	}
 	c.lastBacklogTime = now
-	isPaced := c.pacer.budgetBytes <= 0 && c.estimate < 2*c.allocatedRate
-	if isPaced && (delay > lateQueueDelay || now-c.backlogStart > lateQueueDelay) {
-		c.enterState(now, stateLate)
-	}
 	if c.getState(now) == stateSteady {
 		return TileContinues
 	}

@@ -6,14 +6,8 @@ const (
 	// meanCapacityWindow is the time constant of the mean capacity, and the longest fall that counts as transient.
 	meanCapacityWindow = 500 * time.Millisecond
 
-	// Layers are kept up to meanKeepShare of that mean and added up to meanRaiseShare. The mean varies too.
-	meanKeepShare  = 0.915
-	meanRaiseShare = 0.85
-
-	// A transient fall is one by transientRatio from which the capacity rises by that ratio again.
-	transientRatio = 1.5
-
-	// A path is varying for variationDuration after the second transient fall within that time.
+	// A path is varying for variationDuration after the second transient fall within that time. Such a fall is one by
+	// reboundGain, from which the capacity rises by that ratio again.
 	variationDuration = 5 * time.Second
 )
 
@@ -41,14 +35,14 @@ func (c *Controller) updateVariation(now time.Duration, r report) {
 	case r.lostCount > 1 && c.HasShallowQueue():
 		// This queue absorbs no fall, and may be a policer's.
 		v.lowestCapacity, v.repetitionDeadline, v.endTime = 0, 0, 0
-	case capacity*transientRatio < v.meanCapacity:
+	case capacity*reboundGain < v.meanCapacity:
 		if v.lowestCapacity == 0 {
 			v.fallStart, v.lowestCapacity = now, capacity
 		}
 		v.lowestCapacity = min(v.lowestCapacity, capacity)
 	case now-v.fallStart > meanCapacityWindow:
 		v.lowestCapacity = 0
-	case v.lowestCapacity > 0 && min(c.capacity.lowerBound, c.bound.rate) > v.lowestCapacity*transientRatio:
+	case v.lowestCapacity > 0 && min(c.capacity.lowerBound, c.bound.rate) > v.lowestCapacity*reboundGain:
 		// A token bucket that is nearly empty falls to the same rate each time.
 		if now < v.repetitionDeadline && !isSameRate(v.lowestCapacity, v.previousLowestCapacity) {
 			v.endTime = now + variationDuration

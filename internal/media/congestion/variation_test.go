@@ -23,14 +23,14 @@ func TestVaryingPathSuspendsBaseLayersOnlyAfterLastingFall(t *testing.T) {
 	require.Less(t, path.controller.GetLimits(path.now).KeepKbps, baseKbps)
 }
 
-func TestTokenBucketCeilingLimitsBaseLayersOnVaryingPath(t *testing.T) {
+func TestLossyRateLimitsBaseLayersOnVaryingPath(t *testing.T) {
 	const bucketKbps, allocatedKbps, demandKbps = 400, 230, 900
 	path := newTestPath(5000)
 	controller := path.controller
 	controller.SetRates(allocatedKbps, demandKbps)
 	// Bursts that use saved tokens pass at the line rate, which raises the mean capacity.
 	path.exchangeBursts(t, 50)
-	controller.setCeiling(path.now, rateFromKbps(bucketKbps))
+	controller.bound.lowerToLossyRate(path.now, rateFromKbps(bucketKbps), 0)
 	path.exchangeBursts(t, 1)
 	require.LessOrEqual(t, controller.GetLimits(path.now).RaiseKbps, bucketKbps)
 

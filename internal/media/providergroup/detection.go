@@ -8,8 +8,7 @@ import (
 // shouldEnter reports whether an idle group starts its first episode.
 func (g *group) shouldEnter(now time.Duration, fleet Summary) bool {
 	// The reports of a fast rise differ by their timing, so nearly all members suffice with less agreement.
-	variation := g.congested.getVariation()
-	isUnanimous := g.congested.sendSeconds > unanimousShare*g.allSeconds && variation < unanimousQueueVariation
+	isUnanimous := g.congested.sendSeconds > unanimousShare*g.allSeconds && g.congested.getVariation() < unanimousQueueVariation
 	if !g.isCongestionWidespread() || !isUnanimous && !g.congested.isOneQueue() {
 		g.evidence, g.initialDelay = 0, 0
 		return false
@@ -22,8 +21,6 @@ func (g *group) shouldEnter(now time.Duration, fleet Summary) bool {
 		g.evidence += 8 * tickInterval
 	case !g.isDegraded(now):
 		g.evidence = 0
-	case variation < sharpQueueVariation:
-		g.evidence += 2 * tickInterval
 	default:
 		g.evidence += tickInterval
 	}
@@ -46,16 +43,13 @@ func (g *group) updateCommonQueue(now time.Duration, fleet Summary) {
 
 // isCongestionWidespread reports whether entryShare of the members is congested, beyond sampling error.
 func (g *group) isCongestionWidespread() bool {
-	return g.congested.sendSeconds > min(entryShare+entrySamplingError/g.getSampleRoot(), maxEntryShare)*g.allSeconds
+	return g.congested.sendSeconds > min(entryShare+entrySamplingError/float32(math.Sqrt(float64(g.memberCount))), maxEntryShare)*g.allSeconds
 }
 
 // detectCommonQueue reports whether several members have the same delay, even if they are too few to limit the group.
 func (g *group) detectCommonQueue(fleet Summary) bool {
 	return g.countCongestedMembers(fleet) > 1 && g.isCongestionWidespread() && g.congested.getVariation() <= sharpQueueVariation
 }
-
-// getSampleRoot returns the divisor of a sampling error among the local members.
-func (g *group) getSampleRoot() float32 { return float32(math.Sqrt(float64(g.memberCount))) }
 
 func (g *group) isLimitedElsewhere(now time.Duration, fleet Summary) bool {
 	return fleet.LimitedCount >= minCongestedCount && now >= g.foreignDelayEnd
@@ -73,18 +67,14 @@ func (g *group) isEntryConfirmed(now time.Duration, fleet Summary) bool {
 	return isAlike && (g.isDegraded(now) || g.hasQueueGrown(now))
 }
 
-// isDegraded reports whether the congested members have loss or a delay that video cannot tolerate.
+// isDegraded reports whether the congested members have more loss than a path without congestion.
 func (g *group) isDegraded(now time.Duration) bool {
-	excessLossShare := g.congested.getLossShare() - g.usualLossShare
-	if now < g.foreignDelayEnd {
-		return excessLossShare > overloadLossShare
-	}
-	return excessLossShare > entryLossShare || g.congested.getQueueDelay() > entryQueueDelay
+	return g.isOverflowing() || now >= g.foreignDelayEnd && g.congested.getLossShare() > randomLossShare
 }
 
 // isOverflowing reports whether the congested members have more loss than a change of route would bring.
 func (g *group) isOverflowing() bool {
-	return g.congested.getLossShare()-g.usualLossShare > overloadLossShare
+	return g.congested.getLossShare() > overloadLossShare
 }
 
 // hasQueueGrown reports whether the members send more than gets through. A longer route raises the delay only once.

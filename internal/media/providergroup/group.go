@@ -21,6 +21,8 @@ const (
 	phaseResting
 	// phaseRamping: the members add padding until the queue stands or their demand is reached.
 	phaseRamping
+	// phaseHolding: the demand fits the share. A higher one starts a ramp.
+	phaseHolding
 )
 
 // group is the state of one network's viewers in one event loop.
@@ -44,9 +46,7 @@ type group struct {
 
 	// shareKbps moves to targetKbps. Base layers may use baseShareKbps.
 	shareKbps, targetKbps, baseShareKbps float32
-	// sustainableKbps is the share that the latest measurement allows once the queue has drained.
-	sustainableKbps float32
-	trend           trend
+	trend                                trend
 	// ditherWidth is the range of the dither within a meeting. It is constant from the first share on.
 	ditherWidth float32
 	// hasCut means that this loop has cut the share since the last ramp.
@@ -61,10 +61,9 @@ type group struct {
 	allSeconds, limitedSeconds float32
 	// peakCount is the number of reporting members, as a slowly decaying maximum.
 	peakCount float32
-	// congested holds the decaying observations of congested members, and calm those of the others.
-	congested, calm signals
-	measurement     measurement
-	usualLossShare  float32
+	// congested holds the decaying observations of congested members.
+	congested   signals
+	measurement measurement
 
 	// overloadEnd is when the layer switches after a cut for overload have completed.
 	overloadEnd  time.Duration
@@ -74,8 +73,6 @@ type group struct {
 	// The delay has been about constantDelay since constantDelayStart.
 	constantDelay, constantDelayStart time.Duration
 	foreignDelayEnd                   time.Duration
-	// wasSeparate means that the delays of the previous measurement differed. One alone may span the end of a drain.
-	wasSeparate bool
 	// hasCommonQueue is the result of detectCommonQueue at the latest tick.
 	hasCommonQueue bool
 	// queueMemberCount is the highest number of congested members at a common queue. It is 0 from commonQueueEnd on.
@@ -104,11 +101,10 @@ func (g *group) addObservation(m *Member, o congestion.Observation) {
 	g.limitedSeconds += float32(o.SendSpan.Seconds())
 	g.maxDemandKbps = max(g.maxDemandKbps, m.demand.totalKbps)
 	if !isCongested {
-		g.calm.addObservation(o)
 		return
 	}
 	g.congested.addObservation(o)
-	if g.phase == phaseMeasuring || g.isOverloaded {
+	if g.phase == phaseMeasuring {
 		g.measurement.addReport(m, o)
 	}
 }
@@ -134,26 +130,23 @@ func (g *group) tick(now time.Duration, fleet Summary) {
 			g.finishMeasurement(now, fleet)
 		}
 	case now < g.overloadEnd:
-		if now >= g.measurementEnd {
-			g.refineProposal(now)
-		}
 	case g.isCongested():
 		g.startEpisode(now)
 	case g.phase == phaseRamping:
 		g.continueRamp(now)
+	case g.phase == phaseHolding && g.maxDemandKbps <= g.shareKbps:
+		if now >= g.measurementEnd+holdDuration {
+			g.stopLimiting()
+		}
 	case g.agreementTime == 0 && now >= g.restEnd:
 		g.phase, g.rampStart, g.maxDemandKbps, g.hasCut = phaseRamping, now, 0, false
 	}
 	g.isOverloaded = now < g.overloadEnd && g.isCongested() &&
 		(g.congested.getQueueDelay() > overloadQueueDelay || g.congested.getLossShare() > pauseLossShare)
-	if g.calm.sendSeconds > g.congested.sendSeconds {
-		g.usualLossShare += usualLossGain * (g.calm.getLossShare() - g.usualLossShare)
-	}
 	g.peakCount = max(g.peakCount*peakDecay, min(float32(countMembers(g.allSeconds)), float32(g.memberCount)))
 	g.allSeconds *= signalDecay
 	g.limitedSeconds *= signalDecay
 	g.congested.scale(signalDecay)
-	g.calm.scale(signalDecay)
 }
 
 func (g *group) isCongested() bool { return g.congested.sendSeconds > episodeShare*g.limitedSeconds }
@@ -217,15 +210,7 @@ func (g *group) isDelayForeign(now time.Duration) bool {
 	if g.constantDelay == 0 || isOneQueue && (delay > getGrownDelay(g.constantDelay) || getGrownDelay(delay) < g.constantDelay) {
 		g.constantDelay, g.constantDelayStart = delay, now
 	}
-	duration := now - g.constantDelayStart
-	isUnchanged := duration >= foreignDelayTimeout && (!isOneQueue || g.measurement.getLossShare()-g.usualLossShare <= randomLossShare)
-	// The delays at one queue differ only while it fills or drains. Those of downloads on separate lines always do.
-	// A ramp proves that the cuts have drained the queue before.
-	isSeparate := !isOneQueue && g.measurement.getVariation()*float32(delay) > float32(congestedQueueDelay/2) &&
-		g.rampStart == 0 && duration >= 2*measurementDuration && isWithin(g.measurement.getGrowth(), 1, 1-drainingGrowth)
-	wasSeparate := g.wasSeparate
-	g.wasSeparate = isSeparate
-	return g.isCongested() && (isUnchanged || isSeparate && wasSeparate)
+	return g.isCongested() && now-g.constantDelayStart >= foreignDelayTimeout && (!isOneQueue || g.measurement.getLossShare() <= randomLossShare)
 }
 
 func (g *group) continueRamp(now time.Duration) {
@@ -233,7 +218,8 @@ func (g *group) continueRamp(now time.Duration) {
 	switch {
 	case provenTime <= g.rampStart || (g.shareKbps+g.getRampKbps(provenTime))*targetLoad < g.maxDemandKbps:
 	case g.shareKbps >= g.maxDemandKbps:
-		g.stopLimiting()
+		g.phase, g.proposal, g.baseShareKbps = phaseHolding, Summary{}, unlimitedKbps
+		g.setTarget(now, g.getFullShareKbps())
 	default:
 		g.phase, g.proposal = phaseResting, Summary{}
 		g.setTarget(now, g.getFullShareKbps())
@@ -247,8 +233,7 @@ func (g *group) getRampKbps(now time.Duration) float32 {
 		return 0
 	}
 	seconds := float32((now - g.rampStart).Seconds())
-	lateSeconds := max(seconds-float32(rampKnee.Seconds()), 0)
-	return g.shareKbps * (rampStep + rampSlope*seconds + rampAcceleration*lateSeconds*lateSeconds)
+	return g.shareKbps * (1 - targetLoad + rampSlope*seconds + rampAcceleration*seconds*seconds*seconds)
 }
 
 func (g *group) getControl() congestion.SharedControl {

@@ -75,7 +75,7 @@ func (m *Member) Allocate(
 			g.addObservation(m, observation)
 		}
 		if m.IsLimited() {
-			limits.FairShareKbps, limits.Dither = int(g.getShareKbps(m.demand)), m.computeDither()
+			limits.FairShareKbps, limits.Dither = int(g.shareKbps), m.computeDither()
 			limits.BaseShareKbps = int(g.getBaseShareKbps(now))
 			if controller.YieldsToDownload(now) {
 				// Downloads that start together on narrow lines look like a shared queue, and limits already allows for them.

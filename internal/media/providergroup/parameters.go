@@ -10,20 +10,19 @@ const (
 	// exceededQueueDelay is more than a ramp of padding causes, so the media alone exceeds the capacity.
 	exceededQueueDelay = 3 * congestedQueueDelay
 
-	// A group becomes limited when entryShare of its local members, and minCongestedCount members in
-	// the fleet, are congested, and they have entryLossShare more loss than usual or entryQueueDelay.
-	// Delay alone may be a longer route. That must last entryDuration. Downloads on separate lines
-	// can look alike for a moment, so the time counts twice if the delays vary by less than
-	// sharpQueueVariation, and eight times if unanimousShare of the members is congested, within
-	// unanimousQueueVariation. Then it also suffices that the queue has grown.
+	// A group becomes limited when entryShare of its local members, and minCongestedCount members in the fleet, have
+	// been congested with more than randomLossShare of loss for entryDuration. Delay alone may be a longer route, and
+	// downloads on separate lines can look alike for a moment. If unanimousShare of the members is congested, within
+	// unanimousQueueVariation, an eighth of that time suffices, and so does a queue that has grown.
 	entryDuration           = 800 * time.Millisecond
-	sharpQueueVariation     = 0.15
 	unanimousQueueVariation = 0.35
 	unanimousShare          = 0.8
 	entryShare              = 0.3
 	minCongestedCount       = 12
-	entryLossShare          = 0.02
-	entryQueueDelay         = 250 * time.Millisecond
+	randomLossShare         = 0.05
+
+	// sharpQueueVariation is the coefficient of variation among the delays at a queue that neither fills nor drains.
+	sharpQueueVariation = 0.15
 
 	// Among n local members, entryShare rises by entrySamplingError/sqrt(n), up to maxEntryShare. That is
 	// two standard deviations: a few of ten viewers often have a download at the same time.
@@ -36,10 +35,8 @@ const (
 	// episodeShare is the share of the limited members that must be congested to start an episode.
 	episodeShare = 0.5
 
-	// signalDecay is the weight that the recent signals keep at each tick, and usualLossGain the
-	// weight of one tick in the loss that the group has without congestion.
-	signalDecay   = 0.5
-	usualLossGain = 0.01
+	// signalDecay is the weight that the recent signals keep at each tick.
+	signalDecay = 0.5
 
 	// peakDecay lets the count of reporting members outlast an overload of a few seconds.
 	peakDecay = 0.995
@@ -60,9 +57,8 @@ const (
 	baseShareGain = 1.1
 
 	// Above overloadLossShare the share is cut to overloadLoad, because every viewer then needs a
-	// keyframe at once. Among n local members that threshold rises by lossSamplingError/sqrt(n).
+	// keyframe at once.
 	overloadLossShare = 0.1
-	lossSamplingError = 0.2
 	overloadLoad      = 0.55
 
 	// A queue above overloadQueueDelay whose packets take overloadGrowth times longer to arrive than to leave
@@ -97,24 +93,21 @@ const (
 	// raiseGain is the part of the distance to a higher target that the share covers in one tick.
 	raiseGain = 0.1
 
-	// The ramp starts at rampStep of the share, which is still below an unchanged capacity.
-	rampStep = 0.08
+	// After t seconds, a ramp adds rampSlope*t + rampAcceleration*t³ of the share to what targetLoad leaves. It
+	// reaches an unchanged capacity gently, and a changed one soon.
+	rampSlope        = 0.15
+	rampAcceleration = 0.4
 
-	// It rises by rampSlope of the share per second, which reaches an unchanged capacity gently.
-	// After rampKnee the capacity has changed, and rampAcceleration per second squared is added.
-	rampSlope        = 0.3
-	rampKnee         = 700 * time.Millisecond
-	rampAcceleration = 1.2
+	// For holdDuration after its latest measurement, a group whose demand fits keeps its share at that demand. It may
+	// have fallen only for a while, as during a screen share.
+	holdDuration = time.Minute
 
 	// The link must carry a loop's whole demand for proofDuration before that loop takes it. Other loops
 	// may have started their ramps a second later, and need their part too.
 	proofDuration = 1500 * time.Millisecond
 
-	// A delay that stays constant for decisiveCutDelay gets one cut to cautiousLoad. If it lasts until
-	// foreignDelayTimeout, with no more than randomLossShare of loss, it is not the media's. The group then
-	// reacts only to overload for foreignDelayHold.
-	decisiveCutDelay    = time.Second
-	foreignDelayTimeout = decisiveCutDelay + overloadDuration
-	randomLossShare     = 0.05
+	// A delay that stays constant for foreignDelayTimeout, with no more than randomLossShare of loss, is not the
+	// media's. The group then reacts only to overload for foreignDelayHold.
+	foreignDelayTimeout = 2 * time.Second
 	foreignDelayHold    = 20 * time.Second
 )

@@ -10,7 +10,7 @@ import (
 func (g *group) applyMeasurement(now time.Duration) {
 	m := &g.measurement
 	isFirst, memberSeconds := g.targetKbps == unlimitedKbps, m.arrivalSeconds
-	isOverflowing := g.isCongested() && m.getLossShare()-g.usualLossShare > overloadLossShare+lossSamplingError/g.getSampleRoot()
+	isOverflowing := g.isCongested() && m.getLossShare() > overloadLossShare
 	if isOverflowing {
 		// Members that receive nothing report nothing, so the time of all of them is the divisor.
 		memberSeconds = max(memberSeconds, g.getExpectedSeconds())
@@ -29,7 +29,7 @@ func (g *group) applyMeasurement(now time.Duration) {
 		// Enhancement layers cannot absorb the fall until the fleet agrees.
 		g.baseShareKbps = min(g.baseShareKbps, m.findShare(capacityKbps*targetLoad)*baseShareGain)
 	}
-	switch constantTime := now - g.constantDelayStart; {
+	switch {
 	case isOverflowing || isFillingFast:
 		g.cutShare(now, capacityKbps, overloadLoad)
 		g.overloadEnd, g.agreementTime, g.proposalSeconds = now+overloadDuration, 0, 0
@@ -38,9 +38,6 @@ func (g *group) applyMeasurement(now time.Duration) {
 			// Repairs and keyframes would keep the queue full.
 			g.baseCutEnd = now + baseCutDuration
 		}
-	case constantTime >= decisiveCutDelay && constantTime < decisiveCutDelay+measurementDuration:
-		// A capacity that falls as fast as the share also keeps the delay constant.
-		g.cutShare(now, capacityKbps, cautiousLoad)
 	case isFirst || isExceeded || isStillFalling:
 		g.cutShare(now, capacityKbps, max(targetLoad-float32(m.getQueueDelay())/float32(drainDuration), overloadLoad))
 	case !m.hasPadding && g.proposalSeconds == 0 && !g.isCongested():
@@ -51,20 +48,7 @@ func (g *group) applyMeasurement(now time.Duration) {
 		return
 	}
 	loadKbps := capacityKbps * targetLoad
-	g.sustainableKbps = m.findShare(loadKbps)
-	g.proposeShare(now, loadKbps, g.sustainableKbps)
-}
-
-// refineProposal adds a measurement of the queue that still stands after a cut of base layers. The first one alone
-// errs by up to a tenth, which would suspend a tile that fits until the next ramp.
-func (g *group) refineProposal(now time.Duration) {
-	if m := &g.measurement; g.isOverloaded && now <= g.baseCutEnd && m.arrivalSeconds > 0 {
-		// Paused members report nothing, and the others get their part of the link.
-		loadKbps := m.subtractDither(m.receivedBytes*8/1000/max(g.getExpectedSeconds(), 1e-6)) * targetLoad
-		g.proposeShare(now, loadKbps, m.findShare(loadKbps))
-	}
-	g.measurementEnd = now + measurementDuration
-	g.measurement.reset()
+	g.proposeShare(now, loadKbps, m.findShare(loadKbps))
 }
 
 // proposeShare publishes that the members may use loadKbps, which needs a share near shareKbps.
@@ -105,9 +89,9 @@ func (g *group) adoptFleetShare(now time.Duration, fleet Summary) {
 	agreedKbps = max(agreedKbps, g.shareKbps*cautiousLoad, minShareKbps)
 	g.trend.addShare(now, agreedKbps, now < g.overloadEnd)
 	agreedKbps = g.trend.projectShare()
-	g.sustainableKbps = agreedKbps
-	if !isWithin(agreedKbps*baseShareGain, g.baseShareKbps, shareDeadband) {
-		g.baseShareKbps = agreedKbps * baseShareGain
+	// A queue that needed no cut may be that of keyframes or slides, on a link that is not full. It suspends no tile.
+	if baseKbps := agreedKbps * baseShareGain; !isWithin(baseKbps, g.baseShareKbps, shareDeadband) && (g.hasCut || baseKbps > g.baseShareKbps) {
+		g.baseShareKbps = baseKbps
 	}
 	switch {
 	case isWithin(agreedKbps, g.targetKbps, shareDeadband):
@@ -121,16 +105,7 @@ func (g *group) adoptFleetShare(now time.Duration, fleet Summary) {
 }
 
 // getFullShareKbps returns a share that limits no member.
-func (g *group) getFullShareKbps() float32 { return g.maxDemandKbps * (1 + 2*shareDeadband) }
-
-// getShareKbps exempts a member whose whole demand is sustainable from the deeper cuts that drain the queue. Its two
-// keyframes would cost about as much as the cut saves, and its tile would pause.
-func (g *group) getShareKbps(d demand) float32 {
-	if d.totalKbps <= g.sustainableKbps {
-		return max(g.shareKbps, g.sustainableKbps)
-	}
-	return g.shareKbps
-}
+func (g *group) getFullShareKbps() float32 { return max(g.maxDemandKbps*(1+2*shareDeadband), minShareKbps) }
 
 func (g *group) getBaseShareKbps(now time.Duration) float32 {
 	if now < g.baseCutEnd {

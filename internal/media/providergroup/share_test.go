@@ -59,7 +59,7 @@ func TestCutTakesBaseLayersOnlyIfTheCapacityLacksThem(t *testing.T) {
 	}
 }
 
-func TestConstantDelayGetsADecisiveCutBeforeItCountsAsForeign(t *testing.T) {
+func TestConstantDelayCountsAsForeignAfterItsTimeout(t *testing.T) {
 	g := newMeasuredGroup(900, 1000, 2*congestedQueueDelay, speaker)
 	g.congested, g.limitedSeconds = g.measurement.signals, g.measurement.sendSeconds
 	g.allSeconds = g.limitedSeconds
@@ -68,7 +68,6 @@ func TestConstantDelayGetsADecisiveCutBeforeItCountsAsForeign(t *testing.T) {
 		g.applyMeasurement(now)
 	}
 	require.GreaterOrEqual(t, now, foreignDelayTimeout)
-	require.InDelta(t, 1000*cautiousLoad, g.shareKbps, 1)
 }
 
 func TestFewFollowersDoNotPayForAllMembers(t *testing.T) {
@@ -78,32 +77,42 @@ func TestFewFollowersDoNotPayForAllMembers(t *testing.T) {
 	require.InDelta(t, 1200*cautiousLoad, g.shareKbps, 1)
 }
 
-func TestCutExemptsMemberWhoseDemandIsSustainable(t *testing.T) {
-	g := newMeasuredGroup(1400, 1100, 300*time.Millisecond, speaker, speaker, speaker, phone)
-	g.applyMeasurement(0)
-	require.Less(t, g.getShareKbps(speaker), phone.totalKbps)
-	require.GreaterOrEqual(t, g.getShareKbps(phone), phone.totalKbps)
-}
-
 func TestSharesAreProjectedOnlyAfterTwoFalls(t *testing.T) {
 	g := newMeasuredGroup(1200, 1200, congestedQueueDelay, speaker)
 	for index, step := range []struct{ measuredKbps, shareKbps, baseKbps float32 }{
 		{1200, 1200, 1200}, {1100, 1100, 1100}, {1000, 900, 900}, {1000, 1000, 1000},
 	} {
+		g.hasCut = step.shareKbps < g.targetKbps
 		g.adoptFleetShare(time.Duration(index)*time.Second, Summary{FollowerCount: 1, AvailableKbps: step.measuredKbps})
 		require.InDelta(t, step.shareKbps, g.targetKbps, 1, "agreement %d", index)
 		require.InDelta(t, step.baseKbps*baseShareGain, g.baseShareKbps, 1, "agreement %d", index)
 	}
 }
 
-func TestJitterAtDrainedQueueDoesNotCountAsSeparateDownloads(t *testing.T) {
-	for delayUnit, isForeign := range map[time.Duration]bool{congestedQueueDelay: false, 4 * congestedQueueDelay: true} {
-		g := newMeasuredGroup(900, 1000, delayUnit, speaker)
-		g.measurement.addReport(&Member{demand: speaker}, congestion.Observation{SendSpan: measurementDuration, ArrivalSpan: measurementDuration, QueueDelay: delayUnit * 9 / 5})
-		g.congested, g.limitedSeconds = g.measurement.signals, g.measurement.sendSeconds
-		require.False(t, g.isDelayForeign(0))
-		require.False(t, g.isDelayForeign(2*measurementDuration), "first measurement with different delays")
-		require.Equal(t, isForeign, g.isDelayForeign(3*measurementDuration), "delays from %v", delayUnit)
+func TestQueueThatNeedsNoCutTakesNoBaseLayer(t *testing.T) {
+	g := newMeasuredGroup(1500, 1300, congestedQueueDelay, gallery)
+	g.applyMeasurement(0)
+	g.adoptFleetShare(agreementDelay, Summary{})
+	require.Less(t, g.shareKbps, gallery.baseKbps)
+	require.Greater(t, g.baseShareKbps, gallery.baseKbps)
+}
+
+func TestShareFollowsALowerDemandUntilTheHoldEnds(t *testing.T) {
+	advance := func(g *group, start, duration time.Duration, demandKbps float32) time.Duration {
+		for now := start; now < start+duration; now += tickInterval {
+			g.maxDemandKbps = demandKbps
+			g.tick(now, Summary{})
+		}
+		return start + duration
+	}
+	for laterDemandKbps, expectedPhase := range map[float32]phase{phone.totalKbps: phaseHolding, speaker.totalKbps: phaseRamping} {
+		g := &group{phase: phaseResting, memberCount: 20, shareKbps: 1200, targetKbps: 1200}
+		now := advance(g, time.Second, 2*proofDuration, phone.totalKbps)
+		now = advance(g, now, time.Second, laterDemandKbps)
+		require.Equal(t, expectedPhase, g.phase)
+		require.InEpsilon(t, phone.totalKbps, g.shareKbps, 0.06, "only a ramp raises the share")
+		advance(g, now, holdDuration, laterDemandKbps)
+		require.Equal(t, phaseIdle, g.phase)
 	}
 }
 
