@@ -22,7 +22,7 @@ const (
 	// Padding takes at most paddedSpareShare of the rate that the layers leave of paddedEstimateShare of the estimate.
 	paddedEstimateShare, paddedSpareShare = 0.9, 0.5
 
-	// A link is unstable for instabilityDuration after congestion, with a shallow queue, or with the jitter of a radio link. Its capacity
+	// A link is unstable for instabilityDuration after congestion or an overflow of its queue, and with the jitter of a radio link. Its capacity
 	// may fall at any time, so it gets no deferral, and at most unstablePaddingShare.
 	instabilityDuration  = 2 * time.Minute
 	unstablePaddingShare = 0.07
@@ -70,7 +70,7 @@ type sessionBatching struct {
 	// deferral is how much longer than the coalescing delay a packet may wait: a multiple of pictureInterval.
 	deferral        time.Duration
 	lastServiceTime time.Duration
-	// instabilityEndTime is instabilityDuration after the link was last congested.
+	// instabilityEndTime is instabilityDuration after the link was last congested or overflowed.
 	instabilityEndTime time.Duration
 	// paddingShare of the sent bytes is added to paddingCredit, the number of bytes that the session may still pad.
 	paddingShare  float32
@@ -87,7 +87,10 @@ func (s *session) updateBatching(estimateKbps, allocatedKbps int) {
 	}
 	headroom := float64(estimateKbps) / float64(max(allocatedKbps, 1))
 	batching.paddingShare = float32(min(max(1-1/(paddedEstimateShare*headroom), 0)*paddedSpareShare, s.loop.config.MaxPaddingShare))
-	if s.loop.now < batching.instabilityEndTime || s.bandwidth.controller.HasShallowQueue() || s.burstInterval >= pictureInterval {
+	if s.bandwidth.controller.HasOverflowed(s.loop.now) {
+		batching.instabilityEndTime = s.loop.now + instabilityDuration
+	}
+	if s.loop.now < batching.instabilityEndTime || s.burstInterval >= pictureInterval {
 		batching.paddingShare = min(batching.paddingShare, unstablePaddingShare)
 		return
 	}
