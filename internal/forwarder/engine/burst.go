@@ -155,16 +155,11 @@ func (b *burstBuilder) appendDatagram(message []byte, index uint8, datagramBytes
 		return message
 	}
 	slot, output := b.packets[index].slot, &b.packets[index].output
-	header := rtpheader.Header{
-		Position:    output.Position,
-		Timestamp:   output.Timestamp,
-		SSRC:        slot.ssrc,
-		SourceID:    output.SourceID,
-		PayloadType: s.vp9PayloadType,
-		Marker:      output.Marker,
-		HasPadding:  datagramBytes > size.Bytes,
-		Size:        rtpheader.ComputeDownlinkSize(datagramBytes - size.Bytes),
-	}
+	// A literal would be built on the stack and copied, and that copy waits for all earlier stores.
+	var header rtpheader.Header
+	header.Position, header.Timestamp, header.SourceID, header.Marker = output.Position, output.Timestamp, output.SourceID, output.Marker
+	header.SSRC, header.PayloadType = slot.ssrc, s.vp9PayloadType
+	header.HasPadding, header.Size = datagramBytes > size.Bytes, rtpheader.ComputeDownlinkSize(datagramBytes-size.Bytes)
 	packetIndex, body := output.Index, datagram[header.Size:datagramBytes-srtp.TagBytes]
 	if size.Lane == retransmissionLane {
 		binary.BigEndian.PutUint16(body, uint16(output.Index))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 	"github.com/galewood-learning/galemeet/internal/media/burst"
+	"github.com/galewood-learning/galemeet/internal/transport/udp"
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 	"github.com/galewood-learning/galemeet/internal/transport/srtp"
 )
@@ -153,7 +154,7 @@ func (w *Workload) cutFrames(member *Member, tileFrames [][]int, audioBytes, dat
 			leastCost, cheapest = cost, Message{member, count*segmentBytes + audioBytes, segmentBytes}
 		}
 	}
-	for maxBytes := burst.MaxPacketCount * cheapest.SegmentBytes; cheapest.Bytes > 0; cheapest.Bytes -= maxBytes {
+	for maxBytes := min(udp.MaxSegmentCount, udp.MaxMessageBytes/cheapest.SegmentBytes) * cheapest.SegmentBytes; cheapest.Bytes > 0; cheapest.Bytes -= maxBytes {
 		messages = append(messages, Message{member, min(cheapest.Bytes, maxBytes), cheapest.SegmentBytes})
 	}
 	return messages

@@ -8,13 +8,16 @@ package burst
 import (
 	"math"
 	"slices"
+
+	"github.com/galewood-learning/galemeet/internal/transport/udp"
 )
 
 const (
-	// MaxPacketCount bounds a burst, so that a run of datagrams of 1,500 bytes fits the 64 KiB of a message.
-	MaxPacketCount = 43
+	// MaxPacketCount bounds a burst. It holds three pictures of 25 tiles, with their audio and repairs.
+	MaxPacketCount = 96
 	// laneCount is the number of distinct Lane values.
 	laneCount = 64
+	cacheBits = 4
 )
 
 // Packet describes one datagram of a burst.
@@ -43,12 +46,19 @@ type Plan struct {
 	PaddingBytes int
 }
 
-// Planner holds scratch space and its last plan. The zero value is ready for use.
-type Planner struct {
-	// plan is the result for packets and messageCostBytes. Consecutive viewers of a meeting often share it.
+// cachedPlan is the result for packets and messageCostBytes.
+type cachedPlan struct {
 	plan             Plan
 	packets          []Packet
 	messageCostBytes int
+}
+
+// Planner holds scratch space and its recent plans. The zero value is ready for use.
+type Planner struct {
+	// The viewers of a meeting are served one after the other, and those with the same tiles share a plan.
+	cache [1 << cacheBits]cachedPlan
+	// cachedPlan is the entry of cache that is being computed.
+	*cachedPlan
 
 	long, short []uint8
 	sortKeys    [MaxPacketCount]int
@@ -69,6 +79,11 @@ type span struct {
 // PlanBurst arranges at most MaxPacketCount packets. It spends up to
 // messageCostBytes of padding for each message that this saves.
 func (p *Planner) PlanBurst(packets []Packet, messageCostBytes int) *Plan {
+	hash := uint32(messageCostBytes)
+	for _, packet := range packets {
+		hash += uint32(packet.Bytes)
+	}
+	p.cachedPlan = &p.cache[hash*0x9e3779b9>>(32-cacheBits)]
 	if messageCostBytes == p.messageCostBytes && slices.Equal(packets, p.packets) {
 		return &p.plan
 	}
@@ -209,14 +224,21 @@ func (p *Planner) appendShortRuns(short []uint8) {
 	}
 }
 
+// appendRun adds one message, or several if the packets exceed the limits of one.
 func (p *Planner) appendRun(long, short []uint8) {
 	start := len(p.plan.Order)
 	p.plan.Order = append(append(p.plan.Order, long...), short...)
-	run, totalBytes, lastBytes := Run{PacketCount: len(long) + len(short)}, 0, 0
-	for _, index := range p.plan.Order[start:] {
-		lastBytes = p.packets[index].Bytes
-		run.SegmentBytes, totalBytes = max(run.SegmentBytes, lastBytes), totalBytes+lastBytes
+	for order := p.plan.Order[start:]; len(order) > 0; {
+		run, totalBytes, lastBytes := Run{}, 0, 0
+		for _, index := range order {
+			packetBytes := p.packets[index].Bytes
+			segmentBytes := max(run.SegmentBytes, packetBytes)
+			if run.PacketCount == udp.MaxSegmentCount || (run.PacketCount+1)*segmentBytes > udp.MaxMessageBytes {
+				break
+			}
+			run, totalBytes, lastBytes = Run{run.PacketCount + 1, segmentBytes}, totalBytes+packetBytes, packetBytes
+		}
+		p.plan.Runs, order = append(p.plan.Runs, run), order[run.PacketCount:]
+		p.plan.PaddingBytes += run.SegmentBytes*(run.PacketCount-1) - (totalBytes - lastBytes)
 	}
-	p.plan.Runs = append(p.plan.Runs, run)
-	p.plan.PaddingBytes += run.SegmentBytes*(run.PacketCount-1) - (totalBytes - lastBytes)
 }

@@ -1,6 +1,7 @@
 package burst
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,6 +31,12 @@ func TestPadAudioOnlyIfThatCostsLessThanAMessage(t *testing.T) {
 	require.Zero(t, plan.PaddingBytes)
 }
 
+func TestSplitRunsAtTheLimitsOfAMessage(t *testing.T) {
+	var planner Planner
+	require.Equal(t, []Run{{64, 700}, {11, 700}}, planner.PlanBurst(slices.Repeat([]Packet{{Bytes: 700}}, 75), 0).Runs)
+	require.Equal(t, []Run{{52, 1250}, {23, 1250}}, planner.PlanBurst(slices.Repeat([]Packet{{Bytes: 1250}}, 75), 0).Runs)
+}
+
 func TestPlanKeepsLaneOrderAndSegmentRules(t *testing.T) {
 	var planner Planner
 	rapid.Check(t, func(t *rapid.T) {
@@ -49,6 +56,7 @@ func TestPlanKeepsLaneOrderAndSegmentRules(t *testing.T) {
 		}
 		for _, run := range plan.Runs {
 			require.LessOrEqual(t, run.PacketCount*run.SegmentBytes, 65000)
+			require.LessOrEqual(t, run.PacketCount, 64)
 			for position, index := range order[:run.PacketCount] {
 				packet := packets[index]
 				require.GreaterOrEqual(t, index, nextIndexes[packet.Lane])
@@ -69,7 +77,7 @@ func TestPlanKeepsLaneOrderAndSegmentRules(t *testing.T) {
 func BenchmarkPlanBurst(b *testing.B) {
 	var planner Planner
 	for count := 0; b.Loop(); count++ {
-		// A changed cost prevents the reuse of the last plan.
-		planner.PlanBurst(pictureWithThumbnails, 1000+count%2)
+		// A changed cost prevents the reuse of a plan.
+		planner.PlanBurst(pictureWithThumbnails, 1000+count%1000)
 	}
 }

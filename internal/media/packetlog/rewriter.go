@@ -163,16 +163,10 @@ func (r *rewriter) rewritePacket(packet *Packet, marker bool, output *Output) {
 }
 
 func (m *mapping) fillOutput(packet *Packet, index uint64, marker bool, output *Output) {
-	*output = Output{
-		Packet:             packet,
-		Position:           m.log.GetPosition(packet),
-		Index:              index,
-		SourceID:           m.log.sourceID,
-		Timestamp:          m.mapTimestamp(packet.Timestamp),
-		PictureIDOffset:    m.pictureIDOffset,
-		TemporalBaseOffset: m.temporalBaseOffset,
-		Marker:             marker,
-	}
+	// A literal would be built on the stack and copied, and that copy waits for all earlier stores.
+	output.Packet, output.Index, output.Marker = packet, index, marker
+	output.Position, output.SourceID, output.Timestamp = m.log.GetPosition(packet), m.log.sourceID, m.mapTimestamp(packet.Timestamp)
+	output.PictureIDOffset, output.TemporalBaseOffset = m.pictureIDOffset, m.temporalBaseOffset
 }
 
 // GetLastArrivalTime returns when the packet that the slot sent last had reached the forwarder.
