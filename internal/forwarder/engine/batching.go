@@ -22,7 +22,7 @@ const (
 	// Padding takes at most paddedSpareShare of the rate that the layers leave of paddedEstimateShare of the estimate.
 	paddedEstimateShare, paddedSpareShare = 0.9, 0.5
 
-	// A link is unstable for instabilityDuration after congestion or an overflow of its queue, and with the jitter of a radio link. Its capacity
+	// A link is unstable for instabilityDuration after congestion or an overflow of a shallow queue, and with the jitter of a radio link. Its capacity
 	// may fall at any time, so it gets no deferral, and at most unstablePaddingShare.
 	instabilityDuration  = 2 * time.Minute
 	unstablePaddingShare = 0.07
@@ -87,7 +87,7 @@ func (s *session) updateBatching(estimateKbps, allocatedKbps int) {
 	}
 	headroom := float64(estimateKbps) / float64(max(allocatedKbps, 1))
 	batching.paddingShare = float32(min(max(1-1/(paddedEstimateShare*headroom), 0)*paddedSpareShare, s.loop.config.MaxPaddingShare))
-	if s.bandwidth.controller.HasOverflowed(s.loop.now) {
+	if controller := &s.bandwidth.controller; controller.HasShallowQueue() && controller.HasOverflowed(s.loop.now) {
 		batching.instabilityEndTime = s.loop.now + instabilityDuration
 	}
 	if s.loop.now < batching.instabilityEndTime || s.burstInterval >= pictureInterval {
