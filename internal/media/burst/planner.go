@@ -64,6 +64,8 @@ type Planner struct {
 	sortKeys    [MaxPacketCount]int
 	// sizes holds the size of each packet in long.
 	sizes [MaxPacketCount]int
+	// movableSizes is sizes for the packets that end their lane, and math.MaxInt for the others.
+	movableSizes, suffixBytes [MaxPacketCount]int
 	// spans is the current partition of long, and bestSpans the cheapest one so far.
 	spans, bestSpans []span
 }
@@ -71,7 +73,8 @@ type Planner struct {
 // span is one message: Planner.long[start:end], followed by shortCount short packets.
 type span struct {
 	start, end, shortCount int
-	segmentBytes           int
+	// lastBytes is the smallest packet that can end the message, if no short packet does.
+	segmentBytes, lastBytes int
 	// Of all splits in two, the one before splitIndex saves the most padding, splitGainBytes.
 	splitIndex, splitGainBytes int
 }
@@ -92,6 +95,9 @@ func (p *Planner) PlanBurst(packets []Packet, messageCostBytes int) *Plan {
 	p.sortPackets()
 	short := p.short
 	for _, span := range p.partitionPackets() {
+		if span.shortCount == 0 {
+			p.moveSmallestLast(span)
+		}
 		p.appendRun(p.long[span.start:span.end], short[:span.shortCount])
 		short = short[span.shortCount:]
 	}
@@ -126,8 +132,13 @@ func (p *Planner) partitionPackets() []span {
 	if len(p.long) == 0 {
 		return nil
 	}
-	for position, index := range p.long {
-		p.sizes[position] = p.packets[index].Bytes
+	var endedLanes uint64
+	for position, index := range slices.Backward(p.long) {
+		packet := p.packets[index]
+		p.sizes[position], p.movableSizes[position] = packet.Bytes, math.MaxInt
+		if laneBit := uint64(1) << (packet.Lane % laneCount); endedLanes&laneBit == 0 {
+			p.movableSizes[position], endedLanes = packet.Bytes, endedLanes|laneBit
+		}
 	}
 	maxShortBytes := 0
 	for _, index := range p.short {
@@ -158,24 +169,35 @@ func (p *Planner) partitionPackets() []span {
 	}
 }
 
+// measureSpan counts each message as its segment size for all packets but the last. That can be the span's
+// own last packet, or any that ends its lane.
 func (p *Planner) measureSpan(start, end int) span {
-	sizes, result := p.sizes[start:end], span{start: start, end: end}
-	var suffixMaximums [MaxPacketCount]uint16
+	sizes, movableSizes := p.sizes[start:end], p.movableSizes[start:end]
+	result := span{start: start, end: end, lastBytes: sizes[len(sizes)-1]}
+	// suffixBytes[index] is the size of a message of the packets from index on.
+	suffixBytes := p.suffixBytes[:len(sizes)]
 	for index := len(sizes) - 1; index >= 0; index-- {
-		result.segmentBytes = max(result.segmentBytes, sizes[index])
-		suffixMaximums[index] = uint16(result.segmentBytes)
+		result.segmentBytes, result.lastBytes = max(result.segmentBytes, sizes[index]), min(result.lastBytes, movableSizes[index])
+		suffixBytes[index] = result.segmentBytes*(len(sizes)-1-index) + result.lastBytes
 	}
-	prefixMaximum, bestGain, bestIndex := 0, 0, 0
+	prefixMaximum, prefixLastBytes, bestGain, bestIndex := 0, math.MaxInt, 0, 0
 	for index, size := range sizes[:len(sizes)-1] {
-		prefixMaximum = max(prefixMaximum, size)
-		// The packet at index ends the first part, so it needs no padding.
-		splitBytes := prefixMaximum*index + size + int(suffixMaximums[index+1])*(len(sizes)-2-index)
-		if gain := result.segmentBytes*(len(sizes)-1) - splitBytes; gain > bestGain {
+		prefixMaximum, prefixLastBytes = max(prefixMaximum, size), min(prefixLastBytes, movableSizes[index])
+		if gain := suffixBytes[0] - (prefixMaximum*index + min(prefixLastBytes, size) + suffixBytes[index+1]); gain > bestGain {
 			bestGain, bestIndex = gain, index
 		}
 	}
 	result.splitIndex, result.splitGainBytes = start+bestIndex+1, bestGain
 	return result
+}
+
+// moveSmallestLast puts the packet of s.lastBytes at the end of s, where it needs no padding.
+func (p *Planner) moveSmallestLast(s span) {
+	if p.sizes[s.end-1] > s.lastBytes {
+		moved := p.long[s.start+slices.Index(p.movableSizes[s.start:s.end], s.lastBytes) : s.end]
+		index := moved[0]
+		moved[copy(moved, moved[1:])] = index
+	}
 }
 
 // assignShortPackets sets the shortCount of each span, for short packets of at most maxShortBytes, and returns the padding
@@ -187,7 +209,7 @@ func (p *Planner) assignShortPackets(maxShortBytes int) (cost int) {
 		for index := range p.spans {
 			span, lastBytes := &p.spans[index], p.packets[p.short[0]].Bytes
 			if span.shortCount == 0 {
-				lastBytes = p.sizes[span.end-1]
+				lastBytes = span.lastBytes
 			}
 			if span.segmentBytes >= maxShortBytes && span.segmentBytes-lastBytes < leastPadding {
 				selected, leastPadding = index, span.segmentBytes-lastBytes

@@ -31,6 +31,14 @@ func TestPadAudioOnlyIfThatCostsLessThanAMessage(t *testing.T) {
 	require.Zero(t, plan.PaddingBytes)
 }
 
+func TestEndEachMessageWithASmallerPacketThatEndsItsLane(t *testing.T) {
+	var planner Planner
+	packets := []Packet{{Bytes: 500, Lane: 1}, {Bytes: 600, Lane: 2}, {Bytes: 700}, {Bytes: 900, Lane: 3}}
+	require.Equal(t, &Plan{Order: []uint8{1, 0, 3, 2}, Runs: []Run{{2, 600}, {2, 900}}}, planner.PlanBurst(packets, 0))
+	// A packet cannot pass a later one of its own lane.
+	require.Len(t, planner.PlanBurst([]Packet{{Bytes: 500}, {Bytes: 600}}, 0).Runs, 2)
+}
+
 func TestSplitRunsAtTheLimitsOfAMessage(t *testing.T) {
 	var planner Planner
 	require.Equal(t, []Run{{64, 700}, {11, 700}}, planner.PlanBurst(slices.Repeat([]Packet{{Bytes: 700}}, 75), 0).Runs)
