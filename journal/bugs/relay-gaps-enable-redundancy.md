@@ -8,4 +8,6 @@
 
 **Fix.** Only a packet that was sent before counts. One assembly went from 5.0% to 0.5%, and a class of 60 in two zones from 1.2% to 0.05%. On 38 paired seeds of the population, commit 59d107a, which has this fix and others, misses 0.56 ± 0.20 s of audio per hour less than the [baseline](../population-benchmark.md).
 
+That left a case in 1 of 16 seeds: the first repair marked the packet as sent, so a request that crossed it still counted. The record now keeps that the cursor skipped the packet.
+
 **Test.** `TestGapsOfRelayedAudioEnableNoRedundancyOnCleanLinks`.

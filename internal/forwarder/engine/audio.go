@@ -133,14 +133,14 @@ func (s *slot) sendAudioRepair(sequence uint16) {
 	if !session.canSend() || session.bandwidth.controller.HasLongQueue() || !s.cursor.ReadAudioRepair(sequence, &packet.output, &packet.joinedAudio, session.opusPayloadType) {
 		return
 	}
-	sentBytes := int(s.cursor.GetAudioRecord(packet.output.Index).DatagramBytes)
-	// A packet that was never sent was lost on the publisher's uplink, which says nothing about the viewer's link.
-	if sentBytes > 0 && loop.now-packet.output.Packet.ArrivalTime > lateAudioRepairAge {
+	record := s.cursor.GetAudioRecord(packet.output.Index)
+	// A skipped packet was lost before this forwarder, which says nothing about the viewer's link.
+	if !record.IsSkipped && loop.now-packet.output.Packet.ArrivalTime > lateAudioRepairAge {
 		session.redundancyEndTime = loop.now + redundancyDuration
 	}
 	packet.slot = s
 	builder.sizes[0] = burst.Packet{Bytes: rtpOverheadBytes + len(packet.output.Packet.Payload), Lane: s.index, Short: true}
-	datagramBytes := max(sentBytes, builder.sizes[0].Bytes)
+	datagramBytes := max(int(record.DatagramBytes), builder.sizes[0].Bytes)
 	datagram := builder.appendDatagram(loop.reserveMessage(datagramBytes), 0, datagramBytes)
 	session.meeting.clientBytes += uint64(loop.commitMessage(datagram, session.address, datagramBytes, 1))
 	loop.counters.Retransmissions++

@@ -35,6 +35,8 @@ type AudioRecord struct {
 	joinedCount uint8
 	// isAwaited means that the viewer has requested the packet before the log received it.
 	isAwaited bool
+	// IsSkipped means that the cursor passed the packet while it was missing, so that only repairs carry it.
+	IsSkipped bool
 }
 
 // SeekNewest starts an audio cursor at the newest packet of log, if that is recent and was not sent yet.
@@ -57,7 +59,7 @@ func (c *Cursor) readAudioPacket(now time.Duration, output *Output) bool {
 		if !packet.missing && len(packet.Payload) == 0 {
 			continue
 		}
-		*c.GetAudioRecord(c.nextIndex) = AudioRecord{sequence: packet.Sequence}
+		*c.GetAudioRecord(c.nextIndex) = AudioRecord{sequence: packet.Sequence, IsSkipped: packet.missing}
 		if packet.missing {
 			c.nextIndex++
 			continue
