@@ -38,10 +38,16 @@ const (
 // cpuReading is the CPU time of the process at a time at which a loop was late.
 type cpuReading struct{ time, cpuTime, lateness time.Duration }
 
+func (r cpuReading) hasFallenBehindSince(earlier cpuReading) bool {
+	return float64(r.lateness-earlier.lateness) >= deniedTimeShare*float64(r.time-earlier.time)
+}
+
 // denialDetector tells a loop that lacks CPU time from one that has too much work, or that has stalled once.
 type denialDetector struct {
 	// reading starts the current window. It is zero while the loop is punctual.
 	reading cpuReading
+	// beforeStall, unless zero, started the previous window, which looked like a single stall. It counts if the shortage continues.
+	beforeStall cpuReading
 	// longestClockStep is the longest time between two clock readings in the current window.
 	longestClockStep, lastClockTime time.Duration
 	// lastShortageTime is the end of the latest window that lacked CPU time. lastSustainedShortageTime leaves out single stalls.
@@ -102,11 +108,17 @@ func (l *Loop) detectDenial(lateness time.Duration) (hasBegun bool) {
 	d.isLate.Store(true)
 	elapsed := float64(l.now - previous.time)
 	usedCores := float64(d.reading.cpuTime-previous.cpuTime) / elapsed
-	if previous.time == 0 || usedCores >= deniedCPUShare*l.countLateLoops() || d.recordShortage(previous.time, l.now, longestClockStep) {
+	beforeStall := d.beforeStall
+	d.beforeStall = cpuReading{}
+	if previous.time == 0 || usedCores >= deniedCPUShare*l.countLateLoops() {
+		return false
+	}
+	if d.recordShortage(previous.time, l.now, longestClockStep) {
+		d.beforeStall = previous
 		return false
 	}
 	isConfirmed := l.isDenied() && max(lateness, previous.lateness) > reliefLateness
-	if float64(lateness-previous.lateness) >= deniedTimeShare*elapsed {
+	if d.reading.hasFallenBehindSince(previous) || beforeStall.time != 0 && d.reading.hasFallenBehindSince(beforeStall) {
 		if l.now-d.lastTime > episodeTimeout {
 			d.denialCount, d.grantedCores = 0, 0
 		}
