@@ -2,16 +2,17 @@ package engine
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"net/netip"
 )
 
-// addressCacheBits gives 1,000 sessions a collision rate of 11%, in 64 KB.
-const addressCacheBits = 13
+// addressCacheRatio is the least number of cache entries per address. A session that shares its entry gets no prefetching.
+const addressCacheRatio = 32
 
 // sessionIndex finds the session of a datagram, and the source address of a reply.
 type sessionIndex struct {
 	byAddress map[netip.AddrPort]*session
-	// addressCache holds entries of byAddress whose key was the session's selected address, by hashAddress.
+	// addressCache holds entries of byAddress whose key was the session's selected address, by findCacheEntry.
 	// A lookup in the map takes three dependent cache misses. It is nil until the first address is added.
 	addressCache []*session
 	// byFragment has every session of the loop, by its ICE username fragment.
@@ -33,10 +34,19 @@ func newSessionIndex(closeBridgedClient func(netip.AddrPort)) sessionIndex {
 	}
 }
 
-func hashAddress(address netip.AddrPort) uint64 {
-	ip := address.Addr().As16()
-	key := binary.BigEndian.Uint64(ip[:]) ^ binary.BigEndian.Uint64(ip[8:])
-	return (key<<16 ^ key>>48 ^ uint64(address.Port())) * goldenRatio >> (64 - addressCacheBits)
+// findCacheEntry needs an addressCache.
+func (i *sessionIndex) findCacheEntry(address netip.AddrPort) **session {
+	var key uint64
+	if address.Addr().Is4() {
+		// The array of As16 is copied through memory, which keeps the lookups of a batch from overlapping.
+		ip := address.Addr().As4()
+		key = uint64(binary.BigEndian.Uint32(ip[:]))
+	} else {
+		ip := address.Addr().As16()
+		key = binary.BigEndian.Uint64(ip[:]) ^ binary.BigEndian.Uint64(ip[8:])
+	}
+	index, _ := bits.Mul64((bits.RotateLeft64(key, 16)^uint64(address.Port()))*goldenRatio, uint64(len(i.addressCache)))
+	return &i.addressCache[index]
 }
 
 // guessSession returns the session that probably has address, or nil. Unlike findSession, it reads no session.
@@ -44,7 +54,7 @@ func (i *sessionIndex) guessSession(address netip.AddrPort) *session {
 	if i.addressCache == nil {
 		return nil
 	}
-	return i.addressCache[hashAddress(address)]
+	return *i.findCacheEntry(address)
 }
 
 // findSession returns the session that has address, or nil.
@@ -54,17 +64,17 @@ func (i *sessionIndex) findSession(address netip.AddrPort) *session {
 	}
 	s := i.byAddress[address]
 	if s != nil && s.address == address {
-		i.addressCache[hashAddress(address)] = s
+		*i.findCacheEntry(address) = s
 	}
 	return s
 }
 
 func (i *sessionIndex) addAddress(s *session, address netip.AddrPort) {
-	if i.addressCache == nil {
-		i.addressCache = make([]*session, 1<<addressCacheBits)
+	if minLength := addressCacheRatio * (len(i.byAddress) + 1); len(i.addressCache) < minLength {
+		i.addressCache = make([]*session, 2*minLength)
 	}
 	if i.byAddress[address] != s || s.address != address {
-		i.byAddress[address], i.addressCache[hashAddress(address)] = s, nil
+		i.byAddress[address], *i.findCacheEntry(address) = s, nil
 	}
 }
 
@@ -79,7 +89,7 @@ func (i *sessionIndex) recordLocalAddress(remote netip.AddrPort) {
 func (i *sessionIndex) removeAddress(s *session, address netip.AddrPort) {
 	if i.byAddress[address] == s {
 		delete(i.byAddress, address)
-		i.addressCache[hashAddress(address)] = nil
+		*i.findCacheEntry(address) = nil
 		delete(i.localAddresses, address)
 		if i.closeBridgedClient != nil {
 			i.closeBridgedClient(address)
