@@ -92,6 +92,9 @@ func (p *ports) open(environment *node.Environment, options Options) (err error)
 	if p.bridge, err = icetcp.Listen(netip.AddrPortFrom(options.MediaAddress, options.TCPPort), loopAddresses); err != nil {
 		return fmt.Errorf("open the TCP media port: %w", err)
 	}
+	for index, socket := range p.media {
+		p.media[index] = p.bridge.WrapSocket(socket)
+	}
 	return nil
 }
 

@@ -1,8 +1,8 @@
 // Package icetcp serves clients whose network blocks UDP. It accepts ICE-TCP connections
 // (RFC 6544) and connects each one to an event loop through its own local UDP socket.
 //
-// The loop sees an ordinary UDP client, so it never blocks on a TCP connection. A slow client
-// fills only its own two socket buffers, and the bandwidth estimator sees that as delay and loss.
+// The loop sees an ordinary UDP client, and its replies go to a queue, so it never blocks on a TCP connection.
+// A slow client fills only its own queue and socket buffer, and the bandwidth estimator sees that as delay and loss.
 package icetcp
 
 import (
@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
-	"github.com/galewood-learning/galemeet/internal/transport/udp"
 )
 
 const (
@@ -31,7 +30,7 @@ const (
 	// A frame is a 2-byte length and a datagram (RFC 4571).
 	lengthBytes      = 2
 	maxDatagramBytes = 1500
-	// queueBytes is the size of each socket buffer towards the client. It holds a keyframe.
+	// queueBytes is the size of the socket buffer towards the client, and of the queue before it. It holds a keyframe.
 	queueBytes = 64 << 10
 	// authenticationTimeout closes a connection that the loop has not answered. A loop answers
 	// only a STUN request with valid credentials.
@@ -54,7 +53,7 @@ type Bridge struct {
 	listener      *net.TCPListener
 	loopAddresses []netip.AddrPort
 
-	// clients maps the netip.AddrPort of each local UDP socket to its client's *net.TCPConn.
+	// clients maps the netip.AddrPort of each local UDP socket to its client's *downlink.
 	clients sync.Map
 	pending pendingConnections
 
@@ -81,20 +80,25 @@ func (b *Bridge) GetCounts() (connectionCount, rejectedCount int64) {
 	return b.connectionCount.Load(), b.rejectedCount.Load()
 }
 
+// findDownlink returns the client whose datagrams reach a loop from origin, or nil.
+func (b *Bridge) findDownlink(origin netip.AddrPort) *downlink {
+	stored, _ := b.clients.Load(origin)
+	client, _ := stored.(*downlink)
+	return client
+}
+
 // FindClient returns the address of the client whose datagrams reach a loop from origin, if the bridge carries them.
 func (b *Bridge) FindClient(origin netip.AddrPort) (address netip.Addr, isBridged bool) {
-	stored, _ := b.clients.Load(origin)
-	if client, isOpen := stored.(*net.TCPConn); isOpen {
-		return getRemoteAddress(client), true
+	if client := b.findDownlink(origin); client != nil {
+		return getRemoteAddress(client.connection), true
 	}
 	return netip.Addr{}, false
 }
 
 // CloseClient ends the connection whose datagrams reach a loop from origin, if there is one. It does not block.
 func (b *Bridge) CloseClient(origin netip.AddrPort) {
-	stored, _ := b.clients.Load(origin)
-	if client, isOpen := stored.(*net.TCPConn); isOpen {
-		_ = client.SetReadDeadline(time.Now())
+	if client := b.findDownlink(origin); client != nil {
+		_ = client.connection.SetReadDeadline(time.Now())
 	}
 }
 
@@ -146,25 +150,28 @@ func (b *Bridge) serveConnection(client *net.TCPConn) error {
 	if err != nil {
 		return err
 	}
-	loop, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(loopAddress))
+	// loopSocket expects this source address. For a secondary address, the kernel would choose the primary one.
+	loop, err := net.DialUDP("udp", &net.UDPAddr{IP: loopAddress.Addr().AsSlice()}, net.UDPAddrFromAddrPort(loopAddress))
 	if err != nil {
 		return err
 	}
 	// Larger buffers would only add delay.
-	_, _ = client.SetWriteBuffer(queueBytes), loop.SetReadBuffer(queueBytes)
+	_ = client.SetWriteBuffer(queueBytes)
 	_ = client.SetReadDeadline(time.Time{})
 
-	var downlink sync.WaitGroup
-	defer downlink.Wait()
+	var writer sync.WaitGroup
+	defer writer.Wait()
 	defer loop.Close()
 	origin, _ := loop.LocalAddr().(*net.UDPAddr)
 	key := netip.AddrPortFrom(origin.AddrPort().Addr().Unmap(), origin.AddrPort().Port())
-	b.clients.Store(key, client)
+	output, closed := newDownlink(client), make(chan struct{})
+	defer close(closed)
+	b.clients.Store(key, output)
 	defer b.clients.Delete(key)
 	defer client.Close()
-	downlink.Go(func() {
+	writer.Go(func() {
 		defer client.Close()
-		copyDownlink(client, loop, removePending)
+		output.writeFrames(closed, removePending)
 	})
 	for err == nil {
 		// A failed write is equivalent to packet loss.
@@ -199,27 +206,4 @@ func readFrame(reader io.Reader, buffer []byte) ([]byte, error) {
 	}
 	_, err := io.ReadFull(reader, buffer[:length])
 	return buffer[:length], err
-}
-
-// copyDownlink writes each message of the loop with one system call. The first one authenticates the client.
-func copyDownlink(client *net.TCPConn, loop *net.UDPConn, onAuthentication func()) {
-	_ = loop.SetReadDeadline(time.Now().Add(authenticationTimeout))
-	response := make([]byte, maxDatagramBytes)
-	length, err := loop.Read(response)
-	if err != nil {
-		return
-	}
-	onAuthentication()
-	var frames []byte
-	for message, readMessage := (udp.Message{Payload: response[:length]}), udp.NewSegmentReader(loop); err == nil; message, err = readMessage() {
-		frames = frames[:0]
-		for datagram := range message.ListDatagrams() {
-			frames = append(binary.BigEndian.AppendUint16(frames, uint16(len(datagram))), datagram...)
-		}
-		_ = client.SetWriteDeadline(time.Now().Add(idleTimeout))
-		if _, err := client.Write(frames); err != nil {
-			return
-		}
-		_ = loop.SetReadDeadline(time.Now().Add(idleTimeout))
-	}
 }

@@ -15,6 +15,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
+	"github.com/galewood-learning/galemeet/internal/transport/udp"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -72,6 +73,10 @@ func (f *fixture) connectClient() (net.Conn, netip.AddrPort) {
 	return connection, origin
 }
 
+func (f *fixture) sendDatagram(datagram []byte, origin netip.AddrPort) {
+	f.bridge.findDownlink(origin).queueMessage(&udp.Message{Payload: datagram})
+}
+
 func TestFindClientWhileItsConnectionIsOpen(t *testing.T) {
 	f := startBridge(t)
 	connection, origin := f.connectClient()
@@ -100,12 +105,10 @@ func TestIsolateBlockedReceiver(t *testing.T) {
 	for round := range roundCount {
 		datagram := bytes.Repeat([]byte{byte(round)}, 1200)
 		for range blockedPerRound {
-			_, err := f.loop.WriteToUDPAddrPort(datagram, blockedOrigin)
-			require.NoError(t, err)
+			f.sendDatagram(datagram, blockedOrigin)
 		}
 		for index, client := range clients {
-			_, err := f.loop.WriteToUDPAddrPort(datagram, origins[index])
-			require.NoError(t, err)
+			f.sendDatagram(datagram, origins[index])
 			received, err := readFrame(client, f.buffer)
 			require.NoError(t, err)
 			require.Equal(t, datagram, received)

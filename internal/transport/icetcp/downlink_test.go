@@ -22,6 +22,7 @@ func connectSegmentingLoop(t testing.TB, message udp.Message) (transferMessage f
 	require.NoError(t, err)
 	bridge, err := Listen(freeAddress, []netip.AddrPort{loop.LocalAddress()})
 	require.NoError(t, err)
+	loop = bridge.WrapSocket(loop)
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() { bridge.Run(ctx) })
@@ -65,6 +66,23 @@ func TestFrameEachDatagramOfSegmentedMessage(t *testing.T) {
 	for range 3 {
 		transferMessage()
 	}
+}
+
+func TestSendToUDPClientWhileAnotherIsBridged(t *testing.T) {
+	f := startBridge(t)
+	connection, origin := f.connectClient()
+	socket, err := udp.Listen(udp.Options{Address: netip.MustParseAddrPort("127.0.0.1:0")})
+	require.NoError(t, err)
+	defer socket.Close()
+	messages := []udp.Message{{Payload: []byte("over TCP"), Remote: origin}, {Payload: []byte("over UDP"), Remote: f.bridge.loopAddresses[0]}}
+	require.Equal(t, 2, f.bridge.WrapSocket(socket).Send(messages))
+
+	received, err := readFrame(connection, f.buffer)
+	require.NoError(t, err)
+	require.Equal(t, "over TCP", string(received))
+	length, err := f.loop.Read(f.buffer)
+	require.NoError(t, err)
+	require.Equal(t, "over UDP", string(f.buffer[:length]))
 }
 
 func BenchmarkDownlink(b *testing.B) {

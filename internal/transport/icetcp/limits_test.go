@@ -12,9 +12,8 @@ import (
 func TestCloseClientEndsAuthenticatedConnection(t *testing.T) {
 	f := startBridge(t)
 	connection, origin := f.connectClient()
-	_, err := f.loop.WriteToUDPAddrPort([]byte("response"), origin)
-	require.NoError(t, err)
-	_, err = readFrame(connection, f.buffer)
+	f.sendDatagram([]byte("response"), origin)
+	_, err := readFrame(connection, f.buffer)
 	require.NoError(t, err)
 	f.bridge.CloseClient(origin)
 	require.NoError(t, connection.SetReadDeadline(time.Now().Add(idleTimeout/2)))
@@ -30,9 +29,8 @@ func TestLimitUnauthenticatedConnectionsOfOneAddress(t *testing.T) {
 	// An answered connection no longer counts.
 	for range 2 {
 		connection, origin := f.connectClient()
-		_, err := f.loop.WriteToUDPAddrPort([]byte("response"), origin)
-		require.NoError(t, err)
-		_, err = readFrame(connection, f.buffer)
+		f.sendDatagram([]byte("response"), origin)
+		_, err := readFrame(connection, f.buffer)
 		require.NoError(t, err)
 	}
 	f.bridge.pending.addConnection(f.bridge.GetAddress().Addr())
