@@ -79,8 +79,8 @@ func TestLayersFollowCapacitySteps(t *testing.T) {
 		{name: "steps", linkChanges: randomSteps, criteria: stepCriteria},
 		{name: "deep-queue", linkChanges: "{type: step, at_s: 0, queue_ms: 1000}, " + randomSteps, criteria: stepCriteria},
 		{
-			// With 30 viewers, the sampling error of the median and of the shares exceeds their distance to the criteria.
-			name: "long-round-trip", workload: strings.Replace(classGroups, "meeting_count: 2", "meeting_count: 8", 1), forwarderCount: 4,
+			// With 120 viewers, the share of timely upswitches has a standard deviation of 0.03 around 0.94. With 300 it has 0.01.
+			name: "long-round-trip", workload: strings.Replace(classGroups, "meeting_count: 2", "meeting_count: 20", 1), forwarderCount: 10,
 			linkChanges: "{type: step, at_s: 0, rtt_ms: 200}, " + randomSteps, criteria: stepCriteria,
 		},
 		{name: "lossy-publisher", linkChanges: "{type: step, target: 'host:classes', at_s: 0, loss_rate: 0.05}, " + randomSteps, criteria: stepCriteria},
