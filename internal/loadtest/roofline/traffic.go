@@ -6,9 +6,9 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 	"github.com/galewood-learning/galemeet/internal/media/burst"
-	"github.com/galewood-learning/galemeet/internal/transport/udp"
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 	"github.com/galewood-learning/galemeet/internal/transport/srtp"
+	"github.com/galewood-learning/galemeet/internal/transport/udp"
 )
 
 const (
