@@ -17,10 +17,11 @@ const (
 	cpuShare = 0.95
 	// Base costs may fill these parts of the CPU and of the egress limit. Nothing can be
 	// shed beyond them, so the rest must hold keyframes, repairs, handshakes and a CPU that becomes slower.
-	baseCPUShare, baseEgressShare = 0.765, 0.85
+	// After one failure and with the default Options.FailoverReserve, base costs fit a CPU that is 30% slower.
+	baseCPUShare, baseEgressShare = 0.85, 0.85
 	// surgeSlack is kept free per unit of idle CPU time. When all cameras come on at once,
 	// their first keyframes and subscriptions exceed their steady cost for some seconds.
-	surgeSlack = 0.05
+	surgeSlack = 0.17
 	// minBaseReserve is kept from joins in a fleet of any size.
 	minBaseReserve = 0.15
 	// maxBaseReserve bounds the reserve for several failures, each of which counts as that of the largest forwarder.
@@ -58,6 +59,8 @@ type Reserve struct {
 	// as if the failed forwarder still ran. It is negative while other forwarders hold more than their capacity.
 	ExtraShare float64
 }
+
+func (r Reserve) isInUse() bool { return r.ExtraShare > 0 }
 
 // GetKeptBaseShare returns the share of the limit of base costs that joins leave free.
 func (r Reserve) GetKeptBaseShare() float64 { return max(r.BaseShare, minBaseReserve) }
@@ -124,7 +127,7 @@ func (b *Budget) Admit(kind Kind, cost Cost) error {
 	if err != nil {
 		return err
 	}
-	if b.committed = total; kind.isJoin() && cost.Base.CPUTime > 0 {
+	if b.committed = total; kind.isJoin() && cost.Base.CPUTime > 0 && !b.reserve.isInUse() {
 		b.joinCostFactor = b.base.costFactor
 	}
 	return nil
@@ -151,11 +154,16 @@ func (b *Budget) GetCommitted() Cost { return b.committed }
 
 func (b *Budget) computeLimit(kind Kind) Cost {
 	// The reserve was promised at the speed of the latest join. If the CPU has become slower since, that takes the slack.
-	rehomingCPUShare := min(baseCPUShare*max(b.base.costFactor/b.joinCostFactor, 1), 1)
+	slowdownFactor := max(b.base.costFactor/b.joinCostFactor, 1)
+	rehomingCPUShare, joinCPUShare := min(baseCPUShare*slowdownFactor, 1), baseCPUShare
 	usableShare, joinLevel := 1-b.options.FailoverReserve, 1.0
 	switch kind {
 	case KindRunningMeeting:
 		usableShare, joinLevel = ComputeRunningShare(b.options.FailoverReserve), 1+b.reserve.ExtraShare
+		if b.reserve.isInUse() {
+			// The load of a failover raises the cost factor by 5 to 15%. That must not refuse the population that was admitted before it.
+			joinCPUShare = min(rehomingCPUShare, baseCPUShare/(1-b.options.FailoverReserve))
+		}
 	case KindRehoming:
 		return Cost{Base: b.scaleSupply(b.base, rehomingCPUShare/b.computeSurgeFactor(), baseEgressShare)}
 	case KindPreemptible:
@@ -163,7 +171,7 @@ func (b *Budget) computeLimit(kind Kind) Cost {
 	}
 	baseShare, fullShare := (1-b.options.FailoverReserve)*min(joinLevel*(1-b.reserve.GetKeptBaseShare()), 1), usableShare*joinLevel
 	return Cost{
-		Base: b.scaleSupply(b.base, baseShare*baseCPUShare/b.computeSurgeFactor(), baseShare*baseEgressShare),
+		Base: b.scaleSupply(b.base, baseShare*joinCPUShare/b.computeSurgeFactor(), baseShare*baseEgressShare),
 		Full: b.scaleSupply(b.full, fullShare*cpuShare, fullShare),
 	}
 }
@@ -173,8 +181,13 @@ func ComputeRunningShare(failoverReserve float64) float64 { return 1 - failoverR
 
 // computeSurgeFactor returns the CPU time of the base layers during a surge of cameras, as a multiple of their cost.
 func (b *Budget) computeSurgeFactor() float64 {
+	return 1 + surgeSlack*b.computeIdleShare()
+}
+
+// computeIdleShare returns the share of the committed base cost that has recently been idle.
+func (b *Budget) computeIdleShare() float64 {
 	idleCPUTime := max(b.idle.Base.CPUTime, b.peakIdleCPUTime)
-	return 1 + surgeSlack*min(float64(idleCPUTime)/float64(max(b.committed.Base.CPUTime, 1)), 1)
+	return min(float64(idleCPUTime)/float64(max(b.committed.Base.CPUTime, 1)), 1)
 }
 
 func (b *Budget) scaleSupply(calibrated calibration, cpuFactor, egressFactor float64) Resources {
@@ -185,9 +198,9 @@ func (b *Budget) scaleSupply(calibrated calibration, cpuFactor, egressFactor flo
 	return supply
 }
 
-// GetCapacityKbps returns the capacity in the unit of ConvertToKbps.
+// GetCapacityKbps returns the capacity that the forwarder expects to have once it is full, in the unit of ConvertToKbps.
 func (b *Budget) GetCapacityKbps() int64 {
-	capacity := b.scaleSupply(b.full, cpuShare, 1)
+	capacity := b.scaleSupply(b.full, cpuShare*b.predictSpeedup(), 1)
 	return max(min(capacity.Kbps, ConvertCPUToKbps(capacity.CPUTime)), 1)
 }
 
@@ -199,9 +212,9 @@ func (b *Budget) GetLoopKbps() int64 {
 // ConvertToKbps returns cost as the one number on which placement works: the egress that would use the same share
 // of its limit as the scarcest resource does. Costs that sum to the capacity less FailoverReserve are all admitted.
 func (b *Budget) ConvertToKbps(cost Cost) int64 {
-	limit := b.computeLimit(KindNewMeeting)
+	limit, speedup := b.computeLimit(KindNewMeeting), b.predictSpeedup()
 	computeShare := func(used, limit Resources) float64 {
-		return max(float64(used.CPUTime)/float64(max(limit.CPUTime, 1)), float64(used.Kbps)/float64(max(limit.Kbps, 1)))
+		return max(float64(used.CPUTime)/speedup/float64(max(limit.CPUTime, 1)), float64(used.Kbps)/float64(max(limit.Kbps, 1)))
 	}
 	share := max(computeShare(cost.Base, limit.Base), computeShare(cost.Full, limit.Full))
 	return int64(math.Round(share * (1 - b.options.FailoverReserve) * float64(b.GetCapacityKbps())))

@@ -17,6 +17,8 @@ const (
 	minLoad       = 0.25
 	initialWeight = 100 * time.Millisecond
 	maxWeight     = 4 * time.Second
+	// recentMemory is the time constant of processor.recentCostFactor.
+	recentMemory = time.Second
 	// A forwarder is starved if a loop that lacks time is busy beyond saturatedUtilization,
 	// while the process gets the CPU for less than starvedCPUShare of its loops' busy time.
 	saturatedUtilization = 0.75
@@ -76,11 +78,15 @@ func (s Sample) solveCostFactor() float64 {
 type calibration struct {
 	costFactor float64
 	weight     time.Duration
+	// initialShare is the weight of Options.CostFactor in costFactor, from 1 to 0.
+	initialShare float64
 }
 
 func (c *calibration) addSample(costFactor float64, weight time.Duration) {
 	c.weight = min(c.weight+weight, maxWeight)
-	c.costFactor += (costFactor - c.costFactor) * min(float64(weight)/float64(c.weight), 1)
+	sampleShare := min(float64(weight)/float64(c.weight), 1)
+	c.costFactor += (costFactor - c.costFactor) * sampleShare
+	c.initialShare *= 1 - sampleShare
 }
 
 // processor is what a Budget knows of its CPU.
@@ -88,6 +94,8 @@ type processor struct {
 	// base is the CPU time per unit of delivered work. full is that per unit of reserved full cost,
 	// of which links and encoders leave a part undelivered.
 	full, base calibration
+	// recentCostFactor follows the samples of any load within recentMemory. It is at most Options.CostFactor, and equals that while a loop sheds.
+	recentCostFactor, initialCostFactor float64
 	// coreCount is the CPU time per second that the loops may use. The host has recently withheld deniedShare of it.
 	coreCount, deniedShare float64
 	isStarved              bool
@@ -97,8 +105,11 @@ type processor struct {
 }
 
 func newProcessor(options Options) processor {
-	initial := calibration{options.CostFactor, initialWeight}
-	return processor{full: initial, base: initial, coreCount: min(options.CoreCount, float64(options.LoopCount))}
+	initial := calibration{options.CostFactor, initialWeight, 1}
+	return processor{
+		full: initial, base: initial, recentCostFactor: options.CostFactor, initialCostFactor: options.CostFactor,
+		coreCount: min(options.CoreCount, float64(options.LoopCount)),
+	}
 }
 
 // computeReferenceCores returns the work per second, in seconds of the reference core, that saturates the CPU.
@@ -137,18 +148,31 @@ func (p *processor) addSample(sample Sample, reservedCores float64) {
 	if p.isStarved = p.lacksCPUTime && (isConfirmed || p.shortageDuration >= stallRecoveryTime); p.isStarved {
 		p.deniedShare = max(1-loopCount*usedCores/busyCores/p.coreCount, 0)
 	}
-	if p.lacksCPUTime {
+	if p.lacksCPUTime || workCores == 0 || usedCores == 0 {
+		p.recentCostFactor = p.initialCostFactor
 		return
+	}
+	costFactor := sample.solveCostFactor()
+	p.recentCostFactor += (min(costFactor, p.initialCostFactor) - p.recentCostFactor) * min(float64(sample.Duration)/float64(recentMemory), 1)
+	if isShedding {
+		p.recentCostFactor = p.initialCostFactor
 	}
 	load := min(p.base.costFactor*workCores, usedCores) / p.coreCount
 	if weight := time.Duration((load - minLoad) * float64(sample.Duration)); weight > 0 {
-		costFactor := sample.solveCostFactor()
 		p.base.addSample(costFactor, weight)
 		// With shedding, the sample is only a lower bound.
 		if fullFactor := costFactor * workCores / max(reservedCores, workCores); !isShedding || fullFactor > p.full.costFactor {
 			p.full.addSample(fullFactor, weight)
 		}
 	}
+}
+
+// predictSpeedup returns the factor by which the calibration will probably have raised the CPU limits when the forwarder is full.
+// The leader refuses new meetings on growth that is still 10 s away, before any sample exceeds minLoad. Admission never uses
+// this estimate, which is up to 25% too high. Idle reservations fill a forwarder without calibrating it, so they get none of it.
+func (b *Budget) predictSpeedup() float64 {
+	correction := b.base.initialShare * (1 - b.computeIdleShare()) * (b.initialCostFactor - b.recentCostFactor)
+	return b.base.costFactor / (b.base.costFactor - correction)
 }
 
 // IsStarved reports whether the host has denied the process the CPU time that it needed in the last Sample.
