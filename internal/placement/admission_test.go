@@ -192,3 +192,25 @@ func TestIdleFleetSmallerThanAClassTakesAMeeting(t *testing.T) {
 	fleet.AddForwarder(1, fleet.zones[0], 3*memberKbps)
 	placeMeeting(t, fleet, 0, 2)
 }
+
+func TestFirstCompletedMeetingsOfAStormDoNotShrinkReservations(t *testing.T) {
+	fleet := newTestFleet(100)
+	var classes []*Meeting
+	for range 10 {
+		placeMeeting(t, fleet, 0, 1)
+		for range 9 {
+			classes = append(classes, placeMeeting(t, fleet, 0, 1))
+		}
+	}
+	for memberCount := 2; memberCount <= 10; memberCount++ {
+		fleet.AdvanceClock(fleet.now + 2*time.Second)
+		for _, class := range classes {
+			fleet.SetMemberCount(fleet.now, class, memberCount)
+		}
+	}
+	require.InDelta(t, 0.9*initialMemberCount*memberKbps, placeMeeting(t, fleet, 0, 1).load.Reserved, memberKbps)
+	for range 2 {
+		fleet.AdvanceClock(fleet.now + undeclaredHoldTime)
+	}
+	require.InDelta(t, 9*memberKbps, placeMeeting(t, fleet, 0, 1).load.Reserved, memberKbps, "the final sizes replace the predicted ones")
+}

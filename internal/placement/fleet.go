@@ -231,6 +231,8 @@ func (f *Fleet) AdvanceClock(now time.Duration) {
 			f.updateLoad(meeting)
 			if f.listAsGrowing(meeting); !meeting.isListedAsGrowing {
 				f.history.recordSize(&meeting.growth)
+			} else {
+				f.history.recordCensoredSize(now, &meeting.growth)
 			}
 		}
 	}

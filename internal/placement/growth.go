@@ -64,6 +64,8 @@ type growthModel struct {
 	growthStartCount int
 	// isRecorded is set once the history has the meeting's size.
 	isRecorded bool
+	// censoredSample stands for the meeting in growthHistory.allSizes until then.
+	censoredSample sizeSample
 }
 
 func (g *growthModel) setMemberCount(now time.Duration, memberCount int, history *growthHistory) {
@@ -93,13 +95,6 @@ func (g *growthModel) getHoldTime() time.Duration {
 // isActive reports whether the prediction still changes with time.
 func (g *growthModel) isActive(now time.Duration) bool { return now-g.GrownAt < 2*g.getHoldTime() }
 
-func (g *growthModel) predictSize(history *growthHistory) float64 {
-	if g.declaredSize > 0 {
-		return float64(g.declaredSize)
-	}
-	return history.predictSize(g.PeakMemberCount)
-}
-
 // computeArrivalShare returns the share of missingCount members to expect if a join rate brings joinCount.
 // A meeting whose rate is too low for its expected size is probably a smaller one.
 func computeArrivalShare(joinCount, missingCount float64) float64 {
@@ -107,8 +102,12 @@ func computeArrivalShare(joinCount, missingCount float64) float64 {
 	return share * share * share
 }
 
-func (g *growthModel) predictMissingCount(history *growthHistory) float64 {
-	return max(0, g.predictSize(history)-float64(g.PeakMemberCount))
+func (g *growthModel) predictMissingCount(sizes *sizeDistribution) float64 {
+	size := float64(g.declaredSize)
+	if g.declaredSize == 0 {
+		size = sizes.predictSize(g.PeakMemberCount)
+	}
+	return max(0, size-float64(g.PeakMemberCount))
 }
 
 // computeSustainedShare returns the arrival share after horizonTime at the mean rate of the present period of growth.
@@ -119,10 +118,10 @@ func (g *growthModel) computeSustainedShare(horizonTime time.Duration, history *
 		return 0, false
 	}
 	joinRate := float64(g.PeakMemberCount-g.growthStartCount) / duration.Seconds()
-	return computeArrivalShare(joinRate*horizonTime.Seconds(), g.predictMissingCount(history)), true
+	return computeArrivalShare(joinRate*horizonTime.Seconds(), g.predictMissingCount(&history.completedSizes)), true
 }
 
-// predictSustainedShare returns the share of the reserved joins that sustained growth, of this or other meetings, predicts.
+// predictSustainedShare returns the share of the missing members that sustained growth, of this or other meetings, predicts.
 func (g *growthModel) predictSustainedShare(history *growthHistory) float64 {
 	sustainedShare, isMeasured := g.computeSustainedShare(sustainedGrowthHorizon, history)
 	if !isMeasured && g.declaredSize <= largeMeetingMemberCount {
@@ -131,22 +130,23 @@ func (g *growthModel) predictSustainedShare(history *growthHistory) float64 {
 	return sustainedShare
 }
 
-// predictJoins returns how many more members are imminent, and how many are reserved.
-func (g *growthModel) predictJoins(now time.Duration, history *growthHistory) (imminent, reserved float64) {
+// predictJoins returns how many more members are imminent, how many more a slow arrival will add to those, and how many are reserved.
+func (g *growthModel) predictJoins(now time.Duration, history *growthHistory) (imminent, slow, reserved float64) {
 	if !g.isActive(now) {
-		return 0, 0
+		return 0, 0, 0
 	}
 	// For the time before it existed, a meeting is credited with the rate of the other young meetings.
 	joinRate := g.getJoinRate(now) + history.getEarlyJoinRate(now)*computeDecay(now-g.CreatedAt)
 	weight := min(1, 2-float64(now-g.GrownAt)/float64(g.getHoldTime()))
 	if g.GrownAt-g.CreatedAt < arrivalPeriod {
-		missingCount := g.predictMissingCount(history)
+		missingCount := g.predictMissingCount(&history.completedSizes)
 		declaredCount := history.getDeclarationShare()*float64(g.declaredSize) - float64(g.PeakMemberCount)
 		share := computeArrivalShare(joinRate*imminentTime.Seconds(), missingCount)
-		imminent, reserved = max(share*missingCount, weight*declaredCount), weight*missingCount
+		imminent, slow = max(share*missingCount, weight*declaredCount), g.predictSustainedShare(history)*weight*missingCount
+		reserved = weight * max(missingCount, g.predictMissingCount(&history.allSizes))
 	}
 	if g.declaredSize == 0 || g.PeakMemberCount > g.declaredSize {
 		imminent = max(imminent, g.getJoinRate(now)*joinRateTimeConstant.Seconds()) // A meeting can outgrow its expected size.
 	}
-	return imminent, max(imminent, reserved)
+	return imminent, max(0, slow-imminent), max(imminent, reserved)
 }

@@ -9,12 +9,14 @@ const (
 	initialDeclarationShare = 0.5
 	// historyMeetingCount is the memory of the sizes and declarations.
 	historyMeetingCount = 200
+	historyRetention    = 1 - 1.0/historyMeetingCount
 )
 
 // growthHistory is what recent meetings say about the growth of the next ones.
 type growthHistory struct {
-	// Entry n counts the undeclared meetings that reached at least n members, and sums their sizes.
-	reachedCounts, reachedSums [largeMeetingMemberCount + 1]float64
+	// completedSizes has the meetings that have stopped growing. In a storm the small ones stop first, so it errs on the low side.
+	// allSizes also has the others, at their predicted sizes. It errs on the high side, and determines only Load.Reserved.
+	completedSizes, allSizes sizeDistribution
 	// declaredCount meetings have declared a size, and attendedShares sums the shares of it that came.
 	declaredCount, attendedShares float64
 	// meanSustainedShare is the mean of computeSustainedShare over the growing meetings, and stands for those in which it
@@ -29,22 +31,24 @@ type growthHistory struct {
 
 // recordSize learns from a meeting that has stopped growing.
 func (h *growthHistory) recordSize(growth *growthModel) {
-	const retention = 1 - 1.0/historyMeetingCount
 	size := float64(growth.PeakMemberCount)
 	switch {
 	case growth.isRecorded || size == 0:
 	case growth.declaredSize > 0:
-		h.declaredCount, h.attendedShares = retention*h.declaredCount+1, retention*h.attendedShares+min(size/float64(growth.declaredSize), 1)
+		h.declaredCount, h.attendedShares = historyRetention*h.declaredCount+1, historyRetention*h.attendedShares+min(size/float64(growth.declaredSize), 1)
 	default:
-		for count := range h.reachedCounts {
-			h.reachedCounts[count], h.reachedSums[count] = retention*h.reachedCounts[count], retention*h.reachedSums[count]
-			if count <= growth.PeakMemberCount {
-				// A large meeting is extended as it grows, so the others need not reserve for one.
-				h.reachedCounts[count], h.reachedSums[count] = h.reachedCounts[count]+1, h.reachedSums[count]+min(size, largeMeetingMemberCount)
-			}
-		}
+		h.completedSizes.addSample(growth.PeakMemberCount, size)
+		h.allSizes.removeSample(growth.censoredSample)
+		h.allSizes.addSample(growth.PeakMemberCount, size)
 	}
 	growth.isRecorded = true
+}
+
+// recordCensoredSize learns from a meeting that still grows at the age at which recordSize sees the smallest ones.
+func (h *growthHistory) recordCensoredSize(now time.Duration, growth *growthModel) {
+	if growth.declaredSize == 0 && !growth.isRecorded && growth.censoredSample.memberCount == 0 && growth.PeakMemberCount > 0 && now-growth.CreatedAt >= 2*undeclaredHoldTime {
+		growth.censoredSample = h.allSizes.addSample(growth.PeakMemberCount, h.allSizes.predictSize(growth.PeakMemberCount))
+	}
 }
 
 // recordSustainedGrowth learns from the meetings that are still growing.
@@ -57,12 +61,6 @@ func (h *growthHistory) recordSustainedGrowth(meetings []*Meeting) {
 		shareSum += share - imminentShare
 	}
 	h.meanSustainedShare = shareSum / float64(max(len(meetings), 1))
-}
-
-// predictSize returns the mean size of the recent undeclared meetings that reached memberCount.
-func (h *growthHistory) predictSize(memberCount int) float64 {
-	index := min(memberCount, largeMeetingMemberCount)
-	return (h.reachedSums[index] + float64(max(memberCount, initialMemberCount))) / (h.reachedCounts[index] + 1)
 }
 
 // getDeclarationShare returns the share of a declared size that has recently come.
@@ -92,5 +90,5 @@ func (h *growthHistory) addJoins(now time.Duration, weightedCount float64) {
 // it within a fraction of a second. Otherwise it is the rate that the recent sizes suggest.
 func (h *growthHistory) getEarlyJoinRate(now time.Duration) float64 {
 	h.advanceClock(now)
-	return (h.youngJoinCount + h.predictSize(1)/imminentTime.Seconds()) / (h.youngSeconds + 1)
+	return (h.youngJoinCount + h.completedSizes.predictSize(1)/imminentTime.Seconds()) / (h.youngSeconds + 1)
 }

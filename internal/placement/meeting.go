@@ -81,7 +81,7 @@ func (m *Meeting) GetMemberCount() int { return m.growth.MemberCount }
 
 // PredictMemberCount returns the members that the meeting's imminent load covers.
 func (f *Fleet) PredictMemberCount(meeting *Meeting) int {
-	imminentCount, _ := meeting.growth.predictJoins(f.now, &f.history)
+	imminentCount, _, _ := meeting.growth.predictJoins(f.now, &f.history)
 	return meeting.growth.MemberCount + int(imminentCount)
 }
 

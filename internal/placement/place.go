@@ -139,7 +139,7 @@ func (f *Fleet) spanForwarders(preference zonePreference, query search) bool {
 
 // estimateClassKbps returns the load of a recent undeclared meeting of mean size.
 func (f *Fleet) estimateClassKbps() float64 {
-	return f.history.predictSize(1) * f.memberCost.estimateMemberKbps(0, 0, 0)
+	return f.history.completedSizes.predictSize(1) * f.memberCost.estimateMemberKbps(0, 0, 0)
 }
 
 // sumFreeKbps returns the usable capacity that running meetings, their imminent and slow growth and the schedules of

@@ -77,8 +77,8 @@ func (f *Fleet) updateLoad(meeting *Meeting) {
 		retainedShare = float64(meeting.growth.MemberCount) / float64(reportedMemberCount)
 	}
 	memberKbps, unreportedCount := f.estimateMemberKbps(meeting), float64(max(0, meeting.growth.MemberCount-reportedMemberCount))
-	imminentCount, reservedCount := meeting.growth.predictJoins(f.now, &f.history)
-	meeting.setSlowGrowth(int64(max(0, meeting.growth.predictSustainedShare(&f.history)*reservedCount-imminentCount) * memberKbps))
+	imminentCount, slowCount, reservedCount := meeting.growth.predictJoins(f.now, &f.history)
+	meeting.setSlowGrowth(int64(slowCount * memberKbps))
 	unreported := addKbps(Load{Imminent: int64(imminentCount * memberKbps), Reserved: int64(reservedCount * memberKbps)}, int64(unreportedCount*memberKbps))
 	meeting.setLoad(addKbps(unreported, scaleKbps(reportedKbps, retainedShare)))
 
