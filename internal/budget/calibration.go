@@ -6,13 +6,12 @@ import (
 )
 
 const (
-	// A loop's CPU time is its marginal cost plus fixedShare of the core: polling, the runtime, and what a fuller loop
-	// saves by batching. On a quiet loop, that part is at most fixedPerMarginal times the marginal cost.
-	fixedShare       = 0.25
-	fixedPerMarginal = 2
+	// From batchedLoad on, a loop's CPU time is proportional to its work. Below it, wake-ups and smaller batches add an overhead
+	// that rises linearly to maxOverhead of the core, but at most to maxOverheadRatio times the load (journal/full-cpu-admission.md).
+	batchedLoad, maxOverhead, maxOverheadRatio = 0.7, 0.24, 1.25
 	// saturatingWorkCores is the work that fills the reference core.
 	saturatingWorkCores = 0.8
-	// A sample weighs its duration times its load beyond minLoad, below which the fixed part hides the cost of the work.
+	// A sample weighs its duration times its load beyond minLoad, below which the overhead hides the cost of the work.
 	// The measurement at the start has initialWeight, and maxWeight is the memory: 16 s at half load.
 	minLoad       = 0.25
 	initialWeight = 100 * time.Millisecond
@@ -55,13 +54,13 @@ type LoopSample struct {
 
 // ComputeUsedCores returns the share of a core with costFactor that the loop takes.
 func (l LoopSample) ComputeUsedCores(costFactor float64) float64 {
-	marginalCores := costFactor * l.WorkCores * (1 - fixedShare) / saturatingWorkCores
-	return marginalCores + min(fixedShare, fixedPerMarginal*marginalCores)
+	load := costFactor * l.WorkCores / saturatingWorkCores
+	return load + min(maxOverhead*max(1-load/batchedLoad, 0), maxOverheadRatio*load)
 }
 
 // solveCostFactor returns the cost factor at which the loops' work takes UsedCores.
 func (s Sample) solveCostFactor() float64 {
-	// Each iteration removes at least a third of the error.
+	// Each iteration removes at least a quarter of the error.
 	const iterationCount = 16
 	costFactor := 1.0
 	for range iterationCount {
