@@ -100,6 +100,9 @@ type Budget struct {
 	previousActiveCPUTime time.Duration
 	// joinCostFactor is the cost factor of base costs at the latest join, when the Reserve was last known to be free.
 	joinCostFactor float64
+	// speakerCPUTime is the part of committed.Base that receives enhancement layers.
+	speakerCPUTime time.Duration
+	isBaseOnly     bool
 	processor
 	// handshakeEndTime is when the handshakes of all admissions will have had their CPU time.
 	handshakeEndTime time.Duration
@@ -165,13 +168,13 @@ func (b *Budget) computeLimit(kind Kind) Cost {
 			joinCPUShare = min(rehomingCPUShare, baseCPUShare/(1-b.options.FailoverReserve))
 		}
 	case KindRehoming:
-		return Cost{Base: b.scaleSupply(b.base, rehomingCPUShare/b.computeSurgeFactor(), baseEgressShare)}
+		return Cost{Base: b.computeBaseLimit(rehomingCPUShare/b.computeSurgeFactor(), baseEgressShare)}
 	case KindPreemptible:
-		return Cost{Base: b.scaleSupply(b.base, rehomingCPUShare, baseEgressShare)}
+		return Cost{Base: b.computeBaseLimit(rehomingCPUShare, baseEgressShare)}
 	}
 	baseShare, fullShare := (1-b.options.FailoverReserve)*min(joinLevel*(1-b.reserve.GetKeptBaseShare()), 1), usableShare*joinLevel
 	return Cost{
-		Base: b.scaleSupply(b.base, baseShare*joinCPUShare/b.computeSurgeFactor(), baseShare*baseEgressShare),
+		Base: b.computeBaseLimit(baseShare*joinCPUShare/b.computeSurgeFactor(), baseShare*baseEgressShare),
 		Full: b.scaleSupply(b.full, fullShare*cpuShare, fullShare),
 	}
 }

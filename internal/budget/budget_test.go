@@ -178,3 +178,53 @@ func TestQuotaAndStarvationLowerTheCapacityWithAnyLoopCount(t *testing.T) {
 		require.InEpsilon(t, capacityKbps, b.GetCapacityKbps(), 0.01)
 	}
 }
+
+// addPairs admits pairCount meetings of two members who watch each other at the top layer.
+func addPairs(b *Budget, kind Kind, pairCount int) (admittedCount int) {
+	publishers, viewerCost := Publishers{Count: 2, ActiveCount: 2}, ComputeViewerCost([]uint32{2})
+	var speakers Speakers
+	for admittedCount < pairCount && b.Admit(kind, publishers.ComputeCost().Add(viewerCost).Add(viewerCost)) == nil {
+		admittedCount++
+		speakers.AddMeeting(publishers, map[uint32]uint32{1: 2, 2: 2})
+		b.SetSpeakers(speakers)
+	}
+	return admittedCount
+}
+
+func TestSpeakersExceedTheBaseCapacityOnlyWhileTheyAreToldToStop(t *testing.T) {
+	b := newTestBudget(1, 0)
+	capacity := b.computeLimit(KindRehoming).Base.CPUTime
+	addPairs(b, KindRunningMeeting, 10_000)
+	require.False(t, b.IsBaseOnly())
+
+	b = newTestBudget(1, 0)
+	addPairs(b, KindRehoming, 10_000)
+	require.InEpsilon(t, (1+maxSpeakerExcess)*float64(capacity), b.GetCommitted().Base.CPUTime, 0.01)
+	require.True(t, b.IsBaseOnly())
+	b.SetSpeakers(Speakers{reservedCPUTime: b.speakerCPUTime})
+	require.False(t, b.IsBaseOnly())
+}
+
+func TestLightLoadRaisesTheReportedCapacityButNoLimit(t *testing.T) {
+	for isIdle, expectedRatio := range map[bool]float64{false: 1 / 0.6, true: 1} {
+		b := newTestBudget(1, 0)
+		capacityKbps, limit := b.GetCapacityKbps(), b.computeLimit(KindRunningMeeting).Full
+		b.ReplaceCost(Cost{}, galleryCost)
+		if isIdle {
+			b.ReplaceIdleCost(Cost{}, galleryCost)
+		}
+		runLoops(b, 5*time.Second, 0.2, 0.6, false)
+		require.InEpsilon(t, expectedRatio*float64(capacityKbps), b.GetCapacityKbps(), 0.01)
+		require.Equal(t, limit, b.computeLimit(KindRunningMeeting).Full)
+	}
+}
+
+func TestLoadOfAFailoverRefusesNoMemberOfTheEarlierPopulation(t *testing.T) {
+	b := newTestBudget(4, 0)
+	b.SetReserve(Reserve{BaseShare: 1.0 / 3})
+	joinCount := fillBudget(b, KindRunningMeeting, galleryCost)
+	b.SetReserve(Reserve{BaseShare: 1.0 / 3, ExtraShare: 0.5})
+	runLoops(b, time.Minute, 0.6, 1.1, false)
+	require.InDelta(t, joinCount/2, fillBudget(b, KindRunningMeeting, galleryCost), 2)
+	require.InDelta(t, joinCount*3/2/9, fillBudget(b, KindRehoming, galleryCost), 2, "the slack for re-homing remains")
+}

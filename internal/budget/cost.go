@@ -105,13 +105,12 @@ type Publishers struct {
 	RelayKbps int64
 }
 
-// ComputeCost returns the cost of receiving and relaying the publishers. Shedding saves nothing of
+// ComputeCost returns the cost of receiving and relaying the publishers. A loop's shedding saves nothing of
 // that, so the speakers' upper layers and all relays are base cost.
 func (p Publishers) ComputeCost() Cost {
 	sumPublishers := func(count int) Resources {
-		enhancementRate := layerDatagramRates[allocation.LayerCount-1] - thumbnailDatagramRate
-		datagramRate := int64(count*thumbnailDatagramRate+min(count, 1)*audioDatagramRate) + int64(min(count, SpeakerCount))*enhancementRate
-		return Resources{Work{ReceivedDatagrams: datagramRate, RelayBytes: p.RelayKbps * 1000 / 8}.ComputeCPUTime(), p.RelayKbps}
+		work := Work{ReceivedDatagrams: int64(count*thumbnailDatagramRate + min(count, 1)*audioDatagramRate), RelayBytes: p.RelayKbps * 1000 / 8}
+		return Resources{work.ComputeCPUTime() + computeSpeakerCPUTime(count), p.RelayKbps}
 	}
 	return Cost{Base: sumPublishers(p.Count), Full: sumPublishers(p.ActiveCount)}
 }

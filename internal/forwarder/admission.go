@@ -30,6 +30,19 @@ func (m *meeting) computeCost() budget.Cost {
 	return m.viewerCost.Add(m.senders.ComputeCost())
 }
 
+// collectRequestedLayers returns the highest layer that a tile requests, for each source of which that is an enhancement layer.
+func (m *meeting) collectRequestedLayers() map[uint32]uint32 {
+	sourceLayers := map[uint32]uint32{}
+	for _, t := range m.transports {
+		for _, tile := range t.admittedTiles {
+			if tile.MaxLayer > 0 {
+				sourceLayers[tile.SourceId] = max(sourceLayers[tile.SourceId], tile.MaxLayer)
+			}
+		}
+	}
+	return sourceLayers
+}
+
 // updateSenders charges the sources that are on and the measured relays. Neither can be refused.
 func (r *registry) updateSenders(m *meeting) {
 	previous := m.computeCost()

@@ -67,23 +67,31 @@ func (r *registry) collectLoad(now time.Time) *clusterpb.ForwarderLoad {
 	interval := now.Sub(r.loadTime)
 	sample := r.meter.measureWork(interval, r.system.ReadProcessCPUTime(), r.loops)
 	r.loadTime, sample.CoreCount = now, coreCount
+	for index := range sample.Loops {
+		// A loop does not count the layers that Budget.IsBaseOnly withholds.
+		sample.Loops[index].IsShedding = sample.Loops[index].IsShedding || r.budget.IsBaseOnly()
+	}
 	r.budget.Calibrate(sample)
 	r.updatePreemptible()
 	report := &clusterpb.ForwarderLoad{
 		Incarnation: r.incarnation, Draining: r.isDraining, CapacityKbps: uint64(r.budget.GetCapacityKbps()), Starved: r.budget.IsStarved(),
 	}
+	var speakers budget.Speakers
 	for _, m := range ordered.Entries(r.meetings) {
 		load := r.collectMeetingLoad(m, now, max(interval, minMeasurementInterval))
 		report.MeasuredKbps += load.MeasuredKbps
 		report.Meetings = append(report.Meetings, load)
+		speakers.AddMeeting(m.senders, m.collectRequestedLayers())
 	}
+	r.budget.SetSpeakers(speakers)
 	report.CommittedKbps = uint64(r.budget.ConvertToKbps(r.budget.GetCommitted()))
 	maps.DeleteFunc(r.closedMeetings, func(_ string, m closedMeeting) bool { return now.Sub(m.closeTime) > closedMeetingLifetime })
 	for _, loop := range r.loops {
 		loop.SetExpectedKbps(r.budget.GetLoopKbps())
+		loop.SetBaseOnly(r.budget.IsBaseOnly())
 		report.Shedding = report.Shedding || loop.GetStatistics().NeedsRelief
 	}
-	report.Shedding = report.Shedding || report.Starved
+	report.Shedding = report.Shedding || report.Starved || r.budget.IsBaseOnly()
 	r.reportReachability(now, report)
 	return report
 }

@@ -26,13 +26,20 @@ type publisherDemand struct {
 
 // raiseDemand applies a new subscriber's layerCount at once.
 func (s *source) raiseDemand(layerCount int) {
-	if layerCount >= s.layerCount {
+	if layerCount = s.limitDemand(layerCount); layerCount >= s.layerCount {
 		s.demandHoldEnd = s.meeting.loop.now + demandHoldTime
 	}
 	if layerCount > s.layerCount {
 		s.layerCount = layerCount
 		s.propagateDemand()
 	}
+}
+
+func (s *source) limitDemand(layerCount int) int {
+	if s.meeting.loop.isBaseOnly.Load() {
+		return min(layerCount, 1)
+	}
+	return layerCount
 }
 
 // recomputeDemand lets the demand fall, and repeats it upstream.
@@ -45,7 +52,7 @@ func (s *source) recomputeDemand() {
 		if layerCount == packetlog.LayerCount {
 			break
 		}
-		layerCount = max(layerCount, int(slot.maxLayer)+1, slot.cursor.GetLayer()+1)
+		layerCount = max(layerCount, s.limitDemand(int(slot.maxLayer)+1), slot.cursor.GetLayer()+1)
 	}
 	if now := s.meeting.loop.now; layerCount >= s.layerCount || now >= s.demandHoldEnd {
 		s.layerCount, s.demandHoldEnd = layerCount, now+demandHoldTime

@@ -84,6 +84,7 @@ type Loop struct {
 	progressDeadline atomic.Int64
 	statistics       atomic.Pointer[Statistics]
 	expectedKbps     atomic.Int64
+	isBaseOnly       atomic.Bool
 }
 
 func newLoop(config Config, index int, socket udp.Socket, siblings []*Loop) *Loop {

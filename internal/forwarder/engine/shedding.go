@@ -35,6 +35,9 @@ func (m *meeting) computeSheddingRank(memberIndex uint32) uint8 {
 // SetExpectedKbps sets the calibrated media rate that the loop can carry. It is safe from any goroutine.
 func (l *Loop) SetExpectedKbps(kbps int64) { l.expectedKbps.Store(kbps) }
 
+// SetBaseOnly sets whether the viewers get and demand only base layers, so that publishers stop sending the others. It is safe from any goroutine.
+func (l *Loop) SetBaseOnly(isBaseOnly bool) { l.isBaseOnly.Store(isBaseOnly) }
+
 func (l *Loop) updateGovernor() {
 	egress := l.config.Egress
 	l.governor.Update(l.now, l.mediaBytes, overload.Supply{
@@ -92,7 +95,7 @@ func (s *session) limitTiles(tiles []allocation.Tile) {
 			RequestedLayer: slot.maxLayer, PermittedLayer: min(slot.maxLayer, source.permittedLayer, source.fanOutLimit.getMaxLayer(slot)),
 			ForwardedLayer: int8(slot.cursor.GetLayer()),
 		}
-		if s.loop.isDenied() {
+		if s.loop.isDenied() || s.loop.isBaseOnly.Load() {
 			subscriptions[index].PermittedLayer = min(subscriptions[index].PermittedLayer, 0)
 		}
 		s.bandwidth.hasExcess = s.bandwidth.hasExcess || source.isBursting
