@@ -626,9 +626,10 @@ func (x *LessonPolicy) GetAutomaticCaptions() bool {
 
 // Reserve is the wire form of budget.Reserve, which documents the fields.
 type Reserve struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	BaseShare  float64                `protobuf:"fixed64,1,opt,name=base_share,json=baseShare,proto3" json:"base_share,omitempty"`
-	ExtraShare float64                `protobuf:"fixed64,3,opt,name=extra_share,json=extraShare,proto3" json:"extra_share,omitempty"`
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	BaseShare         float64                `protobuf:"fixed64,1,opt,name=base_share,json=baseShare,proto3" json:"base_share,omitempty"`
+	ExtraShare        float64                `protobuf:"fixed64,3,opt,name=extra_share,json=extraShare,proto3" json:"extra_share,omitempty"`
+	IsSingleForwarder bool                   `protobuf:"varint,4,opt,name=is_single_forwarder,json=isSingleForwarder,proto3" json:"is_single_forwarder,omitempty"`
 	// These order the reserves, because the epochs of different shards are not comparable.
 	LeaderEpoch    uint64 `protobuf:"varint,10,opt,name=leader_epoch,json=leaderEpoch,proto3" json:"leader_epoch,omitempty"`
 	SequenceNumber uint64 `protobuf:"varint,11,opt,name=sequence_number,json=sequenceNumber,proto3" json:"sequence_number,omitempty"`
@@ -678,6 +679,13 @@ func (x *Reserve) GetExtraShare() float64 {
 		return x.ExtraShare
 	}
 	return 0
+}
+
+func (x *Reserve) GetIsSingleForwarder() bool {
+	if x != nil {
+		return x.IsSingleForwarder
+	}
+	return false
 }
 
 func (x *Reserve) GetLeaderEpoch() uint64 {
@@ -1247,12 +1255,13 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\x14open_without_teacher\x18\t \x01(\bR\x12openWithoutTeacher\x12\x16\n" +
 	"\x06record\x18F \x01(\tR\x06record\x12-\n" +
 	"\x12recording_disabled\x18G \x01(\bR\x11recordingDisabled\x12-\n" +
-	"\x12automatic_captions\x18P \x01(\bR\x11automaticCaptions\"\x95\x01\n" +
+	"\x12automatic_captions\x18P \x01(\bR\x11automaticCaptions\"\xc5\x01\n" +
 	"\aReserve\x12\x1d\n" +
 	"\n" +
 	"base_share\x18\x01 \x01(\x01R\tbaseShare\x12\x1f\n" +
 	"\vextra_share\x18\x03 \x01(\x01R\n" +
-	"extraShare\x12!\n" +
+	"extraShare\x12.\n" +
+	"\x13is_single_forwarder\x18\x04 \x01(\bR\x11isSingleForwarder\x12!\n" +
 	"\fleader_epoch\x18\n" +
 	" \x01(\x04R\vleaderEpoch\x12'\n" +
 	"\x0fsequence_number\x18\v \x01(\x04R\x0esequenceNumber\"\xc6\x01\n" +

@@ -58,6 +58,8 @@ type Reserve struct {
 	// ExtraShare changes the limits of running meetings. It is positive after a failure, so that they may grow
 	// as if the failed forwarder still ran. It is negative while other forwarders hold more than their capacity.
 	ExtraShare float64
+	// IsSingleForwarder means that nobody can re-home to the forwarder, so only its egress and its idle CPU time need minBaseReserve.
+	IsSingleForwarder bool
 }
 
 func (r Reserve) isInUse() bool { return r.ExtraShare > 0 }
@@ -172,9 +174,15 @@ func (b *Budget) computeLimit(kind Kind) Cost {
 	case KindPreemptible:
 		return Cost{Base: b.computeBaseLimit(rehomingCPUShare, baseEgressShare)}
 	}
-	baseShare, fullShare := (1-b.options.FailoverReserve)*min(joinLevel*(1-b.reserve.GetKeptBaseShare()), 1), usableShare*joinLevel
+	computeBaseShare := func(keptShare float64) float64 {
+		return (1 - b.options.FailoverReserve) * min(joinLevel*(1-keptShare), 1)
+	}
+	keptCPUShare, fullShare := b.reserve.GetKeptBaseShare(), usableShare*joinLevel
+	if b.reserve.IsSingleForwarder {
+		keptCPUShare *= b.computeIdleShare()
+	}
 	return Cost{
-		Base: b.computeBaseLimit(baseShare*joinCPUShare/b.computeSurgeFactor(), baseShare*baseEgressShare),
+		Base: b.computeBaseLimit(computeBaseShare(keptCPUShare)*joinCPUShare/b.computeSurgeFactor(), computeBaseShare(b.reserve.GetKeptBaseShare())*baseEgressShare),
 		Full: b.scaleSupply(b.full, fullShare*cpuShare, fullShare),
 	}
 }

@@ -228,3 +228,18 @@ func TestLoadOfAFailoverRefusesNoMemberOfTheEarlierPopulation(t *testing.T) {
 	require.InDelta(t, joinCount/2, fillBudget(b, KindRunningMeeting, galleryCost), 2)
 	require.InDelta(t, joinCount*3/2/9, fillBudget(b, KindRehoming, galleryCost), 2, "the slack for re-homing remains")
 }
+
+func TestSingleForwarderKeepsTheBaseReserveOnlyForIdleCosts(t *testing.T) {
+	for isIdle, expectedRatio := range map[bool]float64{false: 1 / (1 - minBaseReserve), true: 1} {
+		countAdmissions := func(reserve Reserve) (count int) {
+			b := newTestBudget(4, 0)
+			for b.SetReserve(reserve); b.Admit(KindRunningMeeting, galleryCost) == nil; count++ {
+				if isIdle {
+					b.ReplaceIdleCost(Cost{}, galleryCost)
+				}
+			}
+			return count
+		}
+		require.InEpsilon(t, expectedRatio*float64(countAdmissions(Reserve{})), countAdmissions(Reserve{IsSingleForwarder: true}), 0.01)
+	}
+}

@@ -73,7 +73,7 @@ func (r *registry) syncMeeting(meetingID string, sender epochs, sync *clusterpb.
 	m.events.Store(queue)
 	if reserve := sync.GetAssignment().GetReserve(); !r.reserve.IsNewerThan(reserve) {
 		r.reserve = reserve
-		r.budget.SetReserve(budget.Reserve{BaseShare: reserve.GetBaseShare(), ExtraShare: reserve.GetExtraShare()})
+		r.budget.SetReserve(budget.Reserve{BaseShare: reserve.GetBaseShare(), ExtraShare: reserve.GetExtraShare(), IsSingleForwarder: reserve.GetIsSingleForwarder()})
 	}
 	if m.isFallback && !isFallback {
 		// These members would be a majority until the rest of the meeting arrives.

@@ -18,7 +18,7 @@ func (f *Fleet) UpdateReserve() budget.Reserve {
 		f.completeCount, f.completeAt, f.reserve.BaseShare = summary.ForwarderCount, f.now, 0
 	}
 	// When one of three forwarders fails, joins must not take the base reserve that is now needed.
-	f.reserve = budget.Reserve{BaseShare: max(baseShare, f.reserve.BaseShare), ExtraShare: float64(f.updateJoinPercent(summary)-100) / 100}
+	f.reserve = budget.Reserve{BaseShare: max(baseShare, f.reserve.BaseShare), ExtraShare: float64(f.updateJoinPercent(summary)-100) / 100, IsSingleForwarder: len(f.forwarders) == 1 && f.completeCount == 1}
 	if f.now >= f.nextBaseShareSampleAt {
 		f.pastBaseShares, f.nextBaseShareSampleAt = [2]float64{f.pastBaseShares[1], f.reserve.BaseShare}, f.now+sustainedTime
 	}

@@ -18,14 +18,18 @@ const (
 
 func (l *Leader) buildReserve() *clusterpb.Reserve {
 	reserve := l.fleet.UpdateReserve()
-	return &clusterpb.Reserve{BaseShare: reserve.BaseShare, ExtraShare: reserve.ExtraShare, LeaderEpoch: l.epoch, SequenceNumber: l.reserve.GetSequenceNumber() + 1}
+	return &clusterpb.Reserve{
+		BaseShare: reserve.BaseShare, ExtraShare: reserve.ExtraShare, IsSingleForwarder: reserve.IsSingleForwarder,
+		LeaderEpoch: l.epoch, SequenceNumber: l.reserve.GetSequenceNumber() + 1,
+	}
 }
 
 // announceReserve sends a changed reserve to every forwarder, in the assignment of one of its meetings.
 // A forwarder without a meeting gets it with its first.
 func (l *Leader) announceReserve(now time.Duration) {
 	reserve := l.buildReserve()
-	if now < l.nextReserveTime || max(math.Abs(reserve.BaseShare-l.reserve.GetBaseShare()), math.Abs(reserve.ExtraShare-l.reserve.GetExtraShare())) < minReserveChange {
+	shareChange := max(math.Abs(reserve.BaseShare-l.reserve.GetBaseShare()), math.Abs(reserve.ExtraShare-l.reserve.GetExtraShare()))
+	if now < l.nextReserveTime || shareChange < minReserveChange && reserve.IsSingleForwarder == l.reserve.GetIsSingleForwarder() {
 		return
 	}
 	l.reserve, l.nextReserveTime = reserve, now
