@@ -13,8 +13,8 @@ const (
 	sentDatagramCPUTime     = 2050 * time.Nanosecond
 	receivedDatagramCPUTime = 2550 * time.Nanosecond
 	relayByteCPUTime        = 10 * time.Nanosecond
-	// minHandshakeCPUTime is the cryptography alone. With more, a join storm would make the core look faster than it is.
-	minHandshakeCPUTime = 550 * time.Microsecond
+	// minHandshakeCPUTime is a whole join on a fast core. With more, a join storm would make the core look faster than it is.
+	minHandshakeCPUTime = 1200 * time.Microsecond
 )
 
 // The nominal rates of a member. A class rarely has more than one speaker for long.
