@@ -52,6 +52,6 @@ Single runs on four cores of a busy AMD EPYC VM.
 
 `BenchmarkLoop/class`, run alternately, suggested a regression: 6,535, 8,080 and 7,549 ns per picture before, and 8,444, 8,976 and 8,681 after. The VM has no instruction counter. Both binaries at once on one core get the same disturbances: six such pairs took 30.96 to 35.86 s of CPU time before, and 0.2 to 1.2% less after.
 
-## Open
+## Reservations
 
-A reservation assumes `budget.SpeakerCount` cameras at the top layer per meeting, but each room has its own. Viewers have fewer tiles meanwhile. The net effect near a forwarder's limit is not measured.
+A reservation assumes `budget.SpeakerCount` cameras at the top layer per meeting, but each room has its own. In a simulation with `--cpu-factor 8`, rooms of two took a full forwarder from 0.68 to 0.98 cores while it shed layers. It now [stops the publishers' enhancement layers](full-cpu-admission.md#the-speakers-enhancement-layers) when they exceed the base capacity.

@@ -8,4 +8,8 @@
 
 With `recordSize` disabled, the highest count is 79, and that run ends at 1.07 in place of 1.16.
 
-**Status.** Open. A fix must count growing meetings as censored samples, as a Kaplan-Meier estimate does, and still learn the size of tutoring sessions.
+**Fix.** A meeting that still grows after 16 s is a censored sample: it counts at its predicted size until its final size replaces that. In the school hour the expected size is then 23 instead of 2 to 3 at 18 s.
+
+**Failed attempts.** Using that size for refusals too raised the predicted load by 3 to 5% of the capacity, because a tutoring session looks like a class until 16 s after its last join. `school-hour.yaml --scale 5.9` in flow mode then refused sessions on 5 of seeds 1 to 12, instead of 1. Bounding a young meeting's slow growth by its own join rate left 4, and broke `TestSlowlyFillingClassesKeepCapacityForTheirLastMembers`. So the censored samples determine only the reserved load, which ranks forwarders: 0 of 12.
+
+**Test.** `TestFirstCompletedMeetingsOfAStormDoNotShrinkReservations`.
