@@ -20,6 +20,11 @@ const (
 	DefaultElectionTimeout = 500 * time.Millisecond
 	// heartbeatsPerElectionTimeout is etcd's recommended ratio.
 	heartbeatsPerElectionTimeout = 10
+	// The log makes a write durable. A commit of the database blocks all writes and reads for two calls of fsync, so etcd's
+	// interval of 100 ms leaves a slow disk little time for anything else. databaseCommitWriteCount is 100 ms of a saturated
+	// store, and bounds the buffer that reads copy.
+	databaseCommitInterval   = 5 * time.Second
+	databaseCommitWriteCount = 3000
 	// DefaultClusterToken is the default of MemberOptions.ClusterToken. It differs between formats, and so
 	// does the cluster ID: a binary of another format can neither start on this one's log nor exchange Raft messages with it.
 	DefaultClusterToken = "galemeet-" + string('0'+Format)
@@ -132,6 +137,7 @@ func newEtcdConfig(options MemberOptions) (*embed.Config, error) {
 	// Package checkpoint decides when to compact the database and to delete log segments.
 	config.MaxWalFiles = 0
 	config.CompactionBatchLimit, config.CompactionSleepInterval = compactionBatchKeyCount, compactionPause
+	config.BackendBatchInterval, config.BackendBatchLimit = databaseCommitInterval, databaseCommitWriteCount
 	// etcd would refuse a learner while one of three members is down. The global leader probes the members instead.
 	config.StrictReconfigCheck = false
 	config.EnableGRPCGateway = false
