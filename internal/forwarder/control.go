@@ -28,6 +28,8 @@ type eventQueue struct {
 	events []*clusterpb.Event
 	// isClosed means that the stream has ended or overflowed; events are discarded.
 	isClosed bool
+	// isHeld collects the answers to one meeting's commands for one message.
+	isHeld bool
 }
 
 func (q *eventQueue) addEvent(event *clusterpb.Event) {
@@ -36,7 +38,17 @@ func (q *eventQueue) addEvent(event *clusterpb.Event) {
 	if q.isClosed = q.isClosed || len(q.events) == maxQueuedEventCount; !q.isClosed {
 		q.events = append(q.events, event)
 	}
-	q.onEvent()
+	if !q.isHeld {
+		q.onEvent()
+	}
+}
+
+func (q *eventQueue) setHeld(isHeld bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isHeld = isHeld; !isHeld && (len(q.events) > 0 || q.isClosed) {
+		q.onEvent()
+	}
 }
 
 // takeEvents removes the next batch. It returns false if the queue has overflowed.
@@ -96,22 +108,33 @@ func (c *controlServer) receiveCommands(stream clusterpb.Forwarder_ControlServer
 		if err != nil {
 			return err
 		}
-		for _, command := range batch.Commands {
-			for _, loop := range c.core.Loops {
-				loop.WaitForTaskCapacity()
-			}
-			var isCurrent bool
-			if !c.core.onPanic.RunTask(func() { isCurrent = control.ExecuteCommand(command) }) {
-				// The gateway opens another stream, and its synchronization shows that the meeting's transports have ended.
-				c.core.discardMeeting(command.MeetingId)
-				return status.Errorf(codes.Internal, "a command for meeting %q panicked", command.MeetingId)
-			}
-			if !isCurrent {
-				// If the gateway still uses this stream, it opens another and synchronizes.
-				return status.Error(codes.Aborted, "a newer stream of the same owner has commanded the meeting")
+		for commands := range clusterpb.SplitByMeeting(batch.Commands) {
+			if err := c.executeCommands(commands, control); err != nil {
+				return err
 			}
 		}
 	}
+}
+
+func (c *controlServer) executeCommands(commands []*clusterpb.Command, control ControlStream) error {
+	control.queue.setHeld(true)
+	defer control.queue.setHeld(false)
+	for _, command := range commands {
+		for _, loop := range c.core.Loops {
+			loop.WaitForTaskCapacity()
+		}
+		var isCurrent bool
+		if !c.core.onPanic.RunTask(func() { isCurrent = control.ExecuteCommand(command) }) {
+			// The gateway opens another stream, and its synchronization shows that the meeting's transports have ended.
+			c.core.discardMeeting(command.MeetingId)
+			return status.Errorf(codes.Internal, "a command for meeting %q panicked", command.MeetingId)
+		}
+		if !isCurrent {
+			// If the gateway still uses this stream, it opens another and synchronizes.
+			return status.Error(codes.Aborted, "a newer stream of the same owner has commanded the meeting")
+		}
+	}
+	return nil
 }
 
 // discardMeeting removes a meeting that a panic has left in an unknown state. The epochs stay known, so stale commands are still refused.

@@ -50,7 +50,7 @@ func (v *clusterView) getIncarnation() uint64 { return v.membership.GetIncarnati
 
 // ReportFailedPath omits a forwarder that is only slow.
 func (v *clusterView) ReportFailedPath(path lease.Path) {
-	if !v.forwarders.IsAnswering(path.Target) {
+	if path.Kind == lease.PathRefused || !v.forwarders.IsAnswering(path.Target) {
 		v.membership.ReportFailedPath(path)
 	}
 }

@@ -167,11 +167,12 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		environment: environment,
 		options:     options,
 		leader:      clusterpb.NewGlobalControllerClient(environment.GlobalLeader),
-		forwarders:  forwarderlink.NewPool(newDialer(environment, pki.RoleForwarder), environment.Logger),
 		metrics:     endpoint.metrics,
 		endpoint:    endpoint,
 	}
-	g.cluster = &clusterView{zone: environment.Zone, publicURL: options.PublicURL, forwarders: g.forwarders, refusals: endpoint.refusals}
+	g.cluster = &clusterView{zone: environment.Zone, publicURL: options.PublicURL, refusals: endpoint.refusals}
+	g.forwarders = forwarderlink.NewPool(newDialer(environment, pki.RoleForwarder), g.cluster.ReportFailedPath, environment.Logger)
+	g.cluster.forwarders = g.forwarders
 	onPanic := panics.NewHandler(environment.Logger, environment.Metrics)
 	g.registry = newRegistry(&meeting.Services{
 		System:               system.Real{},

@@ -172,7 +172,13 @@ type virtualForwarder struct {
 func (*virtualForwarder) Resume() {}
 func (*virtualForwarder) Close()  {}
 
-func (f *virtualForwarder) Send(command *clusterpb.Command) {
+func (f *virtualForwarder) Send(commands ...*clusterpb.Command) {
+	for _, command := range commands {
+		f.sendCommand(command)
+	}
+}
+
+func (f *virtualForwarder) sendCommand(command *clusterpb.Command) {
 	event := &clusterpb.Event{RequestId: command.RequestId}
 	if command.GetSyncMeeting() != nil {
 		event.Kind = &clusterpb.Event_MeetingSynced{MeetingSynced: &clusterpb.MeetingSynced{}}
@@ -180,7 +186,7 @@ func (f *virtualForwarder) Send(command *clusterpb.Command) {
 		event.Kind = &clusterpb.Event_Admitted{Admitted: &clusterpb.Admitted{}}
 	}
 	if command.RequestId != 0 {
-		f.handler.HandleForwarderEvent(f.incarnation, event)
+		f.handler.HandleForwarderEvents(f.incarnation, event)
 	}
 }
 

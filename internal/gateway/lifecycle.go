@@ -61,7 +61,7 @@ func (g *gateway) watchAssignments(ctx context.Context, incarnation uint64) {
 	for ctx.Err() == nil {
 		err := g.receiveAssignments(ctx, incarnation)
 		g.environment.Logger.Debug("assignment watch ended", "error", err)
-		g.forwarders.SetProbeTargets(nil, nil)
+		g.forwarders.SetProbeTargets(nil)
 		g.reportLeaderSilence()
 		clock.Sleep(ctx, pollInterval)
 	}
@@ -80,7 +80,7 @@ func (g *gateway) receiveAssignments(ctx context.Context, incarnation uint64) er
 
 func (g *gateway) applyUpdate(update *clusterpb.AssignmentUpdate) {
 	g.cluster.noteLeaderContact(update.ShardAvailability)
-	g.forwarders.SetProbeTargets(update.ProbeTargets, g.cluster.ReportFailedPath)
+	g.forwarders.SetProbeTargets(update.ProbeTargets)
 	if update.Snapshot {
 		g.registry.verifyUnlisted(update.Assignments)
 	}

@@ -264,6 +264,29 @@ func TestRepeatedDelayRaisesTimeoutUntilItDecays(t *testing.T) {
 	require.Equal(t, baseTimeout, zone.controllers[0].GetSuspicionTimeout())
 }
 
+func TestNodeThatRefusesConnectionsIsOverdueAfterOneMissedRenewal(t *testing.T) {
+	zone := newTestZone()
+	reporter, target := NewNodeHolder("north", firstNode, nodeLease), NewNodeHolder("north", secondNode, nodeLease)
+	reportRefusal := func() {
+		zone.now += time.Millisecond
+		request := reporter.BuildRequest(zone.now)
+		request.FailedPaths = []Path{{PathRefused, secondNode}}
+		zone.collectResponses(request)
+	}
+	zone.advanceClock(time.Second, reporter, target)
+	reportRefusal()
+	zone.renewLease(target)
+	zone.advanceClock(nodeLease/2, reporter)
+	require.Empty(t, zone.listSuspicions(), "a later renewal refutes the report")
+
+	zone.renewLease(target)
+	reportRefusal()
+	zone.advanceClock(nodeLease/4, reporter)
+	require.Empty(t, zone.listSuspicions(), "the next renewal is only just due")
+	zone.advanceClock(nodeLease/4, reporter)
+	require.Equal(t, []Suspicion{{Incarnation: secondNode, IsOverdue: true}}, zone.listSuspicions())
+}
+
 func TestVoterThatWasPausedSuspectsNobody(t *testing.T) {
 	zone := newTestZone()
 	zone.advanceClock(time.Second, NewNodeHolder("north", firstNode, nodeLease), NewNodeHolder("north", secondNode, nodeLease))

@@ -16,6 +16,9 @@ const (
 	// interval, so that all nodes of a mass failure are late when the first
 	// becomes overdue.
 	lateShare = 2.0 / 3
+	// refusingShare of the timeout is half a renewal interval after a missed renewal. That suffices for a node
+	// whose port has refused a connection since its last renewal, as it does once the process has crashed.
+	refusingShare = 3.0 / 8
 	// gapSafetyFactor multiplies the second-longest recent gap into a timeout.
 	gapSafetyFactor = 1.5
 	// maxGapLeases bounds, in lease durations, the gaps that raise the timeout.

@@ -35,6 +35,8 @@ type nodeRecord struct {
 	minTransit time.Duration
 	// leaseDuration is what the node asks for, or zero before the first request.
 	leaseDuration time.Duration
+	// isRefusing means that a PathRefused has named the node since its newest request.
+	isRefusing bool
 }
 
 // recordRequest returns how much longer than usual request was in transit.
@@ -44,7 +46,7 @@ func (r *nodeRecord) recordRequest(now time.Duration, request Message) (delay ti
 		r.minTransit = transit
 	}
 	r.minTransit = min(transit, r.minTransit+(request.SentAt-r.lastSentAt)/transitRiseDivisor)
-	r.lastSentAt, r.heardAt, r.leaseDuration = request.SentAt, now, request.Duration
+	r.lastSentAt, r.heardAt, r.leaseDuration, r.isRefusing = request.SentAt, now, request.Duration, false
 	return transit - r.minTransit
 }
 
@@ -148,6 +150,12 @@ func (v *nodeVoter) handleRequest(now time.Duration, request Message, grantDurat
 
 func (v *nodeVoter) recordPathFailures(now time.Duration, request Message) {
 	for _, path := range request.FailedPaths {
+		if path.Kind == PathRefused {
+			if record := v.nodes[path.Target]; record != nil {
+				record.isRefusing = true
+			}
+			continue
+		}
 		key := pathFailureKey{request.Session, path}
 		failure, exists := v.pathFailures[key]
 		if !exists {
@@ -202,7 +210,9 @@ func (v *nodeVoter) fillReport(now time.Duration, report *Report) {
 			// A holder that is starting or resuming needs a round trip of its own.
 			silence = max(silence, v.detector.getSilence(now, record.unleasedSince)-v.leaseDuration)
 		}
-		if scaledSilence := v.scaleInterval(record, silence); float64(scaledSilence) >= lateShare*float64(timeout) {
+		if scaledSilence := v.scaleInterval(record, silence); record.isRefusing && float64(scaledSilence) >= refusingShare*float64(timeout) {
+			report.Suspicions = append(report.Suspicions, Suspicion{Incarnation: incarnation, IsOverdue: true})
+		} else if float64(scaledSilence) >= lateShare*float64(timeout) {
 			report.Suspicions = append(report.Suspicions, Suspicion{Incarnation: incarnation, IsOverdue: v.detector.isOverdue(silence, scaledSilence)})
 		} else if float64(silence) >= lateShare*float64(timeout) {
 			report.SilentIncarnations = append(report.SilentIncarnations, incarnation)

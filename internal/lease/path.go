@@ -16,6 +16,8 @@ const (
 	PathControl
 	// PathEnforcement is PathControl with an unconfirmed mute or removal.
 	PathEnforcement
+	// PathRefused is reported once, when a forwarder has closed its control connection and refuses another. Only the voters use it.
+	PathRefused
 	// PathStore has no target. It fails if a gateway reaches the global leader, but neither reads the store nor reaches most of its members.
 	PathStore
 	// PathLeader has no target. It leads from a gateway to the global leader.

@@ -4,13 +4,17 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/lease"
 )
 
 const (
@@ -59,14 +63,14 @@ func (l *link) isIdle() bool {
 	return len(l.channels) == 0 && (!l.isConnected || time.Since(l.lastUseTime) > idleTimeout)
 }
 
-func (c *channel) Send(command *clusterpb.Command) {
+func (c *channel) Send(commands ...*clusterpb.Command) {
 	l := c.link
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if c.isReset {
 		return
 	}
-	l.queue = append(l.queue, command)
+	l.queue = append(l.queue, commands...)
 	if len(l.queue) > maxQueueLength && l.abortStream != nil {
 		l.abortStream(errQueueFull)
 	}
@@ -92,7 +96,7 @@ func (c *channel) Close() {
 	l.lastUseTime = time.Now()
 }
 
-func (l *link) run(ctx context.Context, dial func(string) (*grpc.ClientConn, error), logger *slog.Logger) {
+func (l *link) run(ctx context.Context, dial func(string) (*grpc.ClientConn, error), reportFailedPath func(lease.Path), logger *slog.Logger) {
 	connection, err := dial(l.forwarder.ControlAddress)
 	if err != nil {
 		logger.Error("cannot connect to the forwarder's control address", "error", err)
@@ -106,6 +110,9 @@ func (l *link) run(ctx context.Context, dial func(string) (*grpc.ClientConn, err
 		}
 		logger.Info("control stream ended", "error", err)
 		l.resetChannels()
+		if status.Code(err) == codes.Unavailable && sendProbe(ctx, connection, reconnectInterval) == codes.Unavailable {
+			reportFailedPath(lease.Path{Kind: lease.PathRefused, Target: l.forwarder.Incarnation})
+		}
 		clock.Sleep(ctx, reconnectInterval)
 	}
 }
@@ -158,12 +165,12 @@ func (l *link) receiveEvents(stream clusterpb.Forwarder_ControlClient) error {
 		}
 		now := time.Now()
 		l.mutex.Lock()
-		for _, event := range batch.Events {
-			if event.RequestId != 0 {
+		for events := range clusterpb.SplitByMeeting(batch.Events) {
+			if slices.ContainsFunc(events, func(event *clusterpb.Event) bool { return event.RequestId != 0 }) {
 				l.lastAnswerTime = now
 			}
-			if receiver := l.channels[event.MeetingId]; receiver != nil {
-				receiver.handler.HandleForwarderEvent(l.forwarder.Incarnation, event)
+			if receiver := l.channels[events[0].MeetingId]; receiver != nil {
+				receiver.handler.HandleForwarderEvents(l.forwarder.Incarnation, events...)
 			}
 		}
 		l.mutex.Unlock()

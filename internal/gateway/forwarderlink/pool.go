@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/lease"
 )
 
 // idleTimeout spares the TLS handshake for a forwarder that gets another meeting soon.
@@ -18,7 +19,7 @@ const idleTimeout = 30 * time.Second
 
 // Handler receives one meeting's side of a stream. Its methods must not block.
 type Handler interface {
-	HandleForwarderEvent(incarnation uint64, event *clusterpb.Event)
+	HandleForwarderEvents(incarnation uint64, events ...*clusterpb.Event)
 	// HandleStreamReset reports that commands and events may have been lost. The
 	// channel discards commands until Resume.
 	HandleStreamReset(incarnation uint64)
@@ -26,8 +27,9 @@ type Handler interface {
 
 // Pool has the links of one gateway. It is safe for concurrent use.
 type Pool struct {
-	dial   func(address string) (*grpc.ClientConn, error)
-	logger *slog.Logger
+	dial             func(address string) (*grpc.ClientConn, error)
+	reportFailedPath func(lease.Path)
+	logger           *slog.Logger
 
 	mutex   sync.Mutex
 	links   map[uint64]*link
@@ -36,14 +38,14 @@ type Pool struct {
 }
 
 // NewPool returns a pool that connects with dial.
-func NewPool(dial func(address string) (*grpc.ClientConn, error), logger *slog.Logger) *Pool {
-	return &Pool{dial: dial, logger: logger, links: map[uint64]*link{}, probes: map[uint64]context.CancelFunc{}}
+func NewPool(dial func(address string) (*grpc.ClientConn, error), reportFailedPath func(lease.Path), logger *slog.Logger) *Pool {
+	return &Pool{dial: dial, reportFailedPath: reportFailedPath, logger: logger, links: map[uint64]*link{}, probes: map[uint64]context.CancelFunc{}}
 }
 
 // Channel is one meeting's access to one forwarder.
 type Channel interface {
-	// Send queues command without blocking.
-	Send(command *clusterpb.Command)
+	// Send queues commands for one message, without blocking.
+	Send(commands ...*clusterpb.Command)
 	Resume()
 	Close()
 }
@@ -57,7 +59,7 @@ func (p *Pool) OpenChannel(forwarder *clusterpb.Node, meetingID string, handler 
 		ctx, cancel := context.WithCancel(context.Background())
 		l = &link{forwarder: forwarder, cancel: cancel, channels: map[string]*channel{}, wakeups: make(chan struct{}, 1)}
 		p.links[forwarder.Incarnation] = l
-		p.workers.Go(func() { l.run(ctx, p.dial, p.logger.With("forwarder", forwarder.Name)) })
+		p.workers.Go(func() { l.run(ctx, p.dial, p.reportFailedPath, p.logger.With("forwarder", forwarder.Name)) })
 	}
 	return l.openChannel(meetingID, handler)
 }
@@ -76,7 +78,7 @@ func (p *Pool) CloseIdleLinks() {
 
 // Close closes all links. No channel may be opened afterwards.
 func (p *Pool) Close() {
-	p.SetProbeTargets(nil, nil)
+	p.SetProbeTargets(nil)
 	p.mutex.Lock()
 	for _, l := range p.links {
 		l.cancel()

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/lease"
 )
 
 const (
@@ -43,8 +44,13 @@ func (echoForwarder) Control(stream clusterpb.Forwarder_ControlServer) error {
 
 type recorder chan uint64
 
-func (r recorder) HandleForwarderEvent(_ uint64, event *clusterpb.Event) { r <- event.RequestId }
-func (r recorder) HandleStreamReset(uint64)                              { r <- resetMarker }
+func (r recorder) HandleForwarderEvents(_ uint64, events ...*clusterpb.Event) {
+	for _, event := range events {
+		r <- event.RequestId
+	}
+}
+
+func (r recorder) HandleStreamReset(uint64) { r <- resetMarker }
 
 func TestMeetingsShareStreamAndLearnOfItsReset(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -52,10 +58,11 @@ func TestMeetingsShareStreamAndLearnOfItsReset(t *testing.T) {
 		clusterpb.RegisterForwarderServer(server, echoForwarder{})
 		go func() { _ = server.Serve(listener) }()
 		defer server.Stop()
+		failedPaths := make(chan lease.Path, 8)
 		pool := NewPool(func(string) (*grpc.ClientConn, error) {
 			return grpc.NewClient("passthrough:///forwarder", grpc.WithTransportCredentials(insecure.NewCredentials()),
 				grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
-		}, slog.New(slog.DiscardHandler))
+		}, func(path lease.Path) { failedPaths <- path }, slog.New(slog.DiscardHandler))
 		defer pool.Close()
 
 		forwarder, mathEvents, artEvents := &clusterpb.Node{Incarnation: 1}, make(recorder, 8), make(recorder, 8)
@@ -69,6 +76,10 @@ func TestMeetingsShareStreamAndLearnOfItsReset(t *testing.T) {
 		math.Resume()
 		math.Send(&clusterpb.Command{MeetingId: "math", RequestId: 4})
 		require.Equal(t, uint64(4), <-mathEvents, "commands before Resume are discarded")
+
+		require.Empty(t, failedPaths, "the forwarder has ended only a stream")
+		server.Stop()
+		require.Equal(t, lease.Path{Kind: lease.PathRefused, Target: 1}, <-failedPaths)
 
 		math.Close()
 		time.Sleep(2 * idleTimeout)

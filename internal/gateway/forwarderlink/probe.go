@@ -17,8 +17,8 @@ import (
 // probeInterval is also the timeout of a probe.
 const probeInterval = 500 * time.Millisecond
 
-// SetProbeTargets replaces the forwarders whose control port is tested. reportFailedPath receives each failure.
-func (p *Pool) SetProbeTargets(targets []*clusterpb.Node, reportFailedPath func(lease.Path)) {
+// SetProbeTargets replaces the forwarders whose control port is tested.
+func (p *Pool) SetProbeTargets(targets []*clusterpb.Node) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for incarnation, cancel := range p.probes {
@@ -31,12 +31,12 @@ func (p *Pool) SetProbeTargets(targets []*clusterpb.Node, reportFailedPath func(
 		if p.probes[target.Incarnation] == nil {
 			ctx, cancel := context.WithCancel(context.Background())
 			p.probes[target.Incarnation] = cancel
-			p.workers.Go(func() { p.runProbes(ctx, target, reportFailedPath) })
+			p.workers.Go(func() { p.runProbes(ctx, target) })
 		}
 	}
 }
 
-func (p *Pool) runProbes(ctx context.Context, target *clusterpb.Node, reportFailedPath func(lease.Path)) {
+func (p *Pool) runProbes(ctx context.Context, target *clusterpb.Node) {
 	connection, err := p.dial(target.ControlAddress)
 	if err != nil {
 		p.logger.Error("cannot probe the forwarder's control address", "forwarder", target.Name, "error", err)
@@ -44,15 +44,23 @@ func (p *Pool) runProbes(ctx context.Context, target *clusterpb.Node, reportFail
 	}
 	defer connection.Close()
 	for ctx.Err() == nil {
-		probeContext, cancel := context.WithTimeout(ctx, probeInterval)
-		// Any answer shows that the path works. A forwarder answers UNIMPLEMENTED.
-		_, err := grpc_health_v1.NewHealthClient(connection).Check(probeContext, &grpc_health_v1.HealthCheckRequest{}, grpc.WaitForReady(true))
-		if status.Code(err) == codes.DeadlineExceeded {
-			reportFailedPath(lease.Path{Kind: lease.PathProbe, Target: target.Incarnation})
+		nextProbe := time.After(probeInterval)
+		if sendProbe(ctx, connection, probeInterval, grpc.WaitForReady(true)) == codes.DeadlineExceeded {
+			p.reportFailedPath(lease.Path{Kind: lease.PathProbe, Target: target.Incarnation})
 		}
-		<-probeContext.Done()
-		cancel()
+		select {
+		case <-ctx.Done():
+		case <-nextProbe:
+		}
 	}
+}
+
+// sendProbe returns codes.Unimplemented if a forwarder answers. Without grpc.WaitForReady, a refused connection gives codes.Unavailable.
+func sendProbe(ctx context.Context, connection *grpc.ClientConn, timeout time.Duration, options ...grpc.CallOption) codes.Code {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_, err := grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{}, options...)
+	return status.Code(err)
 }
 
 // IsAnswering reports whether the forwarder has answered a request of any meeting within probeInterval.

@@ -276,14 +276,20 @@ func (c *fakeCluster) OpenChannel(node *clusterpb.Node, _ string, handler forwar
 func (f *fakeForwarder) Resume() {}
 func (f *fakeForwarder) Close()  {}
 
-func (f *fakeForwarder) Send(command *clusterpb.Command) {
+func (f *fakeForwarder) Send(commands ...*clusterpb.Command) {
+	for _, command := range commands {
+		f.sendCommand(command)
+	}
+}
+
+func (f *fakeForwarder) sendCommand(command *clusterpb.Command) {
 	f.cluster.update(func() {
 		if f.isSilent {
 			return
 		}
 		if event := f.applyCommand(command); command.RequestId != 0 {
 			event.RequestId = command.RequestId
-			f.handler.HandleForwarderEvent(f.incarnation, event)
+			f.handler.HandleForwarderEvents(f.incarnation, event)
 		}
 	})
 }

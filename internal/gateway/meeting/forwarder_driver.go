@@ -39,13 +39,17 @@ type mediaListener interface {
 	announceSpeaker(index uint32)
 }
 
-// HandleForwarderEvent implements forwarderlink.Handler.
-func (d *forwarderDriver) HandleForwarderEvent(incarnation uint64, event *clusterpb.Event) {
+// HandleForwarderEvents implements forwarderlink.Handler. One task handles them, so that their effects share a message too.
+func (d *forwarderDriver) HandleForwarderEvents(incarnation uint64, events ...*clusterpb.Event) {
 	if d.isQueueFull() {
 		d.HandleStreamReset(incarnation)
 		return
 	}
-	d.queueTask(func() { d.media.HandleEvent(d.now, incarnation, event) })
+	d.queueTask(func() {
+		for _, event := range events {
+			d.media.HandleEvent(d.now, incarnation, event)
+		}
+	})
 }
 
 // HandleStreamReset implements forwarderlink.Handler.
@@ -103,11 +107,7 @@ func (d *forwarderDriver) flush() {
 }
 
 func (d *forwarderDriver) performEffects(effects *forwarding.Effects) {
-	for _, command := range effects.Commands {
-		if channel := d.channels[command.ForwarderIncarnation]; channel != nil {
-			channel.Send(command)
-		}
-	}
+	d.sendCommands(effects.Commands)
 	for _, notification := range effects.Messages {
 		d.listener.notifyMember(notification)
 	}
@@ -134,6 +134,23 @@ func (d *forwarderDriver) performEffects(effects *forwarding.Effects) {
 	}
 	if effects.WakeTime != 0 {
 		d.requestWake(effects.WakeTime)
+	}
+}
+
+// sendCommands sends one message to each forwarder, so that a failover admits the meeting's members together.
+func (d *forwarderDriver) sendCommands(commands []*clusterpb.Command) {
+	for len(commands) > 0 {
+		incarnation := commands[0].ForwarderIncarnation
+		var selected []*clusterpb.Command
+		commands = slices.DeleteFunc(commands, func(command *clusterpb.Command) bool {
+			if command.ForwarderIncarnation == incarnation {
+				selected = append(selected, command)
+			}
+			return command.ForwarderIncarnation == incarnation
+		})
+		if channel := d.channels[incarnation]; channel != nil {
+			channel.Send(selected...)
+		}
 	}
 }
 

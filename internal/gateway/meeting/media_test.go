@@ -239,7 +239,7 @@ func TestPreviousSpeakerIsAnnouncedAgainAfterSpeakerLeft(t *testing.T) {
 	runMeeting(t, func(t *testing.T, c *fakeCluster) {
 		teacher, student := c.addTeacher(), c.addStudent("a")
 		reportSpeaker := func(index uint32) {
-			c.owner.forwarders.HandleForwarderEvent(1, &clusterpb.Event{Kind: &clusterpb.Event_Speaker{Speaker: &clusterpb.Speaker{MemberIndex: index}}})
+			c.owner.forwarders.HandleForwarderEvents(1, &clusterpb.Event{Kind: &clusterpb.Event_Speaker{Speaker: &clusterpb.Speaker{MemberIndex: index}}})
 			c.advance(stepDuration)
 		}
 		reportSpeaker(teacher.index)
@@ -254,7 +254,7 @@ func TestNewcomerLearnsThePreviousSpeakerAfterARejoinAndANewOwner(t *testing.T) 
 	runMeeting(t, func(t *testing.T, c *fakeCluster) {
 		teacher, previous, current := c.addTeacher(), c.addStudent("a"), c.addStudent("b")
 		for _, index := range []uint32{previous.index, current.index} {
-			c.owner.forwarders.HandleForwarderEvent(1, &clusterpb.Event{Kind: &clusterpb.Event_Speaker{Speaker: &clusterpb.Speaker{MemberIndex: index}}})
+			c.owner.forwarders.HandleForwarderEvents(1, &clusterpb.Event{Kind: &clusterpb.Event_Speaker{Speaker: &clusterpb.Speaker{MemberIndex: index}}})
 		}
 		c.advance(stepDuration)
 		teacher.join.Speaker = *teacher.findLast(func(m *signaling.ServerMessage) bool { return m.Speaker != nil }).Speaker
@@ -283,7 +283,7 @@ func TestForwarderReportsReachClientsAlsoAfterResume(t *testing.T) {
 			{Kind: &clusterpb.Event_LayerDemand{LayerDemand: &clusterpb.LayerDemand{Transport: key, SourceId: 5, LayerCount: 2}}},
 			{Kind: &clusterpb.Event_ViewerStatus{ViewerStatus: &clusterpb.ViewerStatus{Transport: key, SuspendedSourceIds: []uint32{9}}}},
 		} {
-			c.owner.forwarders.HandleForwarderEvent(1, event)
+			c.owner.forwarders.HandleForwarderEvents(1, event)
 		}
 		c.advance(stepDuration)
 		expectedSpeaker := &signaling.Speaker{Current: teacher.index, Previous: student.index, CurrentID: "teacher", PreviousID: "a"}
@@ -298,7 +298,7 @@ func TestAdoptedClientGetsOneMessageAndOthersGetAssignmentAtOnce(t *testing.T) {
 	runMeeting(t, func(t *testing.T, c *fakeCluster) {
 		adopted, stalled, other := c.addStudent("adopted"), c.addStudent("stalled"), c.addMemberWithoutMedia("other")
 		sendEvent := func(incarnation uint64, event *clusterpb.Event) {
-			c.owner.forwarders.HandleForwarderEvent(incarnation, event)
+			c.owner.forwarders.HandleForwarderEvents(incarnation, event)
 			c.advance(stepDuration)
 		}
 		reportDemand := func(incarnation uint64, layerCount uint32) {

@@ -37,7 +37,7 @@ func TestOwnerInPartitionedZoneKeepsAClientWhoseSilenceHasEnded(t *testing.T) {
 	runMeeting(t, func(t *testing.T, c *fakeCluster) {
 		first, second, third := c.addStudent("a"), c.addStudent("b"), c.addStudent("c")
 		third.notify(signaling.ClientMessage{ReportSilence: &third.transport})
-		c.owner.forwarders.HandleForwarderEvent(third.transport.Forwarder, &clusterpb.Event{Kind: &clusterpb.Event_TransportState{TransportState: &clusterpb.TransportState{
+		c.owner.forwarders.HandleForwarderEvents(third.transport.Forwarder, &clusterpb.Event{Kind: &clusterpb.Event_TransportState{TransportState: &clusterpb.TransportState{
 			Transport: &clusterpb.TransportKey{MemberIndex: third.index, TransportId: 1}, Connected: true,
 		}}})
 		c.advance(3 * time.Second)
@@ -56,7 +56,7 @@ func TestOwnerThatMayBePartitionedRedirectsTheMinorityOnce(t *testing.T) {
 		reportTimeouts := func(mayBePartitioned bool, students ...*participant) {
 			c.owner.queueTask(func() { c.owner.services.MayBePartitioned = func() bool { return mayBePartitioned } })
 			for _, student := range students {
-				c.owner.forwarders.HandleForwarderEvent(student.transport.Forwarder, &clusterpb.Event{Kind: &clusterpb.Event_FeedbackTimeout{
+				c.owner.forwarders.HandleForwarderEvents(student.transport.Forwarder, &clusterpb.Event{Kind: &clusterpb.Event_FeedbackTimeout{
 					FeedbackTimeout: &clusterpb.TransportKey{MemberIndex: student.index, TransportId: 1},
 				}})
 			}

@@ -16,7 +16,7 @@ func TestFullQueueRefusesInputAndRecovers(t *testing.T) {
 		c.owner.queueTask(func() { <-resumed })
 		synctest.Wait()
 		for range 2 * maxQueuedTaskCount {
-			c.owner.forwarders.HandleForwarderEvent(1, &clusterpb.Event{})
+			c.owner.forwarders.HandleForwarderEvents(1, &clusterpb.Event{})
 		}
 		for range 100 {
 			student.upstream.Deliver([]byte("{}"))

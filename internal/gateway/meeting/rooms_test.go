@@ -118,7 +118,7 @@ func TestEachRoomHasItsOwnSpeaker(t *testing.T) {
 	runMeeting(t, func(t *testing.T, c *fakeCluster) {
 		teacher, a, b := c.addTeacher(), c.addStudent("a"), c.addStudent("b")
 		reportSpeaker := func(speaker *participant) {
-			c.owner.forwarders.HandleForwarderEvent(1, &clusterpb.Event{Kind: &clusterpb.Event_Speaker{Speaker: &clusterpb.Speaker{MemberIndex: speaker.index}}})
+			c.owner.forwarders.HandleForwarderEvents(1, &clusterpb.Event{Kind: &clusterpb.Event_Speaker{Speaker: &clusterpb.Speaker{MemberIndex: speaker.index}}})
 			c.advance(stepDuration)
 		}
 		listSpeakerIDs := func() (speakerIDs []string) {

@@ -19,7 +19,7 @@ func TestEstimateIsHeldAfterOfferButSuspensionIsNot(t *testing.T) {
 		reportStatus := func(estimateKbps uint32, suspendedSourceIDs ...uint32) {
 			key := &clusterpb.TransportKey{MemberIndex: student.index, TransportId: 2}
 			status := &clusterpb.ViewerStatus{Transport: key, EstimateKbps: estimateKbps, SuspendedSourceIds: suspendedSourceIDs}
-			c.owner.forwarders.HandleForwarderEvent(1, &clusterpb.Event{Kind: &clusterpb.Event_ViewerStatus{ViewerStatus: status}})
+			c.owner.forwarders.HandleForwarderEvents(1, &clusterpb.Event{Kind: &clusterpb.Event_ViewerStatus{ViewerStatus: status}})
 			c.advance(stepDuration)
 		}
 		reportStatus(100, 9)

@@ -47,7 +47,13 @@ func (m *ownedMeeting) OpenChannel(registration *clusterpb.Node, meetingID strin
 	return link.channels[meetingID]
 }
 
-func (c *controlChannel) Send(command *clusterpb.Command) {
+func (c *controlChannel) Send(commands ...*clusterpb.Command) {
+	for _, command := range commands {
+		c.sendCommand(command)
+	}
+}
+
+func (c *controlChannel) sendCommand(command *clusterpb.Command) {
 	if f := c.link.forwarder; f != nil {
 		f.NoteInput()
 		f.Post(c.link.latency, func() { c.link.stream.ExecuteCommand(command) })
@@ -85,7 +91,7 @@ func (l *controlLink) deliverEvents(events []*clusterpb.Event) {
 	for _, event := range events {
 		if channel := l.channels[event.MeetingId]; channel != nil {
 			channel.owner.process.NoteInput()
-			channel.handler.HandleForwarderEvent(l.incarnation, event)
+			channel.handler.HandleForwarderEvents(l.incarnation, event)
 		}
 	}
 }
