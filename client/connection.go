@@ -24,8 +24,9 @@ type gatewayConnection struct {
 	// deadline is the silence timeout while isOpen, and otherwise the time of the next connection.
 	deadline time.Duration
 	// silenceTimeout is the longest silence after a message of this connection.
-	silenceTimeout  time.Duration
-	lastMessageTime time.Duration
+	silenceTimeout       time.Duration
+	lastMessageTime      time.Duration
+	heartbeatRequestTime time.Duration
 	// openTime is when the last connection was opened.
 	openTime time.Duration
 	// progressTime is the end of the connection's latest handshake, or openTime.

@@ -46,8 +46,8 @@ type harness struct {
 	openedURLs []string
 	messages   []*signaling.ClientMessage
 	// isGatewaySilent stops the heartbeats.
-	isGatewaySilent bool
-	forwarders      map[netip.AddrPort]*testForwarder
+	isGatewaySilent, isHeartbeatRequested bool
+	forwarders                            map[netip.AddrPort]*testForwarder
 
 	events               []Event
 	arrivals, deliveries []Packet
@@ -109,6 +109,10 @@ func (h *harness) OpenConnection(connection ConnectionID, gatewayURL string) {
 
 func (h *harness) SendMessage(connection ConnectionID, message *signaling.ClientMessage) {
 	require.Equal(h.t, h.connection, connection)
+	if message.Heartbeat != nil {
+		h.isHeartbeatRequested = true
+		return
+	}
 	h.messages = append(h.messages, message)
 }
 
@@ -149,7 +153,8 @@ func (h *harness) receive(message *signaling.ServerMessage) {
 func (h *harness) advanceTime(duration time.Duration) {
 	for end := h.now + duration; h.now < end; {
 		h.now += time.Millisecond
-		if !h.isGatewaySilent && h.now%signaling.HeartbeatInterval == 0 {
+		if !h.isGatewaySilent && (h.isHeartbeatRequested || h.now%signaling.HeartbeatInterval == 0) {
+			h.isHeartbeatRequested = false
 			h.receive(&signaling.ServerMessage{})
 		}
 		for _, forwarder := range h.forwarders {

@@ -98,8 +98,9 @@ func TestLeaveAZoneEarlyOnlyIfItsGatewayAndForwarderStopTogether(t *testing.T) {
 		h.receive(joined)
 		forwarder.sendPicture(1, 1, true)
 		forwarder.isSilent, h.isGatewaySilent, h.openedURLs, h.messages = testCase.isForwarderSilent, testCase.isGatewaySilent, nil, nil
-		h.advanceTime(signaling.HeartbeatInterval + signaling.ZoneLossHeartbeatMargin + 10*time.Millisecond)
+		h.advanceTime(signaling.HeartbeatInterval)
 		if !testCase.leaves {
+			h.advanceTime(signaling.ZoneLossHeartbeatMargin + 10*time.Millisecond)
 			require.Empty(t, h.openedURLs, name)
 			continue
 		}

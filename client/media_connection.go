@@ -36,7 +36,7 @@ type mediaSignaling interface {
 	sendMessage(message *signaling.ClientMessage)
 	// reportSilence also reaches a gateway that holds the resume because it cannot reach the owner.
 	reportSilence(transport signaling.TransportReference)
-	getZoneLossDeadline(zone string, arrivalTime time.Duration) time.Duration
+	checkZone(now time.Duration, zone string, checkTime time.Duration) time.Duration
 	leaveZone(now time.Duration, zone string)
 	// startOffer sends the result of buildOffer until it is answered, or until cancelOffer.
 	startOffer(now time.Duration)

@@ -52,7 +52,7 @@ type ClientMessage struct {
 	ReportSilence *TransportReference `json:"report_silence,omitempty"`
 	// Quality describes the recent media, for the history.
 	Quality *QualityReport `json:"quality,omitempty"`
-	// Heartbeat only shows the owner gateway that the client runs. See RecorderTimeout.
+	// Heartbeat asks the client's gateway for a heartbeat, and shows the owner that the client runs. See RecorderTimeout.
 	Heartbeat *Empty `json:"heartbeat,omitempty"`
 
 	// LobbyVersion accompanies ActionAdmitAll. It is the last Lobby.Version before the first attempt, or zero.

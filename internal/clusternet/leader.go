@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -44,6 +45,30 @@ type LeaderConnection struct {
 	leaderIndex atomic.Int32
 	// followerAnswerTime is that of the last ErrNotLeader, or nil.
 	followerAnswerTime atomic.Pointer[time.Time]
+	// callScopes maps a replica's connection to the *callScope of its unary calls.
+	callScopes sync.Map
+}
+
+// callScope ends the calls that wait for a replica when one of its streams times out. They
+// began later than the stream's silence, and would otherwise wait for up to another leaderTimeout.
+type callScope struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func (c *LeaderConnection) getCallScope(replica *grpc.ClientConn) *callScope {
+	scope, exists := c.callScopes.Load(replica)
+	if !exists {
+		ctx, cancel := context.WithCancel(context.Background())
+		scope, _ = c.callScopes.LoadOrStore(replica, &callScope{ctx, cancel})
+	}
+	return scope.(*callScope)
+}
+
+func (c *LeaderConnection) cancelCalls(replica *grpc.ClientConn) {
+	if scope, exists := c.callScopes.LoadAndDelete(replica); exists {
+		scope.(*callScope).cancel()
+	}
 }
 
 // DialLeader returns a connection to whichever of controllers is the leader.
@@ -98,10 +123,12 @@ func (c *LeaderConnection) Invoke(ctx context.Context, method string, request, r
 	for offset := range int32(len(replicas)) {
 		index := (firstIndex + offset) % int32(len(replicas))
 		attemptContext, cancel := context.WithTimeout(ctx, leaderTimeout)
+		stop := context.AfterFunc(c.getCallScope(replicas[index]).ctx, cancel)
 		err = replicas[index].Invoke(attemptContext, method, request, response, options...)
+		stop()
 		cancel()
 		if status.Code(err) == codes.Canceled && ctx.Err() == nil {
-			err = status.Error(codes.Unavailable, "the connection to the global controller was closed")
+			err = status.Error(codes.Unavailable, "the connection to the global controller was closed or is silent")
 		}
 		c.recordAnswer(err)
 		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded || errors.Is(err, ErrRestoreHold) || errors.Is(err, ErrShardUnavailable) {
@@ -129,7 +156,10 @@ func (c *LeaderConnection) NewStream(ctx context.Context, description *grpc.Stre
 		}
 		cancel()
 	}
-	timer := time.AfterFunc(leaderTimeout, abandon)
+	timer := time.AfterFunc(leaderTimeout, func() {
+		abandon()
+		c.cancelCalls(replicas[index])
+	})
 	defer timer.Stop()
 	stream, err := replicas[index].NewStream(streamContext, description, method, options...)
 	if err != nil {

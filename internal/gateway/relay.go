@@ -94,6 +94,9 @@ func (r *relay) handlePayload(payload []byte) {
 	case r.endpoint.router.registry.services.IsZonePartitioned() && namesSilentForwarder(payload):
 		r.endpoint.closeSocket(r.client, meeting.ErrZonePartitioned)
 	case r.upstream != nil:
+		if meeting.IsHeartbeat(payload) {
+			r.client.SendHeartbeat()
+		}
 		r.upstream.Deliver(payload)
 	case r.cancelJoin == nil && r.isRefused && findSilentForwarder(payload) != 0:
 		// The report has crossed the refusal of its join.

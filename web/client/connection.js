@@ -431,7 +431,9 @@ export class GatewayConnection {
       this.#unopenedURLs.delete(this.#gatewayURLs[this.#gatewayIndex]);
       this.handleAddressChange();
     }
-    if (!this.#socket || (this.#remainingSilenceMs >= 0 && !this.#isZoneLost())) return;
+    const isZoneSuspected = this.#isZoneSuspected();
+    if (isZoneSuspected) this.#requestHeartbeat();
+    if (!this.#socket || this.#remainingSilenceMs >= (isZoneSuspected ? HEARTBEAT_MARGIN_MS - ZONE_LOSS_HEARTBEAT_MARGIN_MS : 0)) return;
     if (this.#lastAnsweredIndex === this.#gatewayIndex) this.#lastAnsweredIndex = undefined;
     if (this.#socket.readyState === WebSocket.CONNECTING) {
       this.#connectTimeoutMs = Math.min(this.#connectTimeoutMs + CONNECT_TIMEOUT_MS, MAX_CONNECT_TIMEOUT_MS);
@@ -443,11 +445,19 @@ export class GatewayConnection {
     }
   }
 
-  /** Whether the gateway has stopped together with a forwarder of its zone, and another zone could take the session. */
-  #isZoneLost() {
-    if (!this.#isJoined || this.#hasOutlastedMedia || this.#remainingSilenceMs >= HEARTBEAT_MARGIN_MS - ZONE_LOSS_HEARTBEAT_MARGIN_MS) return false;
+  /** Whether the gateway has been silent since a forwarder of its zone has stopped, and another zone could take the session. */
+  #isZoneSuspected() {
     const zone = this.#gatewayZones.get(this.#gatewayURLs[this.#gatewayIndex]);
-    return zone !== undefined && zone === this.#listener.findSilentZone() && new Set(this.#gatewayZones.values()).size > 1;
+    return this.#isJoined && !this.#hasOutlastedMedia && zone !== undefined && zone === this.#listener.findSilentZone() &&
+      new Set(this.#gatewayZones.values()).size > 1;
+  }
+
+  /** Makes the next heartbeat due after a round trip, unless it is due sooner or the gateway has announced that it is congested. */
+  #requestHeartbeat() {
+    const timeoutMs = HEARTBEAT_MARGIN_MS + this.#roundTripMs;
+    if (this.#remainingSilenceMs <= timeoutMs || this.#heartbeatIntervalMs !== DEFAULT_HEARTBEAT_INTERVAL_MS) return;
+    this.send({ heartbeat: {} });
+    this.#setRemainingSilence(timeoutMs);
   }
 
   /**

@@ -214,3 +214,9 @@ func EncodeError(requestID uint64, err *signaling.Error) []byte {
 func (m *Meeting) encodeError(requestID uint64, err *signaling.Error) []byte {
 	return EncodeError(requestID, addRetryInterval(m.services.System, err))
 }
+
+// IsHeartbeat reports whether payload is a signaling.ClientMessage.Heartbeat.
+func IsHeartbeat(payload []byte) bool {
+	const maxHeartbeatBytes = 32
+	return len(payload) <= maxHeartbeatBytes && bytes.Contains(payload, []byte(`"heartbeat"`))
+}

@@ -71,6 +71,9 @@ func (s *Socket) Read() ([]byte, error) {
 	}
 }
 
+// SendHeartbeat queues a heartbeat before it is due.
+func (s *Socket) SendHeartbeat() { s.Send(heartbeatPayload) }
+
 // Send queues one text message. The caller must not modify payload afterwards.
 func (s *Socket) Send(payload []byte) {
 	if s.isClosed.Load() {

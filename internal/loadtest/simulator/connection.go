@@ -88,6 +88,9 @@ func (c *connection) HandlePayload(payload []byte) {
 		switch {
 		case c.isClosed:
 		case c.upstream != nil:
+			if meeting.IsHeartbeat(payload) {
+				c.Send(heartbeatPayload)
+			}
 			c.postToOwner(func() { c.upstream.Deliver(payload) })
 		case c.isRouting:
 			c.heldPayloads = append(c.heldPayloads, payload)
