@@ -82,6 +82,19 @@ func TestSkipDeadAndSilentReplicas(t *testing.T) {
 	require.EqualValues(t, 2, connection.leaderIndex.Load())
 }
 
+func TestTimeoutOfAStreamEndsTheCallsToItsReplica(t *testing.T) {
+	newNetwork := createCluster(t)
+	network := newNetwork(pki.RoleGateway)
+	connection, err := network.DialLeader([]config.GlobalController{{Address: listenOnFreePort(t, network).Addr().String()}})
+	require.NoError(t, err)
+	defer connection.Close()
+	scope := connection.getCallScope(connection.ListReplicas()[0])
+	_, err = grpc_health_v1.NewHealthClient(connection).Watch(t.Context(), &grpc_health_v1.HealthCheckRequest{})
+	require.Error(t, err)
+	require.Eventually(t, func() bool { return scope.ctx.Err() != nil }, time.Minute, time.Millisecond)
+	require.NoError(t, connection.getCallScope(connection.ListReplicas()[0]).ctx.Err(), "later calls try the replica again")
+}
+
 func TestDelayAndStallEmulatedConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		getConditions := func(path Path) Conditions {

@@ -147,7 +147,7 @@
  * @property {TransportReference} [close_transport] CloseTransport releases a transport that the client has replaced.
  * @property {TransportReference} [report_silence] ReportSilence says that a connected transport receives nothing.
  * @property {QualityReport} [quality] Quality describes the recent media, for the history.
- * @property {Empty} [heartbeat] Heartbeat only shows the owner gateway that the client runs. See RecorderTimeout.
+ * @property {Empty} [heartbeat] Heartbeat asks the client's gateway for a heartbeat, and shows the owner that the client runs. See RecorderTimeout.
  * @property {number} [lobby_version] LobbyVersion accompanies ActionAdmitAll. It is the last Lobby.Version before the first attempt, or zero.
  */
 
