@@ -6,6 +6,8 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { isMainThread, Worker, workerData } from 'node:worker_threads';
 
 const SAMPLE_INTERVAL_MS = 20;
+// Without a bound, an overloaded machine would pass any time limit.
+const MAX_STALLED_SHARE = 0.5;
 const stalledMicroseconds = isMainThread ? new Uint32Array(new SharedArrayBuffer(4)) : workerData;
 
 function readSchedulerCounters() {
@@ -32,10 +34,10 @@ async function sampleStalls() {
 if (isMainThread) new Worker(new URL(import.meta.url), { workerData: stalledMicroseconds }).unref();
 else sampleStalls();
 
-// Returns a function that gives the stalled milliseconds since this call.
+// Returns a function that gives the stalled milliseconds since this call, up to MAX_STALLED_SHARE of that time.
 export function startStallTimer() {
-  const initialMicroseconds = Atomics.load(stalledMicroseconds, 0);
-  return () => Math.round((Atomics.load(stalledMicroseconds, 0) - initialMicroseconds) / 1000);
+  const [startTimeMs, initialMicroseconds] = [performance.now(), Atomics.load(stalledMicroseconds, 0)];
+  return () => Math.round(Math.min((Atomics.load(stalledMicroseconds, 0) - initialMicroseconds) / 1000, MAX_STALLED_SHARE * (performance.now() - startTimeMs)));
 }
 
 // Sleeps until the machine has run for durationMs, and returns the stalled milliseconds.
