@@ -149,7 +149,10 @@ type testMember struct {
 	pictureCount, audioCount int
 	layerCount               int
 	lastPictureNumber        uint32
-	readError, mediaError    error
+	lastPictureTime          time.Time
+	// longestGap is the longest time between two pictures since waitForMedia last returned.
+	longestGap            time.Duration
+	readError, mediaError error
 }
 
 type serverNames struct{ forwarder, ownerGateway string }
@@ -202,6 +205,7 @@ func (m *testMember) readEvents() {
 		case client.AudioEvent:
 			m.audioCount++
 		case client.PictureEvent:
+			m.longestGap, m.lastPictureTime = max(m.longestGap, time.Since(cmp.Or(m.lastPictureTime, time.Now()))), time.Now()
 			m.mediaError = errors.Join(m.mediaError, m.checkPicture(event.Picture))
 		}
 		m.mutex.Unlock()
@@ -276,4 +280,8 @@ func (m *testMember) waitForMedia(t *testing.T, layerCount int) {
 	m.waitUntil(t, fmt.Sprintf("audio and 10 pictures with %d layers arrive", layerCount), func() bool {
 		return m.layerCount == layerCount && m.pictureCount >= 10 && m.audioCount > 0
 	})
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	t.Logf("longest gap between pictures: %v", m.longestGap.Round(time.Millisecond))
+	m.longestGap = 0
 }
