@@ -105,7 +105,9 @@ func (g *group) adoptFleetShare(now time.Duration, fleet Summary) {
 }
 
 // getFullShareKbps returns a share that limits no member.
-func (g *group) getFullShareKbps() float32 { return max(g.maxDemandKbps*(1+2*shareDeadband), minShareKbps) }
+func (g *group) getFullShareKbps() float32 {
+	return max(g.maxDemandKbps*(1+2*shareDeadband), minShareKbps)
+}
 
 func (g *group) getBaseShareKbps(now time.Duration) float32 {
 	if now < g.baseCutEnd {
