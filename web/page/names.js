@@ -54,7 +54,8 @@ export function searchNames(participants, query) {
  */
 export function renderAvatar(element, member) {
   const initials = (member.name || member.id).trim().split(/\s+/).slice(0, 2).map((word) => [...word][0]);
-  const text = initials.join('').toUpperCase();
+  // Without the non-joiner, Arabic initials would form a word.
+  const text = initials.join('\u200c').toUpperCase();
   if (element.textContent !== text) element.textContent = text;
   element.style.setProperty('--hue', String(((member.index * 3) % AVATAR_COLOR_COUNT) * (360 / AVATAR_COLOR_COUNT)));
 }

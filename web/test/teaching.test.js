@@ -49,6 +49,7 @@ test('a teacher presents to a class of 30', async (context) => {
     await waitUntil('the portrait camera plays', async () => (await getTileState(teacher, 'interpreter')).height === 320);
     const { height, tileHeight } = await measurePicture(teacher, INTERPRETER_TILE);
     assert.deepEqual([(await teacher.$$('#tiles .tile')).length, Math.round(height)], [31, tileHeight]);
+    await checkAccessibility(student);
   });
 
   await context.test('a screen interrupts the gallery with 70% of the window, and its presenter has a preview', async () => {
