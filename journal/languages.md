@@ -12,6 +12,6 @@ The pages were English in every browser. They have no build step and no dependen
 
 A translated page makes one more request at its first visit. A test extracts the messages from the markup and the scripts, and compares them with each catalog. It cannot see a literal that nobody marked, so the browser test also fails on any Latin word of an Arabic page.
 
-The screenshots in Arabic found two faults. An empty input with `dir="auto"` is left-to-right, and so was its placeholder. Some avatar colors failed the contrast rule of axe-core, which had never seen a gallery with all of them. The tiles needed no change, because their positions were already logical properties. The zoomed screen stays left-to-right, since its scroll offsets would be negative.
+The screenshots in Arabic found three faults. A wrapped English caption had its speaker in mid-sentence, so a caption now takes the direction of its text. An empty input with `dir="auto"` is left-to-right, and so was its placeholder. Some avatar colors failed the contrast rule of axe-core, which had never seen a gallery with all of them. The tiles needed no change, because their positions were already logical properties. The zoomed screen stays left-to-right, since its scroll offsets would be negative.
 
 A model wrote the translations, and no speaker has read them. The dashboard and the notice for browsers that cannot parse the modules stay English.
