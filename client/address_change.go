@@ -30,15 +30,21 @@ func (e *Engine) HandleAddressChange(now time.Duration) {
 func (m *membership) handleAddressChange(now time.Duration) {
 	if m.connection.isOpen {
 		m.connection.keepGateway()
-		m.replaceConnection(now, errAddressChanged, 0)
+		m.replaceConnection(now, errAddressChanged)
 	}
 }
 
-// handlePathRecovery replaces a connection that was opened during an outage of the link. TCP would repeat its handshake seconds later.
+// handlePathRecovery ends the backoff that an outage of the link has caused, the client's own or that of TCP's handshake.
 func (m *membership) handlePathRecovery(now time.Duration) {
-	if c := &m.connection; c.isOpening && now-c.openTime >= signaling.InitialRetransmissionTimeout {
+	if c := &m.connection; !c.isOpen {
+		c.failureCount, c.deadline = 0, now
+		if join := m.requests.join; join != nil {
+			c.deadline = max(now, join.deadline)
+		}
+		m.scheduleTimer(c.deadline)
+	} else if c.isOpening && now-c.openTime >= signaling.InitialRetransmissionTimeout {
 		c.failureCount = 0
-		m.replaceConnection(now, errGatewaySilent, 0)
+		m.replaceConnection(now, errGatewaySilent)
 	}
 }
 

@@ -29,7 +29,7 @@ func (c *Client) SendCaption(ctx context.Context, caption signaling.Caption) err
 	return c.awaitRequest(ctx, func(now time.Duration) uint64 { return c.host.engine.SendCaption(now, caption) })
 }
 
-// SendCaption submits a caption and returns the request's ID. It shares the order of the chat messages, and is refused if the member moves before its commit.
+// SendCaption submits a caption and returns the request's ID. Captions keep their order. One is refused if the member moves before its commit.
 func (e *Engine) SendCaption(now time.Duration, caption signaling.Caption) uint64 {
 	if caption.Room == nil && e.meeting.memberIndex != 0 {
 		caption.Room = new(e.GetRoom())

@@ -71,14 +71,19 @@ func (c *gatewayConnection) closeSocket() {
 	}
 }
 
-// scheduleReconnection closes the socket. The next one goes to the next gateway, not before earliestTime.
-func (c *gatewayConnection) scheduleReconnection(now, earliestTime time.Duration) {
-	var delay time.Duration
-	if c.failureCount > 0 {
-		limit := min(signaling.MinReconnectionDelay<<min(c.failureCount, 8), signaling.MaxReconnectionDelay)
-		delay = limit/2 + time.Duration(c.random.Int64N(int64(limit/2)))
+// drawBackoff returns a delay that doubles after each attemptCount failures, and is zero until then.
+func (c *gatewayConnection) drawBackoff(attemptCount int) time.Duration {
+	doublingCount := c.failureCount / attemptCount
+	if doublingCount == 0 {
+		return 0
 	}
-	c.deadline = max(now+delay, earliestTime)
+	limit := min(signaling.MinReconnectionDelay<<min(doublingCount, 8), signaling.MaxReconnectionDelay)
+	return limit/2 + time.Duration(c.random.Int64N(int64(limit/2)))
+}
+
+// scheduleReconnection closes the socket. The next one goes to the next gateway at reconnectionTime.
+func (c *gatewayConnection) scheduleReconnection(reconnectionTime time.Duration) {
+	c.deadline = reconnectionTime
 	c.failureCount++
 	c.gatewayIndex = (c.gatewayIndex + 1) % len(c.gatewayURLs)
 	c.closeSocket()

@@ -67,16 +67,20 @@ func (m *membership) followHandshakes() {
 	}
 }
 
-// replaceConnection closes the connection and schedules one to the next gateway, after at least minDelay.
-func (m *membership) replaceConnection(now time.Duration, cause error, minDelay time.Duration) {
-	earliestTime := now + minDelay
+// replaceConnection closes the connection and schedules one to the next gateway, after the backoff.
+func (m *membership) replaceConnection(now time.Duration, cause error) {
+	m.replaceConnectionAfter(now, cause, m.connection.drawBackoff(1))
+}
+
+func (m *membership) replaceConnectionAfter(now time.Duration, cause error, delay time.Duration) {
+	earliestTime := now + delay
 	if join := m.requests.join; join != nil && !join.isInFlight {
 		earliestTime = max(earliestTime, join.deadline)
 	} else {
 		m.lastError = cause
 	}
 	wasJoined := m.connection.isJoined
-	m.connection.scheduleReconnection(now, earliestTime)
+	m.connection.scheduleReconnection(earliestTime)
 	m.requests.interruptAttempts(now)
 	m.emitEvent(now, DisconnectedEvent{Cause: cause})
 	if wasJoined && !m.media.hasUnansweredCheck() {
@@ -88,7 +92,7 @@ func (m *membership) replaceConnection(now time.Duration, cause error, minDelay 
 func (m *membership) handleConnectionClosed(now time.Duration, cause error) {
 	if !errors.Is(cause, errGatewayOverloaded) || m.meeting.memberIndex != 0 {
 		// A member also gets here after a refused handshake. It must find a gateway before it expires.
-		m.replaceConnection(now, cause, 0)
+		m.replaceConnection(now, cause)
 		return
 	}
 	mean := min(overloadRetryInterval<<min(m.overloadCount, 8), maxOverloadRetryInterval)
@@ -106,7 +110,7 @@ func (m *membership) handleConnectionError(now time.Duration, refusal *signaling
 		} else if m.connection.isJoined {
 			m.connection.avoidZone(m.media.findSilentForwarder().Zone)
 		}
-		m.replaceConnection(now, refusal, 0)
+		m.replaceConnection(now, refusal)
 		return
 	}
 	if join := m.requests.join; join != nil && join.isInFlight {
@@ -116,7 +120,8 @@ func (m *membership) handleConnectionError(now time.Duration, refusal *signaling
 		m.requests.applyLastRequest(now, refusal)
 		m.closeSession(now, refusal)
 	} else if !m.isClosed && m.connection.isOpen {
-		m.replaceConnection(now, refusal, getRetryDelay(refusal))
+		// A short retry interval leads to the next gateway. The backoff starts once all have failed, and doubles with each pass.
+		m.replaceConnectionAfter(now, refusal, max(getRetryDelay(refusal), m.connection.drawBackoff(len(m.connection.gatewayURLs))))
 	}
 }
 
@@ -131,7 +136,7 @@ func (m *membership) isGatewayCutOff(now time.Duration, refusal *signaling.Error
 func (m *membership) sendJoin(now time.Duration) {
 	if now >= m.requests.renewalTime {
 		// A gateway accepts one session ID per connection.
-		m.replaceConnection(now, errJoinUnanswered, 0)
+		m.replaceConnection(now, errJoinUnanswered)
 		return
 	}
 	if m.requests.join == nil {
@@ -199,7 +204,7 @@ func (m *membership) runTimers(now time.Duration) {
 		} else if c.isOpening {
 			c.avoidZone(c.findGatewayZone(c.gatewayIndex))
 		}
-		m.replaceConnection(now, errGatewaySilent, 0)
+		m.replaceConnection(now, errGatewaySilent)
 	}
 	if !c.isOpen && m.pollDeadline(now, c.deadline) {
 		m.openConnection(now)

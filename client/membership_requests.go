@@ -79,7 +79,8 @@ func (m *membership) sendWaitingRequests(now time.Duration) {
 	if m.connection.isJoined && m.requests.isReadyToSend(now, r.offer) {
 		m.requests.startAttempt(now, r.offer, &signaling.ClientMessage{Offer: m.media.buildOffer()})
 	}
-	// The chat goes first, because the roster request may end the session.
+	// The roster request goes last, because it may end the session.
+	m.sendFirstRequest(now, r.captions)
 	m.sendFirstRequest(now, r.chat)
 	m.sendFirstRequest(now, r.roster)
 }
@@ -173,21 +174,17 @@ func (m *membership) handleRefusal(now time.Duration, r *request, refusal *signa
 		if sent.Join != nil && m.isGatewayCutOff(now, refusal) {
 			// The owner may instead be lost with its zone.
 			m.connection.avoidOwnerZone()
-			m.replaceConnection(now, refusal, 0)
+			m.replaceConnection(now, refusal)
 		}
 		return
 	}
-	isSessionOver := refusal.Code == signaling.CodeSessionEnded || refusal.Code == signaling.CodeSessionReplaced
-	if usesChatQueue(sent) && r.isUncertain && refusal.LastRequest != nil {
-		// The session has ended, which says nothing about the earlier attempt.
-		isSessionOver = true
-	} else {
+	isSessionOver := refusal.Code == signaling.CodeSessionEnded || refusal.Code == signaling.CodeSessionReplaced || refusal.LastRequest != nil
+	isLeaving := len(m.requests.roster) > 0 && m.requests.roster[0].message.Leave != nil
+	// The end of the session says nothing about an earlier attempt.
+	if !isSessionOver || !r.isUncertain || sent.Join != nil || sent.Offer != nil {
 		m.requests.finishRequest(now, r, 0, refusal)
 	}
-	isLeaving := sent.Leave != nil || len(m.requests.roster) > 0 && m.requests.roster[0].message.Leave != nil
-	if sent.Join != nil || usesChatQueue(sent) && isSessionOver {
-		m.requests.applyLastRequest(now, refusal)
-	}
+	m.requests.applyLastRequest(now, refusal)
 	switch {
 	case isLeaving && refusal.Code == signaling.CodeSessionEnded:
 		// The leave was applied and its acknowledgement was lost.
@@ -202,7 +199,7 @@ func (m *membership) runRequestTimers(now time.Duration) {
 		switch {
 		case r == nil || !r.isInFlight || !m.pollDeadline(now, r.deadline):
 		case r == m.requests.join:
-			m.replaceConnection(now, errJoinUnanswered, 0)
+			m.replaceConnection(now, errJoinUnanswered)
 		default:
 			m.requests.failAttempt(now, r, ErrNoAnswer, 0)
 		}

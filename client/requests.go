@@ -24,7 +24,7 @@ type request struct {
 	repeatCount int
 }
 
-// requestTracker has four independent requests, so that re-homing never waits for the store, nor a roster request for the chat.
+// requestTracker has five independent requests, so that re-homing never waits for the store, nor muting for the chat, nor the chat for a transcription.
 type requestTracker struct {
 	*environment
 	connection *gatewayConnection
@@ -34,19 +34,17 @@ type requestTracker struct {
 	join        *request
 	// offer opens the newest transport.
 	offer *request
-	// roster and chat have the acknowledged kinds of request in order of submission. Only the first one of each is sent.
-	roster, chat []*request
-	// uncertainIDs has the roster and chat requests whose outcomes were unknown when the session closed.
+	// roster, chat and captions have the acknowledged kinds of request in order of submission. Only the first one of each is sent.
+	roster, chat, captions []*request
+	// uncertainIDs has the queued requests whose outcomes were unknown when the session closed.
 	uncertainIDs []uint64
 }
 
-// usesChatQueue selects the requests that signaling.Error.LastRequest does not cover.
-func usesChatQueue(message *signaling.ClientMessage) bool {
-	return message.Chat != nil || message.Vote != nil || message.Caption != nil
-}
-
 func (q *requestTracker) selectQueue(r *request) *[]*request {
-	if usesChatQueue(r.message) {
+	switch {
+	case r.message.Caption != nil:
+		return &q.captions
+	case r.message.Chat != nil || r.message.Vote != nil:
 		return &q.chat
 	}
 	return &q.roster
@@ -65,8 +63,8 @@ func (q *requestTracker) allocateRequestID() uint64 {
 }
 
 // listActiveRequests returns the requests that may be in flight. Entries may be nil.
-func (q *requestTracker) listActiveRequests() [4]*request {
-	return [4]*request{q.join, q.offer, getFirstRequest(q.chat), getFirstRequest(q.roster)}
+func (q *requestTracker) listActiveRequests() [5]*request {
+	return [5]*request{q.join, q.offer, getFirstRequest(q.captions), getFirstRequest(q.chat), getFirstRequest(q.roster)}
 }
 
 func (q *requestTracker) isReadyToSend(now time.Duration, r *request) bool {
@@ -78,6 +76,8 @@ func (q *requestTracker) startAttempt(now time.Duration, r *request, message *si
 	r.message, r.isInFlight, r.deadline = message, true, now+signaling.AnswerTimeout+q.connection.getRetransmissionAllowance()
 	if message.Join != nil {
 		r.deadline = q.getJoinDeadline(now)
+	} else if message.Caption != nil && len(message.Caption.Audio) > 0 {
+		r.deadline += signaling.TranscriptionAnswerTimeout - signaling.AnswerTimeout
 	}
 	r.startTime = now
 	r.attemptCount++
@@ -146,12 +146,12 @@ func (q *requestTracker) interruptAttempts(now time.Duration) {
 // abandonAttempts ends the attempts of a closed session.
 func (q *requestTracker) abandonAttempts(now time.Duration) {
 	active := q.listActiveRequests()
-	for _, queue := range [][]*request{q.chat, q.roster} {
+	for _, queue := range [][]*request{q.captions, q.chat, q.roster} {
 		if r := getFirstRequest(queue); r != nil && (r.isInFlight || r.isUncertain) {
 			q.uncertainIDs = append(q.uncertainIDs, r.id)
 		}
 	}
-	q.join, q.offer, q.roster, q.chat = nil, nil, nil, nil
+	q.join, q.offer, q.roster, q.chat, q.captions = nil, nil, nil, nil, nil
 	for _, r := range active {
 		if r != nil && r.isInFlight {
 			q.observer.ObserveEvent(now, AttemptEndedEvent{Request: r.message, Attempt: r.attemptCount, Err: ErrClosed, Final: true})

@@ -29,7 +29,7 @@ func (m *membership) checkZone(now time.Duration, zone string, checkTime time.Du
 
 func (m *membership) leaveZone(now time.Duration, zone string) {
 	m.connection.avoidZone(zone)
-	m.replaceConnection(now, errGatewaySilent, 0)
+	m.replaceConnection(now, errGatewaySilent)
 }
 
 // runZoneLossTimer requires an unanswered check. It allows for the answer to a second one.
