@@ -1,44 +1,112 @@
-/** @import { GatewayConnection } from './connection.js' */
-/** @import { ServerMessage } from './messages.js' */
+/** @import { ClientMessage, ServerMessage } from './messages.js' */
 
-import { createEndedError } from './connection.js';
+import { createEndedError, SignalingError } from './signaling_error.js';
 
-/** @typedef {Partial<Record<'change' | 'leave' | 'moderate' | 'chat' | 'vote' | 'caption' | 'offer', object>> & {lobby_version?: number}} RequestBody */
+/** @typedef {Pick<ClientMessage, 'change' | 'leave' | 'moderate' | 'chat' | 'vote' | 'caption' | 'offer' | 'lobby_version'>} RequestBody */
+/** @typedef {{resolve: (answer: ServerMessage) => void, reject: (error: Error) => void}} OutcomeListener */
 
-/**
- * Sends roster requests one at a time, and chat messages with votes, and captions, likewise, because the gateway applies them in the order of arrival.
- * A request belongs to the session in which it was made. Only a `change` that was not applied continues in the next one.
- */
-export class RequestQueues {
-  /** @type {Record<'roster' | 'chat' | 'caption', Promise<unknown>>} The last request of each queue. Muting never waits for the chat. */
-  #lastRequests = { roster: Promise.resolve(), chat: Promise.resolve(), caption: Promise.resolve() };
-  #getConnection;
-  #isRejoining;
+/** A message that is repeated under one ID until its answer is final. */
+export class Request {
+  isInFlight = false;
+  /** An attempt that has ended may have been applied. */
+  isUncertain = false;
+  /** The answer timeout while isInFlight, and otherwise the earliest time of the next attempt. */
+  deadlineMs = -Infinity;
+  /** When the last attempt was sent. */
+  startTimeMs = 0;
 
   /**
-   * @param {() => GatewayConnection | null} getConnection Returns that of the current session, or null after the end.
-   * @param {() => boolean} isRejoining True between two sessions. The next one may be in another lesson.
+   * @param {number} id
+   * @param {RequestBody} [body] A join has none, because each attempt describes the current state.
+   * @param {OutcomeListener} [listener]
    */
-  constructor(getConnection, isRejoining) {
-    this.#isRejoining = isRejoining;
-    this.#getConnection = getConnection;
+  constructor(id, body = {}, listener = undefined) {
+    this.id = id;
+    this.body = body;
+    this.listener = listener;
   }
 
-  /** @param {RequestBody} body */
-  queueRequest(body) {
-    const queueName = body.chat || body.vote ? 'chat' : body.caption ? 'caption' : 'roster';
-    const firstConnection = this.#isRejoining() ? null : this.#getConnection();
-    /** @returns {Promise<ServerMessage>} */
-    const sendRequest = async () => {
-      const connection = this.#getConnection();
-      if (!connection || (connection !== firstConnection && !body.change)) throw createEndedError();
-      return connection.sendRequest(body).catch((error) => {
-        if (error.code !== 'session_ended' || connection === this.#getConnection()) throw error;
-        return sendRequest();
-      });
-    };
-    const response = this.#lastRequests[queueName].then(sendRequest);
-    this.#lastRequests[queueName] = response.catch(() => {});
-    return response;
+  get mayBeApplied() {
+    return this.isInFlight || this.isUncertain;
+  }
+
+  /**
+   * @param {number} nowMs
+   * @param {number} deadlineMs
+   */
+  startAttempt(nowMs, deadlineMs) {
+    [this.isInFlight, this.startTimeMs, this.deadlineMs] = [true, nowMs, deadlineMs];
+  }
+
+  /**
+   * @param {number} retryTimeMs
+   * @param {SignalingError} [refusal]
+   */
+  failAttempt(retryTimeMs, refusal) {
+    this.isUncertain ||= !refusal || refusal.code === 'outcome_unknown';
+    [this.isInFlight, this.deadlineMs] = [false, retryTimeMs];
+  }
+}
+
+/**
+ * The unanswered requests. Only the first of each queue is sent, because the gateway applies them in the order of arrival.
+ * The queues are independent, so that re-homing never waits for the store, nor muting for the chat, nor the chat for a transcription.
+ */
+export class RequestQueues {
+  /** @type {Record<'offer' | 'caption' | 'chat' | 'roster', Request[]>} The roster's is last, because its request may end the session. */
+  #queues = { offer: [], caption: [], chat: [], roster: [] };
+  /** The first part of a chat message's `id`. */
+  memberIndex = 0;
+
+  /** @param {Request} request An offer replaces the previous one, whose transport is closed. */
+  addRequest(request) {
+    if (request.body.offer) this.#queues.offer.pop()?.listener?.resolve({});
+    this.#selectQueue(request).push(request);
+  }
+
+  /** @param {Request} request One of listFirstRequests. */
+  removeRequest(request) {
+    this.#selectQueue(request).shift();
+  }
+
+  listFirstRequests() {
+    return Object.values(this.#queues).flatMap((queue) => queue.slice(0, 1));
+  }
+
+  /** Returns the `id` of the unanswered chat message if that may have been stored, else an empty string. */
+  findUnconfirmedChatID() {
+    const [request] = this.#queues.chat;
+    return request?.body.chat && request.mayBeApplied ? `${this.memberIndex}.${request.id}` : '';
+  }
+
+  /**
+   * Reports each request of an ended session as applied, not applied or unknown.
+   * @param {Error | null} cause
+   * @returns {Request[]} The changes that were not applied, which the caller repeats or rejects.
+   */
+  endSession(cause) {
+    const [chatID, queues] = [this.findUnconfirmedChatID(), this.#queues];
+    this.#queues = { offer: [], caption: [], chat: [], roster: [] };
+    const unappliedChanges = [];
+    for (const request of [...queues.roster, ...queues.chat, ...queues.caption, ...queues.offer]) {
+      const lastRequestID = cause instanceof SignalingError && request === queues.roster[0] ? cause.lastRequestID : undefined;
+      if (request.id === lastRequestID) {
+        request.listener?.resolve({});
+      } else if (lastRequestID === undefined && request.mayBeApplied) {
+        const error = new SignalingError({ code: 'outcome_unknown', message: 'The session ended before the answer arrived. The request may have been applied.' });
+        if (request.body.chat) error.chatID = chatID;
+        request.listener?.reject(error);
+      } else if (request.body.change) {
+        unappliedChanges.push(request);
+      } else {
+        request.listener?.reject(createEndedError());
+      }
+    }
+    return unappliedChanges;
+  }
+
+  /** @param {Request} request */
+  #selectQueue({ body }) {
+    return this.#queues[body.offer ? 'offer' : body.caption ? 'caption' : body.chat || body.vote ? 'chat' : 'roster'];
   }
 }

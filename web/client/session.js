@@ -1,21 +1,20 @@
-/** @import { Lobby, LobbyParticipant, Member, Moderate, Offer, Poll, ServerMessage, Timetable } from './messages.js' */
+/** @import { Action, Lobby, LobbyParticipant, Member, Moderate, Offer, Poll, ServerMessage, Timetable } from './messages.js' */
 /** @import { CaptionOptions } from './captions.js' */
 /** @import { ChatAudience } from './chat.js' */
-/** @import { ConnectionCounters } from './connection.js' */
+/** @import { SavedMembership } from './membership.js' */
 /** @import { SourceVersions } from './publications.js' */
 /** @import { SourceKind, TileRequest } from './sources.js' */
 
 import { buildCaption, CaptionReceiver } from './captions.js';
 import { ChatReceiver } from './chat.js';
-import { GatewayConnection, SignalingError } from './connection.js';
-import { buildHTTPURL, probeGateway, requestGateway } from './gateway_probe.js';
+import { GatewayConnection } from './connection.js';
+import { probeGateway } from './gateway_probe.js';
 import { ContactTimer } from './contact_timer.js';
 import { MediaConnection } from './media.js';
 import { Publications } from './publications.js';
-import { RequestQueues } from './requests.js';
 import { getGeneration, Roster } from './roster.js';
+import { SignalingError } from './signaling_error.js';
 import { getSourceID, SOURCE_KINDS } from './sources.js';
-import { StallMonitor } from './stall_monitor.js';
 import { IS_FIREFOX } from './transport.js';
 import { OWN_SOURCE_ID } from './voice_activity.js';
 
@@ -41,7 +40,7 @@ import { OWN_SOURCE_ID } from './voice_activity.js';
  * @property {number} lastTransportID
  * @property {number} contactUnixMs
  * @property {boolean} isHandRaised
- * @property {ConnectionCounters} counters
+ * @property {SavedMembership['counters']} counters
  */
 
 /**
@@ -54,8 +53,9 @@ import { OWN_SOURCE_ID } from './voice_activity.js';
 const DEFAULT_SLOT_LAYERS = [2, 0, 0, 0, 0];
 const LEAVE_TIMEOUT_MS = 2000;
 const STOP_SOURCES_REQUEST = { change: { microphone: false, camera: false, screen: false } };
-/** After this time an unacknowledged join may have been applied and have expired, so a repetition needs a new session. */
-const UNCERTAIN_JOIN_LIFETIME_MS = 10_000;
+
+/** @param {Error | null} error */
+const isExpiry = (error) => error instanceof SignalingError && error.code === 'session_ended';
 
 /**
  * One participant's stay in a meeting. Its events are:
@@ -91,8 +91,6 @@ export class MeetingSession extends EventTarget {
   isLeaving = false;
 
   #options;
-  #sessionID = '';
-  #sessionStartTime = -Infinity;
   /** Empty until the current session is acknowledged. */
   #participantID = '';
   /** Zero until any session is acknowledged. */
@@ -122,18 +120,16 @@ export class MeetingSession extends EventTarget {
   #publications;
   /** @type {TileRequest[]} */
   #tileRequests = [];
-  #requests = new RequestQueues(() => (this.#hasEnded() ? null : this.#connection), () => this.#lessonID !== 0 && !this.#participantID);
 
   /** @param {SessionOptions} options */
   constructor(options) {
     super();
     const { suspended } = options;
     this.#options = { ...options, slotLayers: options.slotLayers ?? DEFAULT_SLOT_LAYERS };
-    this.#connection = this.#createConnection([...new Set([...(suspended?.gatewayURLs ?? []), ...options.gatewayURLs])], suspended?.counters);
+    this.#connection = this.#createConnection(options);
     this.#media = this.#createMedia();
     this.#publications = new Publications(suspended?.sourceVersions);
     if (!suspended) return;
-    this.#sessionID = suspended.sessionID;
     this.#participantID = suspended.participantID;
     this.#lessonID = suspended.lessonID;
     this.timetable = suspended.timetable ?? {};
@@ -183,7 +179,7 @@ export class MeetingSession extends EventTarget {
 
   /** The known gateways, starting with the one that answered last. */
   get gatewayURLs() {
-    return this.#connection.listGatewayURLs();
+    return this.#connection.membership.listGatewayURLs();
   }
 
   /** The meeting's settings, which teachers control. */
@@ -234,7 +230,7 @@ export class MeetingSession extends EventTarget {
 
   /** The `id` of the first unanswered chat message if it may have been stored, else an empty string. */
   get unconfirmedChatID() {
-    return this.#connection.findUnconfirmedChatID();
+    return this.#connection.membership.findUnconfirmedChatID();
   }
 
   /** Starts joining. Watch `state` for the result. */
@@ -243,7 +239,7 @@ export class MeetingSession extends EventTarget {
     this.#setState('joining', null);
     if (this.#options.suspended?.lessonID) {
       // The change that suspend() sent may have been lost.
-      this.#requests.queueRequest(STOP_SOURCES_REQUEST).catch(() => {});
+      this.#connection.sendRequest(STOP_SOURCES_REQUEST).catch(() => {});
       for (const [kind, track] of this.#publications.tracks) this.publish(kind, track).catch(() => {});
     }
     await this.#openConnection();
@@ -253,10 +249,10 @@ export class MeetingSession extends EventTarget {
   async leave() {
     this.isLeaving = true;
     this.#media.close();
-    if (this.state === 'waiting') this.#connection.leaveLobby();
+    if (this.state === 'waiting') this.#connection.membership.leaveLobby();
     if (this.#participantID && !this.#hasEnded()) {
       const timeout = new Promise((resolve) => setTimeout(resolve, LEAVE_TIMEOUT_MS));
-      await Promise.race([this.#requests.queueRequest({ leave: {} }).catch(() => {}), timeout]);
+      await Promise.race([this.#connection.sendRequest({ leave: {} }).catch(() => {}), timeout]);
     }
     this.#end(null);
   }
@@ -266,23 +262,23 @@ export class MeetingSession extends EventTarget {
    * @returns {SuspendedSession | null} Null if there is no session to resume.
    */
   suspend() {
-    const canContinue = (this.#lessonID !== 0 || this.#sessionID !== '') && !this.isLeaving && !this.#hasEnded();
+    const { membership } = this.#connection;
+    const canContinue = (this.#lessonID !== 0 || membership.getSavedState().sessionID !== '') && !this.isLeaving && !this.#hasEnded();
     // The others would see a frozen picture until then.
     if (canContinue && this.#participantID) this.#connection.sendFinalChange(STOP_SOURCES_REQUEST);
     this.#end(null);
     if (!canContinue) return null;
     return {
-      sessionID: this.#sessionID,
+      ...membership.getSavedState(),
       participantID: this.#participantID,
       lessonID: this.#lessonID,
       timetable: this.timetable,
-      gatewayURLs: this.#connection.listGatewayURLs(),
+      gatewayURLs: this.gatewayURLs,
       seenVersion: this.#seenVersion,
       sourceVersions: this.#publications.getRestorableVersions(this.#seenVersion),
       lastTransportID: this.#media.lastTransportID,
       contactUnixMs: this.#contactTimer.contactUnixMs,
       isHandRaised: this.#isHandRaised,
-      counters: this.#connection.getCounters(),
     };
   }
 
@@ -299,7 +295,7 @@ export class MeetingSession extends EventTarget {
       return this.#media.setLocalTrack(kind, track);
     }
     // The request is queued at once, so that the calls take effect in their order.
-    const request = this.#requests.queueRequest({ change: this.#publications.beginChange(kind, track, this.#seenVersion, isNewChoice) }).finally(() => {
+    const request = this.#connection.sendRequest({ change: this.#publications.beginChange(kind, track, this.#seenVersion, isNewChoice) }).finally(() => {
       this.#publications.finishChange(kind);
       this.#stopDeniedSources();
     });
@@ -310,7 +306,7 @@ export class MeetingSession extends EventTarget {
   async setHand(isRaised) {
     this.#isHandRaised &&= isRaised;
     if (!isRaised) this.#pendingLoweringCount++;
-    await this.#requests.queueRequest({ change: { hand: isRaised } }).finally(() => {
+    await this.#connection.sendRequest({ change: { hand: isRaised } }).finally(() => {
       if (!isRaised) this.#pendingLoweringCount--;
     });
   }
@@ -321,7 +317,7 @@ export class MeetingSession extends EventTarget {
    * @returns {Promise<void>} Resolved once the message is stored and the members have been sent it. Messages keep their order.
    */
   async sendChat(text, audience = this.self ? { room: this.room } : {}) {
-    await this.#requests.queueRequest({ chat: { text, ...audience } });
+    await this.#connection.sendRequest({ chat: { text, ...audience } });
   }
 
   /**
@@ -330,12 +326,12 @@ export class MeetingSession extends EventTarget {
    * @returns {Promise<void>} Resolved once the caption is stored. Captions keep their order.
    */
   async sendCaption(content, options = {}) {
-    await this.#requests.queueRequest({ caption: buildCaption(content, { room: this.room, ...options }, this.#clockOffsetMs) });
+    await this.#connection.sendRequest({ caption: buildCaption(content, { room: this.room, ...options }, this.#clockOffsetMs) });
   }
 
   /** @param {number} room A student needs `rooms.self_select`. */
   async enterRoom(room) {
-    await this.#requests.queueRequest({ change: { room } });
+    await this.#connection.sendRequest({ change: { room } });
   }
 
   /**
@@ -344,17 +340,17 @@ export class MeetingSession extends EventTarget {
    * @returns {Promise<void>} Resolved once the vote is stored. It is final.
    */
   async vote(pollID, option) {
-    await this.#requests.queueRequest({ vote: { poll_id: pollID, option } });
+    await this.#connection.sendRequest({ vote: { poll_id: pollID, option } });
   }
 
   /**
    * Performs a teacher's action. docs/protocol.md lists the actions.
-   * @param {string} action
+   * @param {Action} action
    * @param {{participantID?: string} & ActionParameters} [parameters] `admit_all` admits those who waited at lobbyVersion.
    * @returns {Promise<void>} Resolved once the action is durable and the forwarders enforce it. After `end`, no connection is left to confirm that.
    */
   async moderate(action, { participantID, durationSeconds, lobbyVersion = action === 'admit_all' ? this.lobby.version : undefined, ...parameters } = {}) {
-    await this.#requests.queueRequest({ moderate: { action, participant_id: participantID, duration_s: durationSeconds, ...parameters }, lobby_version: lobbyVersion });
+    await this.#connection.sendRequest({ moderate: { action, participant_id: participantID, duration_s: durationSeconds, ...parameters }, lobby_version: lobbyVersion });
     while (this.#isEnforcing && !this.#hasEnded()) await new Promise((resolve) => this.addEventListener('change', resolve, { once: true }));
     if (this.#isEnforcing && action !== 'end') {
       throw new SignalingError({ code: 'outcome_unknown', message: `The action ${action} is stored, but the session ended before the forwarders confirmed it.` });
@@ -399,27 +395,22 @@ export class MeetingSession extends EventTarget {
     return this.#media.transport?.peerConnection.getStats();
   }
 
-  /**
-   * @param {string[]} gatewayURLs
-   * @param {ConnectionCounters} [counters]
-   */
-  #createConnection(gatewayURLs, counters) {
-    return new GatewayConnection(gatewayURLs, {
-      createJoin: (connectionSequence) => this.#createJoin(connectionSequence),
+  /** @param {SessionOptions} options */
+  #createConnection({ gatewayURLs, suspended }) {
+    const saved = suspended ? { sessionID: suspended.sessionID, counters: suspended.counters, isMember: Boolean(suspended.participantID), hasJoined: Boolean(suspended.lessonID) } : undefined;
+    return new GatewayConnection([...(suspended?.gatewayURLs ?? []), ...gatewayURLs], {
+      createJoin: (isResume) => this.#createJoin(isResume),
       findSilentZone: () => this.#media.findSilentForwarder()?.zone,
-      probeGateway: IS_FIREFOX ? probeGateway : undefined,
-      stallMonitor: new StallMonitor(requestGateway),
-      sendBeacon: (gatewayURL, path, body) => navigator.sendBeacon?.(buildHTTPURL(gatewayURL, path), body),
       onMessage: (message) => this.#handleMessage(message),
       onInterrupted: (error) => this.#handleInterruption(error),
       onFailed: (error) => this.#handleFailure(error),
-    }, counters);
+    }, { saved, probeGateway: IS_FIREFOX ? probeGateway : undefined });
   }
 
   #createMedia() {
     return new MediaConnection(this.#options.slotLayers.length, this.#options.maxSlotCount ?? 0, {
-      send: (body) => this.#connection.send(body),
-      sendWhileResuming: (body) => this.#connection.sendWhileResuming(body),
+      send: (body) => this.#connection.membership.send(body),
+      sendWhileResuming: (body) => this.#connection.membership.sendWhileResuming(body),
       sendOffer: (offer) => this.#connection.sendRequest({ offer }),
       onChange: () => this.#dispatchChange(),
       onPathRecovered: () => this.#connection.handlePathRecovery(),
@@ -440,8 +431,7 @@ export class MeetingSession extends EventTarget {
 
   /** @param {Error} error */
   #handleFailure(error) {
-    const hasExpired = error instanceof SignalingError && error.code === 'session_ended' && this.#participantID !== '';
-    if (hasExpired && !this.isLeaving && !this.#hasEnded() && this.#contactTimer.hasRecentContact()) this.#replaceSession(error);
+    if (isExpiry(error) && this.#participantID && !this.isLeaving && !this.#hasEnded() && this.#contactTimer.hasRecentContact()) this.#replaceSession(error);
     else this.#end(error);
   }
 
@@ -451,13 +441,11 @@ export class MeetingSession extends EventTarget {
    */
   #replaceSession(cause) {
     this.#media.close();
-    this.#connection.close(cause);
-    this.#connection = this.#createConnection(this.#connection.listGatewayURLs());
+    this.#connection.membership.replaceSession(cause);
     this.#media = this.#createMedia();
     this.#media.setTiles(this.#tileRequests);
     for (const [kind, track] of this.#publications.tracks) this.#media.setLocalTrack(kind, track).catch(reportError);
-    this.#sessionID = this.#participantID = '';
-    this.#sessionStartTime = -Infinity;
+    this.#participantID = '';
     this.#roster = new Roster();
     this.speaker = { current: 0, previous: 0 };
     this.#lastSpeakerMessage = undefined;
@@ -465,17 +453,10 @@ export class MeetingSession extends EventTarget {
     this.#openConnection();
   }
 
-  /** @param {number} connectionSequence */
-  #createJoin(connectionSequence) {
-    if (!this.#participantID && performance.now() - this.#sessionStartTime > UNCERTAIN_JOIN_LIFETIME_MS) {
-      // The higher suffix keeps a delayed join of the earlier ID from replacing this session.
-      this.#sessionID = `${this.#sessionID.split('+')[0] || crypto.randomUUID()}+${connectionSequence}`;
-      this.#sessionStartTime = performance.now();
-    }
+  /** @param {boolean} isResume */
+  #createJoin(isResume) {
     const join = {
       token: this.#options.token,
-      session_id: this.#sessionID,
-      connection_sequence: connectionSequence,
       slot_layers: this.#options.slotLayers,
       compact_hands: true,
       compact_students: true,
@@ -483,7 +464,7 @@ export class MeetingSession extends EventTarget {
       offer: this.#joinOffer,
       lesson_id: this.#lessonID,
     };
-    if (!this.#participantID) {
+    if (!isResume) {
       // In a rejoin, a source with a change in progress is left to that change, which has its own roster version.
       const kinds = this.#lessonID ? this.#publications.listSettledKinds() : this.#publications.listActiveKinds();
       const state = Object.fromEntries(kinds.map((kind) => [kind, true]));
@@ -519,7 +500,7 @@ export class MeetingSession extends EventTarget {
     if (message.bans) this.bans = message.bans.participants ?? [];
     if (message.joined || message.enforcement) this.#isEnforcing = message.enforcement?.pending ?? false;
     if (!this.#participantID && this.#isHandRaised && this.#lessonID === message.joined?.lesson_id) {
-      this.#requests.queueRequest({ change: { hand: true, roster_version: this.#seenVersion } }).catch(() => {});
+      this.#connection.sendRequest({ change: { hand: true, roster_version: this.#seenVersion } }).catch(() => {});
     }
     this.#seenVersion = Math.max(this.#seenVersion, this.#roster.version, message.joined?.roster_version ?? 0);
     if (this.self) this.#isHandRaised = Boolean(this.self.hand_order) && this.#pendingLoweringCount === 0;
@@ -551,7 +532,7 @@ export class MeetingSession extends EventTarget {
   /** Turns off each source that is on in the roster but has no track, as after a restore of the store. A later publish() is queued behind it. */
   #repeatLostStops() {
     const kinds = SOURCE_KINDS.filter((kind) => this.self?.[kind] && !this.#publications.tracks.get(kind));
-    if (kinds.length > 0) this.#requests.queueRequest({ change: Object.fromEntries(kinds.map((kind) => [kind, false])) }).catch(() => {});
+    if (kinds.length > 0) this.#connection.sendRequest({ change: Object.fromEntries(kinds.map((kind) => [kind, false])) }).catch(() => {});
   }
 
   /**
@@ -577,7 +558,7 @@ export class MeetingSession extends EventTarget {
     const isBehind = (acknowledgement?.roster_version ?? 0) > this.#roster.version;
     if ((hasGap || isBehind) && !this.#isResyncPending) {
       this.#isResyncPending = true;
-      this.#connection.send({ resync: {} });
+      this.#connection.membership.send({ resync: {} });
     }
   }
 
@@ -598,7 +579,8 @@ export class MeetingSession extends EventTarget {
     if (this.#hasEnded()) return;
     this.#media.close();
     this.#connection.close(error);
-    this.#setState('ended', error);
+    // After a leave whose acknowledgement was lost, the end is no error.
+    this.#setState('ended', this.isLeaving && isExpiry(error) ? null : error);
   }
 
   /**

@@ -6,27 +6,21 @@ const STALL_TIMEOUT_MS = 2000;
  * A browser opens one WebSocket to a host at a time (RFC 6455, section 4.1), so an HTTP request tests a new connection.
  */
 export class StallMonitor {
-  #requestGateway;
+  /** When detectStall has a result. */
+  deadlineMs = Infinity;
   /** At most one request belongs to each join or resume, so that waiting clients add little to an overload. */
   #hasRequested = false;
-  /** @type {{gatewayURL: string, requestTimeoutMs: number, remainingMs: number, isAnswered: boolean} | null} The time since the WebSocket's last progress. */
-  #wait = null;
+  /** @type {number | undefined} Set while the WebSocket has made no progress since the request. */
+  #requestTimeMs;
 
-  /** @param {(gatewayURL: string, timeoutMs: number) => Promise<boolean | null>} requestGateway Resolves with whether the gateway has answered. */
-  constructor(requestGateway) {
-    this.#requestGateway = requestGateway;
-  }
-
-  /**
-   * @param {string} gatewayURL That of a WebSocket that has just been created, or has just opened.
-   * @param {number} requestTimeoutMs
-   */
-  startWait(gatewayURL, requestTimeoutMs) {
-    this.#wait = this.#hasRequested ? null : { gatewayURL, requestTimeoutMs, remainingMs: STALL_TIMEOUT_MS, isAnswered: false };
+  /** @param {number} nowMs When a WebSocket was created, or has opened. */
+  startWait(nowMs) {
+    this.endWait();
+    if (!this.#hasRequested) this.deadlineMs = nowMs + STALL_TIMEOUT_MS;
   }
 
   endWait() {
-    this.#wait = null;
+    [this.deadlineMs, this.#requestTimeMs] = [Infinity, undefined];
   }
 
   /** Follows an acknowledged join or resume. */
@@ -35,19 +29,21 @@ export class StallMonitor {
   }
 
   /**
-   * @param {number} elapsedMs The time since the last call.
-   * @returns {boolean} True if the WebSocket should be replaced.
+   * TCP may still be repairing the WebSocket, which therefore gets the time that a replacement's handshakes would take.
+   * @param {number} nowMs
    */
-  detectStall(elapsedMs) {
-    const wait = this.#wait;
-    if (!wait || (wait.remainingMs -= elapsedMs) > 0) return false;
-    if (wait.isAnswered) return true;
-    [wait.remainingMs, this.#hasRequested] = [Infinity, true];
-    const startTimeMs = performance.now();
-    this.#requestGateway(wait.gatewayURL, wait.requestTimeoutMs).then((isAnswered) => {
-      // TCP may still be repairing the WebSocket, which therefore gets the time that a replacement's handshakes would take.
-      if (isAnswered) Object.assign(wait, { isAnswered, remainingMs: performance.now() - startTimeMs });
-    });
-    return false;
+  recordResponse(nowMs) {
+    if (this.#requestTimeMs !== undefined) this.deadlineMs = nowMs + (nowMs - this.#requestTimeMs);
+  }
+
+  /**
+   * @param {number} nowMs
+   * @returns {'request' | 'replace' | undefined} Whether to send the HTTP request, or to replace the WebSocket.
+   */
+  detectStall(nowMs) {
+    if (nowMs < this.deadlineMs) return undefined;
+    if (this.#requestTimeMs !== undefined) return 'replace';
+    [this.deadlineMs, this.#requestTimeMs, this.#hasRequested] = [Infinity, nowMs, true];
+    return 'request';
   }
 }

@@ -1,6 +1,6 @@
 // What a participant reads about a failure. The messages of the service and of the browser are for developers.
 
-import { SignalingError } from '../client/connection.js';
+import { SignalingError } from '../client/signaling_error.js';
 import { defineMessages, translate } from './localization.js';
 
 /** An error whose message is written for the participant. */

@@ -1,4 +1,4 @@
-/** @import { AbsencePolicy, LobbyParticipant, Member } from '../client/messages.js' */
+/** @import { AbsencePolicy, Action, LobbyParticipant, Member } from '../client/messages.js' */
 /** @import { ActionParameters, MeetingSession } from '../client/session.js' */
 /** @import { ActionTracker } from './actions.js' */
 /** @import { Choice } from './dialog.js' */
@@ -216,7 +216,7 @@ export class TeacherControls {
       return false;
     }
     const description = { key: `${KEY_PREFIX} ${action} ${participant?.id ?? ''}`, label: translate(ACTION_LABELS[action]), name: participant && getDisplayName(participant) };
-    return this.#actions.runAction(description, () => this.#session.moderate(action, { participantID: participant?.id, ...parameters }));
+    return this.#actions.runAction(description, () => this.#session.moderate(/** @type {Action} */ (action), { participantID: participant?.id, ...parameters }));
   }
 }
 

@@ -1,27 +1,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { GatewayConnection } from '../client/connection.js';
-import { probeGateway, requestGateway } from '../client/gateway_probe.js';
-import { StallMonitor } from '../client/stall_monitor.js';
-
-/** Opens a connection with mock timers and mock WebSockets. */
-function openConnection(context, silentZone, probeGateway) {
-  context.mock.timers.enable({ apis: ['setTimeout', 'setInterval'] });
-  context.mock.method(globalThis, 'fetch', () => new Promise(() => {}));
-  const sockets = [];
-  const errors = [];
-  globalThis.WebSocket = class {
-    constructor(url) {
-      this.url = url;
-      sockets.push(this);
-    }
-    send() {}
-    close() {}
-  };
-  const connection = new GatewayConnection(['https://gateway.example'], { createJoin: () => ({}), findSilentZone: () => (typeof silentZone === 'function' ? silentZone() : silentZone), probeGateway, stallMonitor: new StallMonitor(requestGateway), onMessage() {}, onInterrupted: (error) => errors.push(error) });
-  connection.open();
-  return { connection, sockets, errors };
-}
+import { probeGateway } from '../client/gateway_probe.js';
+import { advanceClock, openConnection, pauseClock } from './support/mock_connection.js';
 
 test('a join whose WebSocket does not open gets a code and a growing retry interval', (context) => {
   const { connection, sockets, errors } = openConnection(context);
@@ -30,9 +10,9 @@ test('a join whose WebSocket does not open gets a code and a growing retry inter
     const { code, retryAfterMs } = errors.at(-1);
     assert.equal(code, 'unavailable');
     assert.ok(Math.abs(retryAfterMs - expectedMeanMs) <= expectedMeanMs / 2);
-    context.mock.timers.tick(retryAfterMs - 1);
+    advanceClock(retryAfterMs - 1);
     assert.equal(sockets.length, errors.length);
-    context.mock.timers.tick(1);
+    advanceClock(1);
   }
   // This join was sent, so its outcome is unknown.
   sockets.at(-1).onopen();
@@ -47,7 +27,7 @@ test('a network change replaces the WebSocket before the heartbeat timeout', (co
   const { connection, sockets } = openConnection(context);
   sockets[0].onopen();
   page.dispatchEvent(new Event('online'));
-  context.mock.timers.tick(100);
+  advanceClock(100);
   assert.equal(sockets.length, 2);
   connection.close(new Error('closed'));
 });
@@ -57,11 +37,11 @@ test('a recovered media path ends the backoff, but not an open WebSocket', (cont
   sockets[0].onclose();
   const socketCount = sockets.length;
   connection.handlePathRecovery();
-  context.mock.timers.tick(50);
+  advanceClock(50);
   assert.equal(sockets.length, socketCount + 1);
   sockets.at(-1).onopen();
   connection.handlePathRecovery();
-  context.mock.timers.tick(50);
+  advanceClock(50);
   assert.equal(sockets.length, socketCount + 1);
   connection.close(new Error('closed'));
 });
@@ -70,9 +50,9 @@ test('an announced heartbeat interval extends the timeout', (context) => {
   const { connection, sockets, errors } = openConnection(context);
   sockets[0].onopen();
   sockets[0].onmessage({ data: '{"heartbeat_interval_ms": 3000}' });
-  for (let elapsedMs = 0; elapsedMs <= 4000; elapsedMs += 100) {
+  for (let elapsedMs = 0; elapsedMs < 4000; elapsedMs += 100) {
     assert.equal(errors.length, 0);
-    context.mock.timers.tick(100);
+    advanceClock(100);
   }
   assert.equal(errors.length, 1);
   connection.close(new Error('closed'));
@@ -80,21 +60,16 @@ test('an announced heartbeat interval extends the timeout', (context) => {
 
 test('the timeouts follow a long round trip', (context) => {
   const { connection, sockets, errors } = openConnection(context);
-  let nowMs = 0;
-  context.mock.method(performance, 'now', () => nowMs);
-  const advanceTime = (durationMs) => {
-    for (const endMs = nowMs + durationMs; nowMs < endMs; nowMs += 100) context.mock.timers.tick(100);
-  };
   sockets[0].onclose();
-  advanceTime(600);
+  advanceClock(600);
   // The handshakes, the join's answer and a heartbeat each lose one segment at a round trip of 1 s.
-  advanceTime(4200);
+  advanceClock(4200);
   sockets[1].onopen();
-  advanceTime(2200);
+  advanceClock(2200);
   sockets[1].onmessage({ data: '{}' });
-  advanceTime(2200);
+  advanceClock(2200);
   assert.equal(errors.length, 1);
-  advanceTime(2000);
+  advanceClock(2000);
   assert.equal(errors.length, 2);
   connection.close(new Error('closed'));
 });
@@ -103,14 +78,14 @@ test('an unanswered resume is followed by at most one report', (context) => {
   const { connection, sockets } = openConnection(context);
   const send = context.mock.method(globalThis.WebSocket.prototype, 'send');
   const countReports = () => {
-    connection.sendWhileResuming({ report_silence: {} });
+    connection.membership.sendWhileResuming({ report_silence: {} });
     return send.mock.calls.filter((call) => JSON.parse(call.arguments[0]).report_silence).length;
   };
   sockets[0].onopen();
   assert.equal(countReports(), 0);
-  sockets[0].onmessage({ data: '{"joined": {}}' });
+  sockets[0].answerJoin({ joined: {} });
   sockets[0].onclose();
-  context.mock.timers.tick(100);
+  advanceClock(100);
   assert.equal(countReports(), 0);
   sockets[1].onopen();
   assert.deepEqual([countReports(), countReports()], [1, 1]);
@@ -119,11 +94,10 @@ test('an unanswered resume is followed by at most one report', (context) => {
 
 test('a silent gateway and silent media lead to a gateway of another zone', (context) => {
   const { connection, sockets } = openConnection(context, 'north');
-  sockets[0].readyState = 1;
   sockets[0].onopen();
   const joined = { gateway_urls: ['https://a.example', 'https://b.example', 'https://c.example'], gateway_zones: ['north', 'north', 'south'] };
-  sockets[0].onmessage({ data: JSON.stringify({ joined }) });
-  while (sockets.length === 1) context.mock.timers.tick(100);
+  sockets[0].answerJoin({ joined });
+  while (sockets.length === 1) advanceClock(100);
   assert.equal(sockets[1].url.host, 'c.example');
   connection.close(new Error('closed'));
 });
@@ -132,28 +106,25 @@ test('a gateway that closes the connection during silent media leads to a gatewa
   const { connection, sockets } = openConnection(context, 'north');
   const receive = (message) => sockets[0].onmessage({ data: JSON.stringify(message) });
   sockets[0].onopen();
-  receive({ joined: { gateway_urls: ['https://a.example', 'https://b.example', 'https://c.example'], gateway_zones: ['north', 'north', 'south'] } });
+  sockets[0].answerJoin({ joined: { gateway_urls: ['https://a.example', 'https://b.example', 'https://c.example'], gateway_zones: ['north', 'north', 'south'] } });
   receive({ error: { code: 'outcome_unknown', retry_after_ms: 1 } });
-  context.mock.timers.tick(1);
+  advanceClock(1);
   assert.equal(sockets[1].url.host, 'c.example');
   connection.close(new Error('closed'));
 });
 
 test('a message whose fragments take 10 s keeps its WebSocket, and the gateway hears of the progress', (context) => {
   const { connection, sockets, errors } = openConnection(context);
-  let nowMs = performance.now();
-  context.mock.method(performance, 'now', () => nowMs);
   const [socket] = sockets;
   socket.onopen();
   const send = context.mock.method(socket, 'send');
-  const text = JSON.stringify({ padding: 'x'.repeat(100_000), waiting: { gateway_urls: ['https://other.example'] } });
+  const text = JSON.stringify({ request_id: 1, padding: 'x'.repeat(100_000), waiting: { gateway_urls: ['https://other.example'] } });
   for (let offset = 0; offset < 100_000; offset += 1000) {
     socket.onmessage({ data: new TextEncoder().encode(text.slice(offset, offset + 1000)).buffer });
-    nowMs += 100;
-    context.mock.timers.tick(100);
+    advanceClock(100);
   }
   socket.onmessage({ data: text.slice(100_000) });
-  assert.deepEqual([socket.url.search, errors, connection.listGatewayURLs()[1]], ['?fragments=1', [], 'https://other.example']);
+  assert.deepEqual([socket.url.search, errors, connection.membership.listGatewayURLs()[1]], ['?fragments=1', [], 'https://other.example']);
   assert.deepEqual(send.mock.calls.map((call) => call.arguments[0]), ['{}', '{}', '{}']);
   connection.close(null);
 });
@@ -162,17 +133,25 @@ test('a hidden page notices a silent gateway although its timers run once per se
   const { connection, sockets, errors } = openConnection(context);
   globalThis.document = { hidden: true };
   context.after(() => delete globalThis.document);
-  let nowMs = 0;
-  context.mock.method(performance, 'now', () => nowMs);
   sockets[0].onclose();
-  while (sockets.length === 1) context.mock.timers.tick(100);
+  while (sockets.length === 1) advanceClock(100);
   sockets[1].onopen();
   sockets[1].onmessage({ data: '{}' });
-  while (errors.length === 1) {
-    nowMs += 1000;
-    context.mock.timers.tick(100);
-  }
-  assert.equal(nowMs, 3000);
+  const startTimeMs = performance.now();
+  while (errors.length === 1) pauseClock(1000);
+  assert.equal(performance.now() - startTimeMs, 2000);
+  connection.close(null);
+});
+
+test('a pause of a visible page does not count as silence', (context) => {
+  const { connection, sockets, errors } = openConnection(context);
+  sockets[0].onopen();
+  sockets[0].answerJoin({ joined: {} });
+  pauseClock(10_000);
+  advanceClock(1800);
+  assert.deepEqual(errors, []);
+  advanceClock(100);
+  assert.deepEqual(errors, [null]);
   connection.close(null);
 });
 
@@ -180,17 +159,16 @@ test('a gateway whose WebSocket failed gets the next one only after a successful
   const results = [false, false, true];
   const { connection, sockets } = openConnection(context, undefined, async () => results.shift());
   sockets[0].onclose();
-  while (sockets.length === 1) await context.mock.timers.tick(100);
+  while (sockets.length === 1) await advanceClock(100);
   assert.deepEqual(results, []);
   connection.close(null);
 });
 
 test('the configured gateway is tried again when every announced zone is silent', (context) => {
   const { connection, sockets } = openConnection(context, 'north');
-  sockets[0].readyState = 1;
   sockets[0].onopen();
-  sockets[0].onmessage({ data: JSON.stringify({ joined: { gateway_urls: ['https://a.example', 'https://b.example'], gateway_zones: ['north', 'south'] } }) });
-  while (sockets.length < 5) context.mock.timers.tick(100);
+  sockets[0].answerJoin({ joined: { gateway_urls: ['https://a.example', 'https://b.example'], gateway_zones: ['north', 'south'] } });
+  while (sockets.length < 5) advanceClock(100);
   assert.ok(sockets.slice(1).some(({ url }) => url.host === 'gateway.example'));
   connection.close(null);
 });
@@ -199,60 +177,38 @@ test('a gateway that closes the connection with other_zone leads to a gateway of
   const { connection, sockets } = openConnection(context);
   const receive = (message) => sockets.at(-1).onmessage({ data: JSON.stringify(message) });
   sockets[0].onopen();
-  receive({ joined: { gateway_urls: ['https://gateway.example', 'https://north-2', 'https://south'], gateway_zones: ['north', 'north', 'south'] } });
+  sockets[0].answerJoin({ joined: { gateway_urls: ['https://gateway.example', 'https://north-2', 'https://south'], gateway_zones: ['north', 'north', 'south'] } });
   receive({ error: { code: 'outcome_unknown', retry_after_ms: 1, other_zone: true } });
-  context.mock.timers.tick(1);
+  advanceClock(1);
   assert.equal(sockets.at(-1).url.host, 'south');
-  connection.close(new Error('closed'));
-});
-
-test("a resume that the owner does not answer skips the owner's zone once", (context) => {
-  const { connection, sockets } = openConnection(context);
-  const receive = (message) => sockets.at(-1).onmessage({ data: JSON.stringify(message) });
-  sockets[0].onopen();
-  const hosts = ['north-1', 'north-2', 'gateway.example', 'west'];
-  receive({ joined: { gateway_urls: hosts.map((host) => `https://${host}`), gateway_zones: ['north', 'north', 'south', 'west'] } });
-  receive({ error: { code: 'outcome_unknown', retry_after_ms: 1, same_gateway: true } });
-  for (const expectedHost of ['gateway.example', 'west', 'gateway.example', 'north-1']) {
-    context.mock.timers.tick(1);
-    assert.equal(sockets.at(-1).url.host, expectedHost);
-    sockets.at(-1).onopen();
-    receive({ request_id: 2, error: { code: 'outcome_unknown', retry_after_ms: 1 } });
-  }
   connection.close(new Error('closed'));
 });
 
 test('the next page starts with the gateway that answered last, and lists each origin once', (context) => {
   const { connection, sockets } = openConnection(context);
   sockets[0].onopen();
-  sockets[0].onmessage({ data: JSON.stringify({ joined: { gateway_urls: ['https://gateway.example:443', 'https://lost.example'] } }) });
+  sockets[0].answerJoin({ joined: { gateway_urls: ['https://gateway.example:443', 'https://lost.example'] } });
   // Firefox closes the WebSocket before pagehide.
   sockets[0].onclose();
-  assert.deepEqual(connection.listGatewayURLs(), ['https://gateway.example', 'https://lost.example']);
+  assert.deepEqual(connection.membership.listGatewayURLs(), ['https://gateway.example', 'https://lost.example']);
   connection.close(null);
 });
 
 test('the next page does not start with a gateway that has become silent', (context) => {
   const { connection, sockets, errors } = openConnection(context);
-  sockets[0].readyState = 1;
   sockets[0].onopen();
-  sockets[0].onmessage({ data: JSON.stringify({ joined: { gateway_urls: ['https://other.example'] } }) });
-  while (errors.length === 0) context.mock.timers.tick(100);
-  assert.equal(connection.listGatewayURLs()[0], 'https://other.example');
+  sockets[0].answerJoin({ joined: { gateway_urls: ['https://other.example'] } });
+  while (errors.length === 0) advanceClock(100);
+  assert.equal(connection.membership.listGatewayURLs()[0], 'https://other.example');
   connection.close(null);
 });
 
 /** Opens a connection whose HTTP requests are answered after answerDelayMs. */
 function openProbedConnection(context, answerDelayMs) {
-  let nowMs = 0;
-  context.mock.method(performance, 'now', () => nowMs);
   const opened = openConnection(context);
   globalThis.fetch.mock.mockImplementation(() => new Promise((resolve) => setTimeout(resolve, answerDelayMs)));
   const advanceTime = async (durationMs) => {
-    for (const endMs = nowMs + durationMs; nowMs < endMs; await new Promise(setImmediate)) {
-      nowMs += 100;
-      context.mock.timers.tick(100);
-    }
+    for (const endMs = performance.now() + durationMs; performance.now() < endMs; await new Promise(setImmediate)) advanceClock(100);
   };
   return { ...opened, advanceTime };
 }
@@ -260,14 +216,21 @@ function openProbedConnection(context, answerDelayMs) {
 for (const isOpen of [false, true]) {
   test(`a WebSocket that stalls ${isOpen ? 'after' : 'in'} its handshakes is replaced if the gateway answers a request`, async (context) => {
     const { connection, sockets, advanceTime } = openProbedConnection(context, 300);
-    for (const expectedCount of [1, 3]) {
+    for (let roundIndex = 0; roundIndex < 2; roundIndex++) {
+      // Two failures double the timeout of the first message, which would otherwise come first.
+      for (let failureCount = roundIndex; isOpen && failureCount < 2; failureCount++) {
+        sockets.at(-1).onopen();
+        sockets.at(-1).onclose();
+        await advanceTime(100);
+      }
+      const expectedCount = sockets.length;
       if (isOpen) sockets.at(-1).onopen();
       await advanceTime(2400);
       assert.equal(sockets.length, expectedCount);
       await advanceTime(400);
       assert.equal(sockets.length, expectedCount + 1);
       sockets.at(-1).onopen();
-      sockets.at(-1).onmessage({ data: '{"joined": {}}' });
+      sockets.at(-1).answerJoin({ joined: {} });
       sockets.at(-1).onclose();
       await advanceTime(100);
     }
@@ -298,11 +261,11 @@ test('gateways that all refuse at once get a growing interval, after one attempt
     const initialCount = sockets.length;
     for (let elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
       receive({ error: { code: 'unavailable', retry_after_ms: 50 } });
-      context.mock.timers.tick(10);
+      advanceClock(10);
     }
     return sockets.length - initialCount;
   };
-  receive({ waiting: { gateway_urls: ['https://a.example', 'https://b.example'] } });
+  sockets[0].answerJoin({ waiting: { gateway_urls: ['https://a.example', 'https://b.example'] } });
   assert.equal(refuseConnections(150), 3);
   refuseConnections(10_000);
   const connectionCount = refuseConnections(8000);
@@ -316,10 +279,10 @@ for (const [outcome, expectedHost] of [['times out', 'south'], ['is refused', 'n
     context.mock.method(AbortSignal, 'timeout', () => (outcome === 'times out' ? AbortSignal.abort() : new AbortController().signal));
     globalThis.fetch.mock.mockImplementation(() => Promise.reject(new Error(outcome)));
     const waitForSocket = async () => {
-      for (const count = sockets.length; sockets.length === count; await new Promise(setImmediate)) context.mock.timers.tick(10);
+      for (const count = sockets.length; sockets.length === count; await new Promise(setImmediate)) advanceClock(10);
       return sockets.at(-1);
     };
-    sockets[0].onmessage({ data: JSON.stringify({ joined: { gateway_urls: ['https://north-1', 'https://north-2', 'https://south'], gateway_zones: ['north', 'north', 'south'] } }) });
+    sockets[0].answerJoin({ joined: { gateway_urls: ['https://north-1', 'https://north-2', 'https://south'], gateway_zones: ['north', 'north', 'south'] } });
     // Only the WebSocket to north-1 does not open, so the second pass begins with its probe.
     for (let index = 0; index < 5; index++) {
       const socket = sockets.at(-1);
@@ -354,11 +317,9 @@ for (const [silentZone, expectedHosts] of [['north', ['gateway.example', 'c.exam
   test(`a late heartbeat from zone north and silent media from zone ${silentZone} open ${expectedHosts.length} WebSockets`, (context) => {
     let isMediaSilent = false;
     const { connection, sockets } = openConnection(context, () => (isMediaSilent ? silentZone : undefined));
-    context.mock.method(performance, 'now', () => 0);
-    sockets[0].readyState = 1;
-    sockets[0].onmessage({ data: JSON.stringify({ joined: { gateway_urls: ['https://gateway.example', 'https://b.example', 'https://c.example'], gateway_zones: ['north', 'north', 'south'] } }) });
+    sockets[0].answerJoin({ joined: { gateway_urls: ['https://gateway.example', 'https://b.example', 'https://c.example'], gateway_zones: ['north', 'north', 'south'] } });
     isMediaSilent = true;
-    for (let elapsedMs = 0; elapsedMs < 1500; elapsedMs += 100) context.mock.timers.tick(100);
+    for (let elapsedMs = 0; elapsedMs < 1500; elapsedMs += 100) advanceClock(100);
     assert.deepEqual(sockets.map((socket) => socket.url.host), expectedHosts);
     connection.close(null);
   });

@@ -3,7 +3,7 @@ import { readdirSync, readFileSync } from 'node:fs';
 import { test } from 'node:test';
 import arabic from '../locales/ar.js';
 import french from '../locales/fr.js';
-import { SignalingError } from '../client/connection.js';
+import { SignalingError } from '../client/signaling_error.js';
 import { describeError } from '../page/errors.js';
 import { DIRECTIONS_BY_LANGUAGE, selectLocale, Translator } from '../page/localization.js';
 import { listMessages } from './support/messages.js';

@@ -1,0 +1,106 @@
+/** @import { ServerMessage } from './messages.js' */
+
+import {
+  FIRST_MESSAGE_TIMEOUT_MS, HANDSHAKE_COUNT, HEARTBEAT_INTERVAL_MS, HEARTBEAT_TIMEOUT_MS, MAX_FIRST_MESSAGE_TIMEOUT_MS,
+  MAX_RECONNECTION_DELAY_MS, MAX_ROUND_TRIP_TIME_MS, MIN_RECONNECTION_DELAY_MS,
+} from './protocol.js';
+import { StallMonitor } from './stall_monitor.js';
+
+/**
+ * Covers the handshakes at MAX_ROUND_TRIP_TIME_MS with a DNS query and one lost packet. A browser does not
+ * show their progress, so the timeout grows by this much with each attempt that it ends.
+ */
+const CONNECT_TIMEOUT_MS = 5500;
+const MAX_CONNECT_TIMEOUT_MS = 3 * CONNECT_TIMEOUT_MS;
+/**
+ * The mean delay after a new session's WebSocket fails to open. It doubles with each failure. A browser hides whether
+ * the gateway is down or overloaded, so the delay lies between those that the Go client has for the two causes.
+ */
+const UNOPENED_RETRY_INTERVAL_MS = 400;
+const MAX_UNOPENED_RETRY_INTERVAL_MS = 2000;
+
+/** The stage, the timeouts and the backoff of a session's WebSocket, across reconnections. It performs no I/O. */
+export class ConnectionState {
+  /** @type {'closed' | 'connecting' | 'open' | 'receiving' | 'joined'} `receiving` follows the first message, and `joined` an acknowledged join or resume. */
+  stage = 'closed';
+  /** The silence timeout, or in the stage `closed` the time of the next connection. */
+  deadlineMs = Infinity;
+  /** When the last WebSocket was created. */
+  createTimeMs = 0;
+  /** When its handshakes ended. */
+  openTimeMs = 0;
+  roundTripMs = 0;
+  connectTimeoutMs = CONNECT_TIMEOUT_MS;
+  /** Counts the connections since the last acknowledged join or resume. */
+  failureCount = 0;
+  stallMonitor = new StallMonitor();
+  #heartbeatIntervalMs = HEARTBEAT_INTERVAL_MS;
+
+  /** Whether the WebSocket accepts messages. */
+  get isOpen() {
+    return this.stage !== 'closed' && this.stage !== 'connecting';
+  }
+
+  /** Whether the WebSocket has yet to deliver its first message. */
+  get isOpening() {
+    return this.stage === 'connecting' || this.stage === 'open';
+  }
+
+  /** What the link adds to a timeout. */
+  get retransmissionAllowanceMs() {
+    return 2 * this.roundTripMs;
+  }
+
+  /** @param {number} nowMs */
+  markConnecting(nowMs) {
+    [this.stage, this.createTimeMs, this.deadlineMs, this.#heartbeatIntervalMs] = ['connecting', nowMs, nowMs + this.connectTimeoutMs, HEARTBEAT_INTERVAL_MS];
+    this.stallMonitor.startWait(nowMs);
+  }
+
+  /**
+   * The first message also gets the time that a replacement would need to get as far, which covers TCP's backoff.
+   * @param {number} nowMs
+   */
+  markOpen(nowMs) {
+    [this.stage, this.openTimeMs, this.connectTimeoutMs] = ['open', nowMs, CONNECT_TIMEOUT_MS];
+    this.roundTripMs = Math.min((nowMs - this.createTimeMs) / HANDSHAKE_COUNT, MAX_ROUND_TRIP_TIME_MS);
+    const timeoutMs = Math.min(FIRST_MESSAGE_TIMEOUT_MS * 2 ** Math.floor(this.failureCount / 2), MAX_FIRST_MESSAGE_TIMEOUT_MS);
+    this.deadlineMs = nowMs + timeoutMs + (HANDSHAKE_COUNT + 1) * this.roundTripMs;
+    this.stallMonitor.startWait(nowMs);
+  }
+
+  /** @param {number} reconnectionTimeMs */
+  markClosed(reconnectionTimeMs) {
+    [this.stage, this.deadlineMs] = ['closed', reconnectionTimeMs];
+    this.stallMonitor.endWait();
+  }
+
+  /**
+   * @param {number} nowMs
+   * @param {ServerMessage} message
+   */
+  recordMessage(nowMs, message) {
+    if (this.stage === 'open') this.stage = 'receiving';
+    this.#heartbeatIntervalMs = message.heartbeat_interval_ms ?? this.#heartbeatIntervalMs;
+    this.deadlineMs = nowMs + HEARTBEAT_TIMEOUT_MS - HEARTBEAT_INTERVAL_MS + this.#heartbeatIntervalMs + this.retransmissionAllowanceMs;
+    this.stallMonitor.endWait();
+  }
+
+  recordConnectTimeout() {
+    this.connectTimeoutMs = Math.min(this.connectTimeoutMs + CONNECT_TIMEOUT_MS, MAX_CONNECT_TIMEOUT_MS);
+  }
+
+  /**
+   * @param {number} attemptCount The backoff doubles after this many failures, and is zero until then.
+   * @param {number} randomShare From 0 to below 1.
+   */
+  getBackoffMs(attemptCount, randomShare) {
+    const doublingCount = Math.floor(this.failureCount / attemptCount);
+    return doublingCount === 0 ? 0 : (Math.min(MIN_RECONNECTION_DELAY_MS * 2 ** doublingCount, MAX_RECONNECTION_DELAY_MS) * (1 + randomShare)) / 2;
+  }
+
+  /** @param {number} randomShare From 0 to below 1. */
+  getUnopenedRetryMs(randomShare) {
+    return Math.floor(Math.min(UNOPENED_RETRY_INTERVAL_MS * 2 ** this.failureCount, MAX_UNOPENED_RETRY_INTERVAL_MS) * (0.5 + randomShare));
+  }
+}
