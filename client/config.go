@@ -1,9 +1,3 @@
-// Package client joins a galemeet meeting, publishes media and receives the other members' media.
-//
-// [Client] is the goroutine-safe interface for applications; it owns its sockets.
-// [Engine] is the same logic without I/O, for programs that run many sessions on
-// their own event loops. Both speak the protocol of a browser: JSON over a
-// WebSocket to a gateway, and ICE, DTLS and SRTP to a forwarder.
 package client
 
 import (

@@ -56,7 +56,7 @@ type TimetableEvent struct{ *signaling.Timetable }
 // LobbyEvent tells a teacher who waits in the lobby.
 type LobbyEvent struct{ *signaling.Lobby }
 
-// ChatEvent reports a chat message, also the member's own.
+// ChatEvent reports a chat message, also the member's own, the lesson's earlier ones and those that a reconnection has missed.
 type ChatEvent struct{ signaling.ChatMessage }
 
 // PollEvent reports the lesson's latest poll, after each join and each change.

@@ -3,7 +3,8 @@ const GATHERING_TIMEOUT_MS = 500;
 
 /**
  * Chromium tells a document of a new local address up to 2 s late, but a new document starts with the current ones.
- * A peer connection of this hidden frame bridges that time.
+ * A peer connection of this hidden frame bridges that time. It needs a document.body. At each change between the frame and
+ * the page, the session's audioStream changes and the camera restarts at its base layer.
  */
 export class NetworkFrame {
   #element = document.body.appendChild(Object.assign(document.createElement('iframe'), { hidden: true }));

@@ -1,4 +1,4 @@
-/** @import { Action, Lobby, LobbyParticipant, Member, Moderate, Offer, Poll, ServerMessage, Timetable } from './messages.js' */
+/** @import { Action, CaptionMessage, ChatMessage, Lobby, LobbyParticipant, Member, Moderate, Offer, Poll, ServerMessage, Timetable } from './messages.js' */
 /** @import { CaptionOptions } from './captions.js' */
 /** @import { ChatAudience } from './chat.js' */
 /** @import { SavedMembership } from './membership.js' */
@@ -23,8 +23,9 @@ import { OWN_SOURCE_ID } from './voice_activity.js';
  * @property {string[]} gatewayURLs Base URLs, tried in order.
  * @property {string} token
  * @property {number} [lessonID] Selects a scheduled lesson, for a token that names none.
- * @property {number[]} [slotLayers] The expected top layer of each video slot. The servers reserve capacity for them.
+ * @property {number[]} [slotLayers] The expected top layer of each video slot, by default [2, 0, 0, 0, 0]. The servers reserve capacity for them.
  * @property {number} [maxSlotCount] The most tiles at once, up to 32. By default, the length of slotLayers.
+ *   The first setTiles beyond that length replaces the media connection.
  * @property {SuspendedSession | null} [suspended] The result of suspend() in an earlier page, whose session continues.
  */
 
@@ -50,6 +51,22 @@ import { OWN_SOURCE_ID } from './voice_activity.js';
 
 /** @typedef {Omit<Moderate, 'action' | 'participant_id' | 'duration_s'> & {lobbyVersion?: number, durationSeconds?: number}} ActionParameters */
 
+/**
+ * @typedef {object} SessionEventMap
+ * @property {Event} change Any property may have changed.
+ * @property {CustomEvent<ChatMessage>} chat A join replays the lesson's earlier messages. Assign their text to `textContent`.
+ * @property {CustomEvent<CaptionMessage>} caption
+ * @property {Event} chatgap Messages may be missing before the next one.
+ * @property {CustomEvent<SourceKind> & {isAfterRestore: boolean, isAfterMove: boolean}} unpublished A teacher or a setting has stopped the source. Stop its track.
+ *   With `isAfterRestore`, a restore of the store from before the source's start may have done so. With `isAfterMove`, a change of room has.
+ */
+
+/**
+ * @typedef {<Type extends keyof SessionEventMap>(type: Type, listener: (event: SessionEventMap[Type]) => void, options?: boolean | AddEventListenerOptions) => void} ListenerMethod
+ */
+
+const SessionEventTarget = /** @type {new () => {addEventListener: ListenerMethod, removeEventListener: ListenerMethod} & EventTarget} */ (EventTarget);
+
 const DEFAULT_SLOT_LAYERS = [2, 0, 0, 0, 0];
 const LEAVE_TIMEOUT_MS = 2000;
 const STOP_SOURCES_REQUEST = { change: { microphone: false, camera: false, screen: false } };
@@ -58,18 +75,16 @@ const STOP_SOURCES_REQUEST = { change: { microphone: false, camera: false, scree
 const isExpiry = (error) => error instanceof SignalingError && error.code === 'session_ended';
 
 /**
- * One participant's stay in a meeting. Its events are:
- * - `change`: any property may have changed.
- * - `chat`: `detail` is a ChatMessage.
- * - `caption`: `detail` is a CaptionMessage.
- * - `chatgap`: messages may be missing before the next one.
- * - `unpublished`: a teacher or a setting stopped the source whose kind is in `detail`. With `isAfterRestore`, a restore of the store may have done so.
- *   With `isAfterMove`, a change of room has.
+ * One participant's membership and media in a meeting. SessionEventMap lists its events.
+ *
+ * A request is applied at most once. If its session ends or is replaced first, the promise resolves if it was applied, and
+ * rejects with `session_ended` if it was not. It rejects with `outcome_unknown` if that, or a moderation's enforcement,
+ * is not known. A publish or setHand that was not applied continues in the next session.
  */
-export class MeetingSession extends EventTarget {
+export class MeetingSession extends SessionEventTarget {
   /** @type {SessionState} */
   state = 'idle';
-  /** @type {Error | null} The cause of the state `refused` or `ended`. Null after leave(). */
+  /** @type {Error | null} The cause of the state `refused` or `ended`. Its code is `unavailable` if the WebSocket did not open. Null after leave(). */
   error = null;
   /** Member indexes of the dominant speaker and of the one before. Zero is nobody. */
   speaker = { current: 0, previous: 0 };
@@ -124,6 +139,7 @@ export class MeetingSession extends EventTarget {
   /** @param {SessionOptions} options */
   constructor(options) {
     super();
+    if (!globalThis.MediaStream) throw new Error('MeetingSession needs the WebRTC of a browser, but MediaStream is undefined');
     const { suspended } = options;
     this.#options = { ...options, slotLayers: options.slotLayers ?? DEFAULT_SLOT_LAYERS };
     this.#connection = this.#createConnection(options);
@@ -177,7 +193,7 @@ export class MeetingSession extends EventTarget {
     return this.#lessonID;
   }
 
-  /** The known gateways, starting with the one that answered last. */
+  /** The known gateways, starting with the one that answered last. Pass them to the next session. */
   get gatewayURLs() {
     return this.#connection.membership.listGatewayURLs();
   }
@@ -187,7 +203,7 @@ export class MeetingSession extends EventTarget {
     return this.#roster.settings;
   }
 
-  /** The other members' audio. The stream is replaced after a change of forwarder. */
+  /** One track for each of the three members who are heard. The stream changes with the media connection. */
   get audioStream() {
     return this.#media.audioStream;
   }
@@ -212,7 +228,7 @@ export class MeetingSession extends EventTarget {
     return this.#media.isServerOverloaded;
   }
 
-  /** The state of the media path in each direction. */
+  /** The state of the media path in each direction, from the loss, delay and capacity of the last 4 s. */
   get quality() {
     return this.#media.getQuality();
   }
@@ -233,7 +249,11 @@ export class MeetingSession extends EventTarget {
     return this.#connection.membership.findUnconfirmedChatID();
   }
 
-  /** Starts joining. Watch `state` for the result. */
+  /**
+   * Starts joining. Watch `state` for the result. A session that expires during a sleep or an outage of under 10 minutes is
+   * replaced, with its tiles, and with the sources and raised hand that no teacher has stopped. That needs an unexpired
+   * token, and fails if the participant was removed or has joined elsewhere.
+   */
   async join() {
     if (this.state !== 'idle') throw new Error(`join() needs the state idle, but it is ${this.state}`);
     this.#setState('joining', null);
@@ -258,7 +278,7 @@ export class MeetingSession extends EventTarget {
   }
 
   /**
-   * Ends this object without leaving, for a page that unloads. Unless another page resumes the session, it expires.
+   * Ends this object without leaving, for `pagehide`, and turns the sources off. Unless another page resumes the session, it expires.
    * @returns {SuspendedSession | null} Null if there is no session to resume.
    */
   suspend() {
@@ -286,7 +306,8 @@ export class MeetingSession extends EventTarget {
    * Publishes a track, or stops with null. It may be called before join().
    * @param {SourceKind} kind
    * @param {MediaStreamTrack | null} track
-   * @param {{isNewChoice?: boolean}} [options] After a reload, whether the participant has chosen the source again, or it is being restored.
+   * @param {{isNewChoice?: boolean}} [options] After a reload, a source that a teacher has stopped since is refused, unless isNewChoice is true.
+   *   That is the default after 10 s, once the page has had a click or key press.
    * @returns {Promise<void>} Rejected with a SignalingError if the member may not publish it.
    */
   async publish(kind, track, { isNewChoice } = {}) {
@@ -368,7 +389,7 @@ export class MeetingSession extends EventTarget {
 
   /**
    * @param {number} sourceID
-   * @returns {MediaStreamTrack | null} Null until the source's first picture.
+   * @returns {MediaStreamTrack | null} Null until the source's first picture. The track changes if a failover needs a new connection.
    */
   getVideoTrack(sourceID) {
     return this.#media.getVideoTrack(sourceID);

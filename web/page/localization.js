@@ -1,4 +1,5 @@
 // Translates a page into the browser's language. As in gettext, a message's ID is its English text.
+// To add a language, copy a catalog in locales/ and list it below. test/localization.test.js names what is missing.
 
 import english from '../locales/en.js';
 

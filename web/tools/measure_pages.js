@@ -1,5 +1,7 @@
 // Times the meeting page and the dashboard in Chromium, and prints one table row per member count:
 //   make build && node --experimental-websocket web/tools/measure_pages.js 30 3000
+// One teacher publishes, and the other members have a WebSocket but no media. A join lasts from the click until the
+// teacher's first picture, without loading the page. journal/browser-client.md has results.
 
 import { once } from 'node:events';
 import { setTimeout as sleep } from 'node:timers/promises';
