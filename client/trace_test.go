@@ -190,6 +190,8 @@ func (r *traceRunner) SendMessage(connection ConnectionID, message *signaling.Cl
 		_, renewalCount, _ := strings.Cut(join.SessionID, "+")
 		kind := map[bool]string{false: "join", true: "resume"}[join.Resume]
 		r.writeOutput("send %d %s connection=%d%s", message.RequestID, kind, join.ConnectionSequence, strings.TrimSuffix(" renewal="+renewalCount, " renewal="))
+	case message.Heartbeat != nil:
+		r.writeOutput("send heartbeat")
 	case message.RequestID != 0:
 		r.writeOutput("send %d", message.RequestID)
 	}

@@ -2,7 +2,7 @@
 
 import {
   FIRST_MESSAGE_TIMEOUT_MS, HANDSHAKE_COUNT, HEARTBEAT_INTERVAL_MS, HEARTBEAT_TIMEOUT_MS, MAX_FIRST_MESSAGE_TIMEOUT_MS,
-  MAX_RECONNECTION_DELAY_MS, MAX_ROUND_TRIP_TIME_MS, MIN_RECONNECTION_DELAY_MS,
+  MAX_RECONNECTION_DELAY_MS, MAX_ROUND_TRIP_TIME_MS, MIN_RECONNECTION_DELAY_MS, ZONE_LOSS_HEARTBEAT_MARGIN_MS,
 } from './protocol.js';
 import { StallMonitor } from './stall_monitor.js';
 
@@ -18,6 +18,8 @@ const MAX_CONNECT_TIMEOUT_MS = 3 * CONNECT_TIMEOUT_MS;
  */
 const UNOPENED_RETRY_INTERVAL_MS = 400;
 const MAX_UNOPENED_RETRY_INTERVAL_MS = 2000;
+/** How late a heartbeat may be. */
+const HEARTBEAT_MARGIN_MS = HEARTBEAT_TIMEOUT_MS - HEARTBEAT_INTERVAL_MS;
 
 /** The stage, the timeouts and the backoff of a session's WebSocket, across reconnections. It performs no I/O. */
 export class ConnectionState {
@@ -35,6 +37,8 @@ export class ConnectionState {
   failureCount = 0;
   stallMonitor = new StallMonitor();
   #heartbeatIntervalMs = HEARTBEAT_INTERVAL_MS;
+  /** @type {number | undefined} How much earlier than the regular heartbeat a requested one is due. */
+  #requestedHeartbeatLeadMs;
 
   /** Whether the WebSocket accepts messages. */
   get isOpen() {
@@ -49,6 +53,22 @@ export class ConnectionState {
   /** What the link adds to a timeout. */
   get retransmissionAllowanceMs() {
     return 2 * this.roundTripMs;
+  }
+
+  /** Replaces deadlineMs once a forwarder of the gateway's zone has stopped too. */
+  get zoneLossDeadlineMs() {
+    return this.deadlineMs - HEARTBEAT_MARGIN_MS - (this.#requestedHeartbeatLeadMs ?? 0) + ZONE_LOSS_HEARTBEAT_MARGIN_MS;
+  }
+
+  /**
+   * Makes the next heartbeat due after a round trip, unless it is due sooner.
+   * @param {number} nowMs
+   * @returns {boolean} False if one was requested already, or if the gateway has announced that it is congested.
+   */
+  requestHeartbeat(nowMs) {
+    if (this.#requestedHeartbeatLeadMs !== undefined || this.#heartbeatIntervalMs !== HEARTBEAT_INTERVAL_MS) return false;
+    this.#requestedHeartbeatLeadMs = Math.max(this.deadlineMs - HEARTBEAT_MARGIN_MS - (nowMs + this.roundTripMs), 0);
+    return true;
   }
 
   /** @param {number} nowMs */
@@ -82,7 +102,8 @@ export class ConnectionState {
   recordMessage(nowMs, message) {
     if (this.stage === 'open') this.stage = 'receiving';
     this.#heartbeatIntervalMs = message.heartbeat_interval_ms ?? this.#heartbeatIntervalMs;
-    this.deadlineMs = nowMs + HEARTBEAT_TIMEOUT_MS - HEARTBEAT_INTERVAL_MS + this.#heartbeatIntervalMs + this.retransmissionAllowanceMs;
+    this.deadlineMs = nowMs + this.#heartbeatIntervalMs + HEARTBEAT_MARGIN_MS + this.retransmissionAllowanceMs;
+    this.#requestedHeartbeatLeadMs = undefined;
     this.stallMonitor.endWait();
   }
 

@@ -4,8 +4,8 @@
 import { ConnectionState } from './connection_state.js';
 import { GatewayList } from './gateway_list.js';
 import {
-  ANSWER_TIMEOUT_MS, HEARTBEAT_INTERVAL_MS, HEARTBEAT_TIMEOUT_MS, INITIAL_RETRANSMISSION_TIMEOUT_MS, JOIN_ANSWER_TIMEOUT_MS, JOIN_REPEAT_DELAY_MS,
-  MAX_CLIENT_MESSAGE_BYTES, TRANSCRIPTION_ANSWER_TIMEOUT_MS, UNAVAILABLE_GATEWAY_TIMEOUT_MS, UNCERTAIN_JOIN_LIFETIME_MS, ZONE_LOSS_HEARTBEAT_MARGIN_MS,
+  ANSWER_TIMEOUT_MS, INITIAL_RETRANSMISSION_TIMEOUT_MS, JOIN_ANSWER_TIMEOUT_MS, JOIN_REPEAT_DELAY_MS,
+  MAX_CLIENT_MESSAGE_BYTES, TRANSCRIPTION_ANSWER_TIMEOUT_MS, UNAVAILABLE_GATEWAY_TIMEOUT_MS, UNCERTAIN_JOIN_LIFETIME_MS,
 } from './protocol.js';
 import { Request, RequestQueues } from './requests.js';
 import { createEndedError, SignalingError } from './signaling_error.js';
@@ -298,7 +298,9 @@ export class Membership {
   #checkTimeouts(nowMs) {
     const connection = this.#connection;
     const stallAction = connection.stallMonitor.detectStall(nowMs);
-    if (nowMs >= connection.deadlineMs || this.#isZoneLost(nowMs)) {
+    const isZoneSuspected = this.#isZoneSuspected();
+    if (isZoneSuspected && connection.requestHeartbeat(nowMs)) this.#host.sendMessage({ heartbeat: {} });
+    if (nowMs >= (isZoneSuspected ? connection.zoneLossDeadlineMs : connection.deadlineMs)) {
       if (connection.stage === 'connecting') connection.recordConnectTimeout();
       this.handleClose(nowMs, true);
     } else if (this.#join?.isInFlight && nowMs >= this.#join.deadlineMs) {
@@ -310,15 +312,10 @@ export class Membership {
     }
   }
 
-  /**
-   * Whether the gateway has stopped together with a forwarder of its zone, and another zone could take the session.
-   * @param {number} nowMs
-   */
-  #isZoneLost(nowMs) {
-    const deadlineMs = this.#connection.deadlineMs - (HEARTBEAT_TIMEOUT_MS - HEARTBEAT_INTERVAL_MS) + ZONE_LOSS_HEARTBEAT_MARGIN_MS;
-    if (!this.#isJoined || this.#hasOutlastedMedia || nowMs < deadlineMs) return false;
+  /** Whether the gateway has been silent since a forwarder of its zone has stopped, and another zone could take the session. */
+  #isZoneSuspected() {
     const zone = this.#gateways.currentZone;
-    return zone !== undefined && zone === this.#listener.findSilentZone() && this.#gateways.hasSeveralZones;
+    return this.#isJoined && !this.#hasOutlastedMedia && zone !== undefined && zone === this.#listener.findSilentZone() && this.#gateways.hasSeveralZones;
   }
 
   /** After a timeout and a second silent node, a whole zone may be lost. */

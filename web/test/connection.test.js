@@ -299,14 +299,12 @@ for (const isAnswered of [true, false]) {
   test(`silent media requests a heartbeat, and the zone is ${isAnswered ? 'kept if that arrives' : 'left without it'}`, (context) => {
     let silentZone;
     const { connection, sockets } = openConnection(context, () => silentZone);
-    context.mock.method(performance, 'now', () => 0);
-    sockets[0].readyState = 1;
-    sockets[0].onmessage({ data: JSON.stringify({ joined: { gateway_urls: ['https://gateway.example', 'https://c.example'], gateway_zones: ['north', 'south'] } }) });
+    sockets[0].answerJoin({ joined: { gateway_urls: ['https://gateway.example', 'https://c.example'], gateway_zones: ['north', 'south'] } });
     const send = context.mock.method(sockets[0], 'send');
     silentZone = 'north';
-    context.mock.timers.tick(100);
+    advanceClock(100);
     if (isAnswered) sockets[0].onmessage({ data: '{}' });
-    for (let elapsedMs = 0; elapsedMs < 600; elapsedMs += 100) context.mock.timers.tick(100);
+    for (let elapsedMs = 0; elapsedMs < 600; elapsedMs += 100) advanceClock(100);
     assert.deepEqual(send.mock.calls.map((call) => call.arguments[0]), ['{"heartbeat":{}}']);
     assert.equal(sockets.length, isAnswered ? 1 : 2);
     connection.close(null);

@@ -8,7 +8,8 @@ import { Membership } from '../client/membership.js';
 const TRACE_DIRECTORY = new URL('../../api/signaling/testdata/traces/', import.meta.url);
 const HANDSHAKES_MS = 30;
 const MEDIA_HANDSHAKE_MS = 40;
-const MEDIA_TIMEOUT_MS = 625;
+/** When the Go client's first connectivity check after the media's stop is overdue. */
+const MEDIA_TIMEOUT_MS = 715;
 
 class TraceRunner {
   transcript = '';
@@ -56,10 +57,10 @@ class TraceRunner {
         this.#isConnecting = true;
         this.#writeOutput(`connect ${new URL(gatewayURL).host}`);
       },
-      sendMessage: ({ request_id: requestID, join }) => {
+      sendMessage: ({ request_id: requestID, join, heartbeat }) => {
         const [, renewalCount] = join?.session_id.split('+') ?? [];
         const details = join ? ` ${join.resume ? 'resume' : 'join'} connection=${join.connection_sequence}${renewalCount ? ` renewal=${renewalCount}` : ''}` : '';
-        this.#writeOutput(`send ${requestID}${details}`);
+        this.#writeOutput(`send ${heartbeat ? 'heartbeat' : requestID}${details}`);
       },
       closeSocket: () => ([this.#isConnecting, this.#heartbeatTimeMs] = [false, undefined]),
       requestGateway() {},
