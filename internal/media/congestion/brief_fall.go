@@ -2,9 +2,6 @@ package congestion
 
 import "time"
 
-// fallRecoveryRatio is how much faster the time of a fall is forgotten than it accrues.
-const fallRecoveryRatio = 2
-
 // briefFall decides for how long base layers outlast a fall of the estimate. A suspension freezes its tile until
 // a keyframe, whereas a fall that ends soon, or that only jitter has caused, merely delays some pictures.
 type briefFall struct {
@@ -15,7 +12,7 @@ type briefFall struct {
 func (f *briefFall) updateDuration(now time.Duration, hasMargin bool) {
 	change := min(now-f.updateTime, lateQueueDelay)
 	if hasMargin {
-		change *= -fallRecoveryRatio
+		change = -change
 	}
 	f.duration, f.updateTime = min(max(f.duration+change, 0), lateQueueDelay), now
 }

@@ -35,6 +35,8 @@ type contention struct {
 	lowestDelay time.Duration
 	// startRate is the allocated rate when the contention started.
 	startRate rate
+	// lowestEstimate is the least estimate since then.
+	lowestEstimate rate
 	// meanCapacity is the rate to which contentionShare applies. It covers meanCount reports.
 	meanCapacity rate
 	meanCount    uint8
@@ -49,6 +51,14 @@ func (c *Controller) getCapacityShare(now time.Duration) rate {
 		return max(c.contention.meanCapacity*contentionShare, min(c.capacity.estimate, rateFromKbps(oneTileKbps)))
 	}
 	return c.capacity.estimate
+}
+
+// getEmptyQueueDuration returns how long the queue must be empty to end a contention. A download empties a shallow one at each backoff.
+func (c *Controller) getEmptyQueueDuration() time.Duration {
+	if c.HasShallowQueue() {
+		return stateDuration
+	}
+	return emptyQueueDuration
 }
 
 func (t *contention) hasLastingForeignQueue(now time.Duration) bool {
@@ -77,8 +87,9 @@ func (c *Controller) updateContendedCapacity(now time.Duration) {
 func (c *Controller) detectContention(now time.Duration, r report) {
 	t, d := &c.contention, &c.delay
 	if !c.isContended(now) {
-		t.startRate = c.allocatedRate
+		t.startRate, t.lowestEstimate = c.allocatedRate, c.estimate
 	}
+	t.lowestEstimate = min(t.lowestEstimate, c.estimate)
 	if d.isOwnQueue && t.foreignStart == 0 {
 		t.endTime = 0 // Only loss had suggested a download, and the own queue explains it.
 	}
@@ -88,7 +99,7 @@ func (c *Controller) detectContention(now time.Duration, r report) {
 		t.lastQueueTime = now
 	}
 	if d.queueDelay < standingQueueDelay {
-		if t.lastEmptyTime = now; now > t.lastQueueTime+emptyQueueDuration {
+		if t.lastEmptyTime = now; now > t.lastQueueTime+c.getEmptyQueueDuration() {
 			t.endTime, t.foreignStart = 0, 0
 		}
 	}

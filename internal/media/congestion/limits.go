@@ -44,6 +44,10 @@ func (c *Controller) GetLimits(now time.Duration) allocation.Limits {
 			keep = min(keep, share)
 		}
 	}
+	if c.isContended(now) && c.HasShallowQueue() {
+		// Faster bursts may use the tokens that a policer has saved during the download's backoff.
+		raise = min(raise, c.contention.lowestEstimate*raiseShare)
+	}
 	if c.isContended(now) && c.delay.queueDelay > restartDelay {
 		keep, raise = 0, 0 // A large picture or a repair would miss its deadline.
 	}

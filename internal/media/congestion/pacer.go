@@ -25,10 +25,6 @@ const (
 	// minBurstBytes lets two packets leave together, so that their spacing can be measured.
 	minBurstBytes = 1400
 
-	// inFlightRetryInterval is the time between bursts at the limit on bytes in flight. The receiver
-	// reports a lost packet only after a later one arrives, so sending never stops entirely.
-	inFlightRetryInterval = 150 * time.Millisecond
-
 	// Retransmissions may use retransmissionShare of the estimate or of twice the allocated rate,
 	// whichever is lower, averaged over retransmissionWindow.
 	retransmissionShare  = 0.25
@@ -85,7 +81,8 @@ func (c *Controller) GetSendBudget(now time.Duration) int {
 		return 0
 	}
 	if c.isFeedbackMissing(now) {
-		if now-c.pacer.lastSendTime < inFlightRetryInterval {
+		// The receiver reports a lost packet only after a later one arrives, so sending never stops entirely.
+		if now-c.pacer.lastSendTime < solicitationInterval {
 			return 0
 		}
 		budgetBytes = min(budgetBytes, minBurstBytes)

@@ -22,8 +22,8 @@ const (
 	minProbeBytes = paddingPacketBytes + minSampleBytes
 	maxProbeBytes = 12_000
 
-	// maxCauseProbeBytes bounds a probe into a standing delay. Faster media has such bursts itself.
-	maxCauseProbeBytes = 2000
+	// maxBlindProbeBytes bounds a probe into a link that may be full: at a standing delay, or at the start of a transport.
+	maxBlindProbeBytes = 2500
 
 	// A receiver sends feedback only after a packet. While feedback is due and nothing else is sent,
 	// solicitationBytes go out every solicitationInterval, or a lost report would never be replaced.
@@ -33,7 +33,6 @@ const (
 	// The estimate of a previous transport may be out of date. Up to initialProbeCount probes test it
 	// while the tiles wait for their keyframes.
 	initialProbeCount = 2
-	initialProbeBytes = 2500
 
 	// One slow sample below suspectRatio times the allocated rate can be the first sign of an empty token bucket.
 	// The next may take seconds if the excess is small, so padding provokes it.
@@ -86,12 +85,12 @@ func (c *Controller) takeTrainBytes(now time.Duration) int {
 	if c.delay.isCauseUndecided() && now >= p.nextCauseTime {
 		// At the media rate this burst would take several times the noise of its measurement.
 		p.nextCauseTime = now + c.roundTripTime + probeInterval/2
-		return min(clampProbeBytes(float32(c.allocatedRate)*6*c.delay.getSpacingNoise()), maxCauseProbeBytes)
+		return min(clampProbeBytes(float32(c.allocatedRate)*6*c.delay.getSpacingNoise()), maxBlindProbeBytes)
 	}
 	if p.initialProbeCount > 0 && now >= p.nextTime && c.capacity.sampleCount == 0 {
 		p.initialProbeCount--
 		p.nextTime = now + twcc.FeedbackInterval
-		return min(clampProbeBytes(c.estimate.getBytesIn(probeDuration)), initialProbeBytes)
+		return min(clampProbeBytes(c.estimate.getBytesIn(probeDuration)), maxBlindProbeBytes)
 	}
 	if c.backoff.limit > 0 && c.delay.queueDelay > standingQueueDelay {
 		return 0

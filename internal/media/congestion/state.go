@@ -70,13 +70,19 @@ func (c *Controller) setEstimate(now time.Duration, estimate rate) {
 		c.enterState(now, stateCollapsed)
 	case isOverloaded:
 		c.enterState(now, stateOverloaded)
-	case estimate > hiddenLimitGain*c.demandRate && c.delay.queueDelay < standingQueueDelay && c.getState(now) == stateCollapsed:
-		c.stateEnd = now // The link has recovered.
+	case c.hasRecovered(now):
+		c.stateEnd = min(c.stateEnd, now)
 	}
 	if c.hasQueueOfCollapse(now) {
 		// A keyframe that leaves before the queue has drained does not end the downshift.
 		c.stateStart, c.stateEnd = now, now+stateDuration
 	}
+}
+
+// hasRecovered reports whether the link has proven far more than the layers need, so that an upshift need not await the state's end.
+func (c *Controller) hasRecovered(now time.Duration) bool {
+	provenRate := min(c.estimate, c.bound.rate, c.capacity.provenRate)
+	return provenRate > hiddenLimitGain*c.allocatedRate && c.delay.queueDelay < standingQueueDelay+c.delay.jitter && !c.isContended(now)
 }
 
 // measureOverdueTime returns by how much the oldest packet in flight has exceeded the round trip. Unlike

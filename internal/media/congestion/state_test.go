@@ -19,7 +19,7 @@ func TestBaseLayersAreKeptWithinTheUncertaintyUntilAQueueStands(t *testing.T) {
 func TestProbeRefutesStaleEstimateOfPreviousTransportInOneRoundTrip(t *testing.T) {
 	path := newTestPath(600)
 	path.controller.Reset(path.now, Config{InitialKbps: 40_000})
-	require.Equal(t, initialProbeBytes, path.controller.TakeProbeBytes(path.now))
+	require.Equal(t, maxBlindProbeBytes, path.controller.TakeProbeBytes(path.now))
 	require.NoError(t, path.controller.HandleFeedback(path.now+50*time.Millisecond, path.sendBurst(3)))
 	require.InEpsilon(t, 600, path.controller.EstimateKbps(), 0.1)
 }

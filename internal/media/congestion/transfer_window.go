@@ -33,7 +33,7 @@ func (w *TransferWindow) GetSendBudget(now time.Duration, c *Controller) int {
 		w.sampleTime, w.sampleCounters = now, c.counters
 	}
 	packetCount := max(int(w.packetRate*(c.roundTripTime+shortQueueDelay).Seconds()), minWindowPacketCount) - int(c.history.next-c.history.oldest)
-	if now-c.pacer.lastSendTime >= inFlightRetryInterval {
+	if now-c.pacer.lastSendTime >= solicitationInterval {
 		// A receiver reports a lost packet only after a later one arrives.
 		packetCount = max(packetCount, 1)
 	}

@@ -7,9 +7,8 @@ import (
 
 // shouldEnter reports whether an idle group starts its first episode.
 func (g *group) shouldEnter(now time.Duration, fleet Summary) bool {
-	// The reports of a fast rise differ by their timing, so nearly all members suffice with less agreement.
-	isUnanimous := g.congested.sendSeconds > unanimousShare*g.allSeconds && g.congested.getVariation() < unanimousQueueVariation
-	if !g.isCongestionWidespread() || !isUnanimous && !g.congested.isOneQueue() {
+	isUnanimous := g.congested.sendSeconds > unanimousShare*g.allSeconds
+	if !g.isCongestionWidespread() || !g.congested.isOneQueue() {
 		g.evidence, g.initialDelay = 0, 0
 		return false
 	}

@@ -183,7 +183,7 @@ func (g *group) finishMeasurement(now time.Duration, fleet Summary) {
 	}
 	if g.targetKbps == unlimitedKbps {
 		memberCount := max(uint32(g.memberCount), fleet.CongestedCount, fleet.LimitedCount)
-		g.ditherWidth = min(max(ditherMemberCount/float32(memberCount), minDitherWidth), maxDitherWidth)
+		g.ditherWidth = min(max(ditherMemberCount/float32(memberCount), minDitherWidth), 1)
 	}
 	if g.isDelayForeign(now) {
 		g.foreignDelayEnd = now + foreignDelayHold

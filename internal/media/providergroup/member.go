@@ -11,9 +11,8 @@ import (
 const (
 	// Every layer switch sends a keyframe to the whole meeting, so a small change of the share should touch few
 	// meetings: the dither within one has the range minDitherWidth. In a group of a few meetings, one that
-	// switches as a whole overloads the link. Among n members the range is ditherMemberCount/n, up to maxDitherWidth.
+	// switches as a whole overloads the link. Among n members the range is ditherMemberCount/n, up to 1.
 	minDitherWidth    = 0.1
-	maxDitherWidth    = 0.5
 	ditherMemberCount = 150
 
 	// toleratedMissCount is how many congestion episodes in a row a member may miss and stay limited.

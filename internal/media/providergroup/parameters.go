@@ -12,14 +12,13 @@ const (
 
 	// A group becomes limited when entryShare of its local members, and minCongestedCount members in the fleet, have
 	// been congested with more than randomLossShare of loss for entryDuration. Delay alone may be a longer route, and
-	// downloads on separate lines can look alike for a moment. If unanimousShare of the members is congested, within
-	// unanimousQueueVariation, an eighth of that time suffices, and so does a queue that has grown.
-	entryDuration           = 800 * time.Millisecond
-	unanimousQueueVariation = 0.35
-	unanimousShare          = 0.8
-	entryShare              = 0.3
-	minCongestedCount       = 12
-	randomLossShare         = 0.05
+	// downloads on separate lines can look alike for a moment. If unanimousShare of the members is congested at one
+	// queue, an eighth of that time suffices, and so does a queue that has grown.
+	entryDuration     = 800 * time.Millisecond
+	unanimousShare    = 0.8
+	entryShare        = 0.3
+	minCongestedCount = 12
+	randomLossShare   = 0.05
 
 	// sharpQueueVariation is the coefficient of variation among the delays at a queue that neither fills nor drains.
 	sharpQueueVariation = 0.15

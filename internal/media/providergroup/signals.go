@@ -9,7 +9,7 @@ import (
 
 // maxQueueVariation is the highest coefficient of variation among the delays at one queue. Members
 // who each have a download on their own line differ by more.
-const maxQueueVariation = 0.25
+const maxQueueVariation = 0.35
 
 // signals sums the observations of many members. Sums of spans are in seconds, so that each member
 // has the same weight whatever its feedback interval.
