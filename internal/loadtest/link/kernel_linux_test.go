@@ -46,8 +46,8 @@ type probe struct {
 	tcpBytes        int64
 }
 
-// BenchmarkCompareWithKernel prints the same traffic's figures on Link and on Linux's tbf with a bfifo.
-// It needs root, and takes 35 s per case. See journal/link-emulator-validation.md.
+// BenchmarkCompareWithKernel prints the same traffic's figures on Link and on Linux's tbf with a bfifo or codel.
+// It needs root and sch_codel, and takes 35 s per case. See journal/link-emulator-validation.md.
 func BenchmarkCompareWithKernel(b *testing.B) {
 	cubic := CrossTraffic{CubicFlowCount: 1}
 	for name, c := range map[string]comparisonCase{
@@ -60,6 +60,9 @@ func BenchmarkCompareWithKernel(b *testing.B) {
 		"cubic-deep-lossy":     {Config{RateKbps: 8000, QueueBytes: 600_000, LossRate: 0.005}, 8000, 500, cubic},
 		"cubic-deep-rare-loss": {Config{RateKbps: 8000, QueueBytes: 600_000, LossRate: 0.0005}, 8000, 500, cubic},
 		"cubic-three":          {Config{RateKbps: 8000, QueueBytes: 200_000}, 8000, 500, CrossTraffic{CubicFlowCount: 3}},
+		"codel-fall":           {Config{RateKbps: 4000, QueueBytes: 100_000, HasCoDel: true}, 1000, 1200, CrossTraffic{}},
+		"codel-cubic":          {Config{RateKbps: 4000, QueueBytes: 300_000, HasCoDel: true}, 4000, 500, cubic},
+		"codel-cubic-three":    {Config{RateKbps: 4000, QueueBytes: 300_000, HasCoDel: true}, 4000, 500, CrossTraffic{CubicFlowCount: 3}},
 		"reno":                 {Config{RateKbps: 8000, QueueBytes: 200_000}, 8000, 500, CrossTraffic{RenoFlowCount: 1}},
 		"cubic-fall-fixed":     {Config{RateKbps: 8000, QueueBytes: 200_000}, 2000, 500, cubic},
 		"cubic-fall-shrinking": {Config{RateKbps: 30_000, QueueDuration: 50 * time.Millisecond}, 800, 300, cubic},
@@ -139,6 +142,9 @@ func (c comparisonCase) runKernel(b *testing.B) []probe {
 		router.runShell(b, fmt.Sprintf("tc qdisc replace dev out root handle 1: tbf rate %.0fkbit burst %d limit %.0f", config.RateKbps, config.TokenBucketBytes, config.getQueueLimitBytes(config.RateKbps)))
 	}
 	setQueue(c.config)
+	if c.config.HasCoDel {
+		router.runShell(b, fmt.Sprintf("tc qdisc add dev out parent 1:1 codel limit %d noecn", c.config.QueueBytes/probeBytes))
+	}
 	probeReceiver := openInNamespace(b, receiver, func() (net.PacketConn, error) { return net.ListenPacket("udp4", receiverAddress) })
 	probeSender := openInNamespace(b, sender, func() (net.Conn, error) { return net.Dial("udp4", receiverAddress) })
 	payloadBytes := startFlows(b, sender, receiver, c.traffic)
