@@ -133,7 +133,7 @@ func (e *frameRateEvidence) addPicture(sent []history.SentPicture) (hasSwitched 
 func isKeyframe(picture history.SentPicture) bool { return picture.IsKeyframe }
 
 // checkBaseLayers runs check 9: a freeze that no link, fault or move explains is due to the servers.
-// While a forwarder on its path is loaded, only the media's own links or a move explain it.
+// While a forwarder on its path is loaded, only the media's own links, a move or the degradation beyond the failover reserve explain it.
 func (c *Checker) checkBaseLayers(summary *score.Summary) {
 	c.countObservations(CheckBaseLayer, int(summary.Metrics["admitted_session_count"]+summary.Metrics["late_admitted_session_count"]))
 	loads := map[string]*score.ForwarderLoad{}
@@ -147,6 +147,8 @@ func (c *Checker) checkBaseLayers(summary *score.Summary) {
 		subject, milliseconds := describeSession(freeze.Session), freeze.GetDuration().Milliseconds()
 		previousCount := c.getResult(CheckBaseLayer).ViolationCount
 		switch index := slices.IndexFunc(freeze.Forwarders, func(name string) bool { return loads[name] != nil && loads[name].IsLoaded(onset) }); {
+		case index >= 0 && freeze.IsDegradedInOrder:
+			explainedCounts["announced degradation"]++
 		case index >= 0:
 			c.reportViolation(CheckBaseLayer, freeze.Start, subject, "the tile of session %d froze for %d ms on unimpaired links while forwarder %s was loaded", freeze.Source, milliseconds, freeze.Forwarders[index])
 		case freeze.IndirectCause != "":

@@ -19,8 +19,8 @@ type observations struct {
 	assignment *signaling.Assignment
 	// isMovePlanned means that the next transport answers a planned re-homing.
 	isMovePlanned bool
-	// hasReducedFrameRate means that the latest viewer status has listed such a source.
-	hasReducedFrameRate bool
+	// hasReducedFrameRate and isDegraded describe the latest viewer status.
+	hasReducedFrameRate, isDegraded bool
 	// reservation is the forwarder incarnation of a session without media.
 	reservation uint64
 	// forwarder and ownerGateway are the node names under which Status.Candidates counts the session.
@@ -111,11 +111,17 @@ func (s *session) findForwarderName(incarnation uint64) string {
 }
 
 func (s *session) observeViewerStatus(now time.Duration, status *signaling.ViewerStatus) {
-	s.writeRecord(&history.Suspension{At: now, Sources: s.listSourceSessions(status.Suspended), EstimateKbps: int(status.EstimateKbps)})
+	suspended := s.listSourceSessions(status.Suspended)
+	s.writeRecord(&history.Suspension{At: now, Sources: suspended, EstimateKbps: int(status.EstimateKbps)})
 	if s.hasReducedFrameRate || len(status.ReducedFrameRate) > 0 {
-		s.writeRecord(&history.FrameRateReduction{At: now, Sources: s.listSourceSessions(status.ReducedFrameRate)})
+		s.writeRecord(&history.FrameRateReduction{TileLimit: history.TileLimit{At: now, Sources: s.listSourceSessions(status.ReducedFrameRate)}})
 	}
-	s.hasReducedFrameRate = len(status.ReducedFrameRate) > 0
+	if status.Overloaded {
+		s.writeRecord(&history.Degradation{TileLimit: history.TileLimit{At: now, Sources: suspended}})
+	} else if s.isDegraded {
+		s.writeRecord(&history.Degradation{TileLimit: history.TileLimit{At: now}})
+	}
+	s.hasReducedFrameRate, s.isDegraded = len(status.ReducedFrameRate) > 0, status.Overloaded
 }
 
 func (s *session) listSourceSessions(sourceIDs []signaling.SourceID) (sessionIDs []history.SessionID) {

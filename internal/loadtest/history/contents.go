@@ -15,7 +15,8 @@ type Session struct {
 	ClosedTransports    []TransportClosed
 	Subscriptions       []Subscription
 	Suspensions         []Suspension
-	FrameRateReductions []FrameRateReduction
+	FrameRateReductions []TileLimit
+	Degradations        []TileLimit
 	SentPictures        []SentPicture
 	DeliveredRuns       []DeliveredRun
 	WireRuns            []WireRun

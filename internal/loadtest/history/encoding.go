@@ -55,6 +55,7 @@ const (
 	kindStoredChat
 	kindSentLayer
 	kindFrameRateReduction
+	kindDegradation
 	kindCount
 )
 
@@ -95,6 +96,7 @@ var recordConstructors = [kindCount]func() record{
 	kindUplinkTransmission: func() record { return new(UplinkTransmission) },
 	kindChatView:           func() record { return new(ChatView) },
 	kindFrameRateReduction: func() record { return new(FrameRateReduction) },
+	kindDegradation:        func() record { return new(Degradation) },
 	kindStoredChat:         func() record { return new(StoredChat) },
 }
 

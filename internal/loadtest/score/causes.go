@@ -29,6 +29,8 @@ type UnexplainedFreeze struct {
 	IndirectCause string
 	// IsSuspended means that the forwarder announced the tile's suspension.
 	IsSuspended bool
+	// IsDegradedInOrder means that the viewer had lost its forwarder, and was told that the tile is withheld for overload.
+	IsDegradedInOrder bool
 	// IsSourceFaulted means that a target of an earlier fault served the source, even if the tile
 	// appeared only afterwards.
 	IsSourceFaulted bool
@@ -58,7 +60,7 @@ func (v *viewer) listUnexplainedFreezes(freezes []Freeze, explainedCounts map[st
 			IsSourceFaulted: slices.ContainsFunc(v.meeting.Faults, func(fault Fault) bool {
 				return fault.Type != scenario.FaultDelayLoadReports && fault.At <= freeze.Start && source.isServedByTarget(fault, makeInterval(fault.At, freeze.End))
 			}),
-			IndirectCause: v.findIndirectCause(source, freeze),
+			IndirectCause: v.findIndirectCause(source, freeze), IsDegradedInOrder: v.isDegradedInOrder(source, freeze),
 		})
 	}
 	return unexplained

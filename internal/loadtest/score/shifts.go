@@ -189,7 +189,7 @@ func (v *viewer) fitsCapacity(at time.Duration, capacityKbps float64) bool {
 				}
 			}
 		}
-		if layer == 0 && reducedCount == pictureCount && v.isReduced(s.source.ID, at) {
+		if layer == 0 && reducedCount == pictureCount && isLimited(v.FrameRateReductions, s.source.ID, at) {
 			videoKbps += v.meeting.reducedKbps
 		} else if layer != noLayer {
 			videoKbps += v.meeting.videoKbps[layer]

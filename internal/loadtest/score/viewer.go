@@ -288,8 +288,8 @@ func (v *viewer) isSuspended(source history.SessionID, at time.Duration) bool {
 	return status != nil && slices.Contains(status.Sources, source)
 }
 
-// isReduced reports whether the last viewer status before at announces a reduced frame rate for source.
-func (v *viewer) isReduced(source history.SessionID, at time.Duration) bool {
-	status := findLatest(v.FrameRateReductions, at, func(status *history.FrameRateReduction) time.Duration { return status.At })
-	return status != nil && slices.Contains(status.Sources, source)
+// isLimited reports whether the last of limits before at lists source.
+func isLimited(limits []history.TileLimit, source history.SessionID, at time.Duration) bool {
+	limit := findLatest(limits, at, func(limit *history.TileLimit) time.Duration { return limit.At })
+	return limit != nil && slices.Contains(limit.Sources, source)
 }

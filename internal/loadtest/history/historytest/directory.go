@@ -49,7 +49,6 @@ func writeSession(writer *history.Writer, session *history.Session) {
 	writeAll(session.ClosedTransports, write)
 	writeAll(session.Subscriptions, write)
 	writeAll(session.Suspensions, write)
-	writeAll(session.FrameRateReductions, write)
 	writeAll(session.SentPictures, write)
 	writeAll(session.DeliveredRuns, write)
 	writeAll(session.WireRuns, write)
