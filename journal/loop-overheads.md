@@ -72,6 +72,33 @@ No difference of the chosen rule is significant, but its smooth share is the low
 
 All datagrams of a message but the last have one size. The planner sorted by ascending size, so without an audio packet that free place went to the largest packet, which needs it least. Any packet that ends its lane can take it.
 
+## Result
+
+All changes together, against the same commit without them. Real processes on an idle 32-vCPU AMD EPYC VM without AVX-512, alternating, seeds 380101 to 380103. The first seven workloads ran side by side for 48 s, each on one forwarder core; the last four are in `scenarios/worst-cases`. Every run was valid and had no safety violation. In the first run after the changes, the vCPUs waited 6.7 s for the host; in the others 0.4 to 2.4 s.
+
+| Workload | µs per viewer and second, before | After | Median change of the pairs | Admitted, median |
+|---|---|---|---|---|
+| School, loopback | 942, 865, 875 | 967, 851, 825 | -1.6% | 743 to 776, of about 780 |
+| School, veth | 625, 618, 624 | 646, 576, 587 | -5.9% | 1,043 to 1,060 |
+| Lecture | 542, 520, 526 | 558, 519, 513 | -0.2% | All 1,200 |
+| Class | 909, 848, 875 | 967, 847, 857 | -0.1% | 739 to 738 |
+| Meetings of 2 | 1,154, 1,122, 1,160 | 1,215, 1,116, 1,145 | -0.5% | All 500 |
+| Galleries of 25 | 2,481, 2,233, 2,500 | 2,415, 2,150, 2,200 | -3.7% | 250 to all 260 |
+| 80% of the cameras on | 1,020, 1,029, 1,039 | 1,046, 1,006, 1,000 | -2.2% | All |
+| One meeting of 3,000 on 8 loops, one pair | 991 | 988 | -0.3% | All |
+
+Delays and memory did not change. **I had expected 8% on loopback and 11% on veth, and measured 2% and 6%. The other differences are within the noise.** The loops were at 55 to 70%, where a cheaper loop also batches less, and the sleep's gain may be particular to the shared VM; neither was separated. A full loop was not compared.
+
+Per core in use, lectures reach 73% and classes 56% of their rooflines. No passing load was searched, and admission's reserve puts it lower, so **the target of 70% is missed**. On loopback, 62% of a loop's samples are in `sendmmsg` and `recvmmsg`, mostly per datagram, and no legal change lowers the number of datagrams. Next ideas, with estimated gains: a pacer that serves narrow links once per picture (1%), one pass for copying, AES and GHASH (1 to 3%), no notification of viewers that are already scheduled (1%), and profile-guided optimization (1 to 1.5%).
+
+## Tests that the changes moved
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestGapsOfRelayedAudioEnableNoRedundancyOnCleanLinks` | A [bug](bugs/relay-gaps-enable-redundancy.md) that 1 of 16 seeds showed before | Fixed |
+| `TestPausesOfCPUQuotaAreDenial` | The first pause of a quota is excused as a single stall, and the lateness that it caused was forgotten. Whether the next window added enough depended on the phase | That lateness counts if the shortage continues |
+| `TestLayersFollowCapacitySteps/long-round-trip` | Over 20 seeds, the share of timely upswitches was 0.949 before and 0.939 after, with a standard deviation of 0.03. Its bound of 0.9 failed 2 seeds in each | 300 instead of 120 viewers, with the same criteria |
+
 ## Not built
 
 **Cutting each picture once per source.** The planner on synthetic frames, with the scenario's sizes, before the change of the last packet. Cells are messages, datagrams, kbps, and the µs that they cost on loopback and veth.
