@@ -95,6 +95,7 @@ func runStorm(edge *benchmarkEdge, cluster *localcluster.Cluster, joins []*bench
 	elapsed := time.Since(startTime)
 
 	acceptedCount := reportLatencies(b, joins, elapsed)
+	logLatenciesBySecond(b, joins)
 	for role, usage := range sumUsage(cluster) {
 		b.ReportMetric((usage.CPUTime-usageBefore[role].CPUTime).Seconds()/elapsed.Seconds(), string(role)+"-cores")
 		b.ReportMetric(float64(usage.ResidentBytes-usageBefore[role].ResidentBytes)/float64(acceptedCount), string(role)+"-B/member")
@@ -202,6 +203,16 @@ func reportLatencies(b *testing.B, joins []*benchmarkJoin, elapsed time.Duration
 		}
 	}
 	return len(accepted)
+}
+
+// logLatenciesBySecond separates the start of the meetings from the later joins.
+func logLatenciesBySecond(b *testing.B, joins []*benchmarkJoin) {
+	var percentilesMs []int64
+	for second := range slices.Chunk(slices.Clone(joins), *joinRate) {
+		slices.SortFunc(second, func(a, b *benchmarkJoin) int { return cmp.Compare(a.latency, b.latency) })
+		percentilesMs = append(percentilesMs, second[len(second)*99/100].latency.Milliseconds())
+	}
+	b.Logf("p99 of each second's joins, in ms: %v", percentilesMs)
 }
 
 func sumUsage(cluster *localcluster.Cluster) map[pki.Role]localcluster.Usage {

@@ -13,6 +13,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 	"github.com/galewood-learning/galemeet/internal/gateway/proxy"
 	"github.com/galewood-learning/galemeet/internal/gateway/socket"
+	"github.com/galewood-learning/galemeet/internal/stack"
 )
 
 // maxHeldMessageCount exceeds the repeats of a join within routeTimeout.
@@ -135,6 +136,7 @@ func namesSilentForwarder(payload []byte) bool {
 
 func (r *relay) routeJoin(ctx context.Context, payload []byte) {
 	defer r.containPanic()
+	stack.Grow()
 	var upstream proxy.Upstream
 	join, requestID, refusal := r.endpoint.router.parseJoin(ctx, payload)
 	if refusal == nil && !r.slot.acquireSlot(join.message.Join.Resume) {

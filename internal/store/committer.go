@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/stack"
 	"github.com/galewood-learning/galemeet/internal/store/commitqueue"
 )
 
@@ -208,6 +209,7 @@ func (c *shardCommitter) dispatchGroups(ctx context.Context) {
 }
 
 func (c *shardCommitter) commitGroup(ctx context.Context, group *commitqueue.Group[*submission]) {
+	stack.Grow()
 	results, err := c.sendGroup(ctx, group.Values)
 	if errors.Is(err, errShardAdded) {
 		for _, refused := range group.Values {

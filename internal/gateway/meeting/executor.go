@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/gateway/serial"
+	"github.com/galewood-learning/galemeet/internal/stack"
 	"github.com/galewood-learning/galemeet/internal/system"
 )
 
@@ -30,6 +31,7 @@ type executor struct {
 func newExecutor(services *Services, flush, abort func()) *executor {
 	e := &executor{system: services.System}
 	e.tasks = serial.NewQueue(func(tasks []func()) {
+		stack.Grow()
 		e.now = services.ReadClock()
 		for _, task := range tasks {
 			if !services.OnPanic.RunTask(task) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
+	"github.com/galewood-learning/galemeet/internal/stack"
 )
 
 // AttachFunc gives connection to the meeting that the join in its KIND_OPEN frame names.
@@ -57,6 +58,7 @@ func (s *server) handleFrame(frame *clusterpb.ProxyFrame, connectionID uint64) {
 		s.upstreams[connectionID] = pendingUpstream{cancel}
 		go func() {
 			defer cancel()
+			stack.Grow()
 			s.openConnection(ctx, connectionID, frame)
 		}()
 	} else if frame.Kind == clusterpb.ProxyFrame_KIND_CLOSE {

@@ -1,6 +1,10 @@
 package socket
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/galewood-learning/galemeet/internal/stack"
+)
 
 // maxGroupWriteCount takes about 2 ms. A goroutine for each write would cost half as much again as the write.
 // One for all writes would get a single time slice per round of the Go scheduler, beside thousands of readers.
@@ -26,6 +30,7 @@ func (p *writerPool) startWrite(write func()) {
 }
 
 func (p *writerPool) runGroup(group *writeGroup) {
+	stack.Grow()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for index := 0; index < len(group.writes); index++ {
