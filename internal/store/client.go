@@ -149,6 +149,18 @@ func closeMembers(members []*clientv3.Client) error {
 // A write that returned an error may still be applied.
 func (c *Client) Attempt(ctx context.Context, request func(context.Context, *clientv3.Client) error) error {
 	index, member := c.getCurrentMember()
+	err := c.attemptOnMember(ctx, index, member, request)
+	if err == nil {
+		c.failureStartTime.Store(nil)
+	} else if ctx.Err() == nil {
+		c.failureStartTime.CompareAndSwap(nil, new(time.Now()))
+		c.abandonMember(index)
+	}
+	return err
+}
+
+// attemptOnMember runs request against member, which has index, with the timeouts of Attempt.
+func (c *Client) attemptOnMember(ctx context.Context, index int32, member *clientv3.Client, request func(context.Context, *clientv3.Client) error) error {
 	leader := c.leader.Load()
 	boundedContext, release := context.WithTimeout(clientv3.WithRequireLeader(ctx), max(c.requestTimeout, maxAttemptTimeout))
 	defer release()
@@ -158,12 +170,6 @@ func (c *Client) Attempt(ctx context.Context, request func(context.Context, *cli
 	err := request(attemptContext, member)
 	if errors.Is(err, context.Canceled) {
 		err = cmp.Or(context.Cause(attemptContext), err)
-	}
-	if err == nil {
-		c.failureStartTime.Store(nil)
-	} else if ctx.Err() == nil {
-		c.failureStartTime.CompareAndSwap(nil, new(time.Now()))
-		c.abandonMember(index)
 	}
 	return err
 }

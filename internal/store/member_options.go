@@ -140,6 +140,9 @@ func newEtcdConfig(options MemberOptions) (*embed.Config, error) {
 	config.BackendBatchInterval, config.BackendBatchLimit = databaseCommitInterval, databaseCommitWriteCount
 	// etcd would refuse a learner while one of three members is down. The global leader probes the members instead.
 	config.StrictReconfigCheck = false
+	config.WatchProgressNotifyInterval = watchProgressInterval
+	// etcd would format every slow request for a warning that is not logged, just when it is overloaded.
+	config.WarningUnaryRequestDuration, config.WarningApplyDuration = time.Hour, time.Hour
 	config.EnableGRPCGateway = false
 	config.SocketOpts.ReuseAddress = true
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(options.Logger))

@@ -16,8 +16,11 @@ import (
 const (
 	// readPageKeyCount keeps each page of a large read well within the request timeout.
 	readPageKeyCount = 10_000
-	// watchProgressInterval is how often an idle watch verifies that its member responds.
-	watchProgressInterval = 500 * time.Millisecond
+	// watchCheckInterval is how often an idle watch verifies that its member responds.
+	watchCheckInterval = 500 * time.Millisecond
+	// watchProgressInterval is how often a member tells an idle watch its revision. For a watch that resumes
+	// from an old one, etcd reads every later write of the whole store, and applies nothing meanwhile.
+	watchProgressInterval = time.Second
 )
 
 // Entry is the value of a key at one version, or the key's deletion.
@@ -129,7 +132,7 @@ var errHistoryUnavailable = errors.New("store history is unavailable")
 type prefixWatch struct {
 	client *Client
 	prefix string
-	// version is the last version whose changes were delivered.
+	// version is the last version up to which all changes were delivered.
 	version      uint64
 	handleUpdate func(Update) error
 }
@@ -137,7 +140,7 @@ type prefixWatch struct {
 func (w *prefixWatch) run(ctx context.Context) error {
 	for {
 		index, member := w.client.getCurrentMember()
-		if err := w.watchMember(ctx, member); err != nil {
+		if err := w.watchMember(ctx, index, member); err != nil {
 			return err
 		}
 		w.client.abandonMember(index)
@@ -156,30 +159,30 @@ func (w *prefixWatch) run(ctx context.Context) error {
 
 // watchMember delivers changes from one member. It returns nil if that member
 // fails, has no leader or stops responding.
-func (w *prefixWatch) watchMember(ctx context.Context, member *clientv3.Client) error {
+func (w *prefixWatch) watchMember(ctx context.Context, index int32, member *clientv3.Client) error {
 	watchContext, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	monitorDone, generation := make(chan struct{}), GetGeneration(w.version)
 	defer func() { cancel(); <-monitorDone }()
 	go func() {
 		defer close(monitorDone)
 		defer cancel()
-		w.monitorMember(watchContext, member, generation)
+		w.monitorMember(watchContext, index, member, generation)
 	}()
-	return w.deliverChanges(ctx, member.Watch(watchContext, w.prefix, clientv3.WithPrefix(), clientv3.WithRev(GetRevision(w.version)+1)))
+	return w.deliverChanges(ctx, member.Watch(watchContext, w.prefix, clientv3.WithPrefix(), clientv3.WithRev(GetRevision(w.version)+1), clientv3.WithProgressNotify()))
 }
 
 // monitorMember returns once member stops answering or serves another generation.
 // The etcd client would otherwise wait for that one member indefinitely. The read is
 // linearizable, because a member with a stalled disk still answers serializable ones.
-func (w *prefixWatch) monitorMember(ctx context.Context, member *clientv3.Client, expectedGeneration uint64) {
-	for clock.Sleep(ctx, watchProgressInterval) {
-		requestContext, cancel := context.WithTimeout(ctx, w.client.requestTimeout)
-		response, err := member.Get(requestContext, GenerationKey)
-		cancel()
-		if err != nil {
-			return
-		}
-		if generation, err := parseGeneration(response.Kvs); err != nil || generation != expectedGeneration {
+// It waits for an overloaded leader, because leaving it would take the client's commits along.
+func (w *prefixWatch) monitorMember(ctx context.Context, index int32, member *clientv3.Client, expectedGeneration uint64) {
+	for clock.Sleep(ctx, watchCheckInterval) {
+		var generation uint64
+		err := w.client.attemptOnMember(ctx, index, member, func(ctx context.Context, member *clientv3.Client) (err error) {
+			generation, err = readGeneration(ctx, member)
+			return err
+		})
+		if err != nil || generation != expectedGeneration {
 			return
 		}
 	}
@@ -190,6 +193,9 @@ func (w *prefixWatch) deliverChanges(ctx context.Context, responses clientv3.Wat
 	for response := range responses {
 		if response.CompactRevision != 0 {
 			return errHistoryUnavailable
+		}
+		if response.IsProgressNotify() {
+			w.version = max(w.version, NewVersion(generation, response.Header.Revision))
 		}
 		if len(response.Events) == 0 {
 			continue
@@ -210,12 +216,17 @@ func (w *prefixWatch) deliverChanges(ctx context.Context, responses clientv3.Wat
 // ReadGeneration returns the cluster generation, linearizably. It retries until
 // ctx ends.
 func (c *Client) ReadGeneration(ctx context.Context) (generation uint64, err error) {
-	err = c.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
-		response, err := member.Get(ctx, GenerationKey)
-		if err == nil {
-			generation, err = parseGeneration(response.Kvs)
-		}
+	err = c.Retry(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
+		generation, err = readGeneration(ctx, member)
 		return err
 	})
 	return generation, err
+}
+
+func readGeneration(ctx context.Context, member *clientv3.Client) (uint64, error) {
+	response, err := member.Get(ctx, GenerationKey)
+	if err != nil {
+		return 0, err
+	}
+	return parseGeneration(response.Kvs)
 }
