@@ -46,6 +46,10 @@ func startProbeServer(t *testing.T, maintenance etcdserverpb.MaintenanceServer) 
 	if cluster, isCluster := maintenance.(etcdserverpb.ClusterServer); isCluster {
 		etcdserverpb.RegisterClusterServer(server, cluster)
 	}
+	if watched, isWatched := maintenance.(*watchServer); isWatched {
+		etcdserverpb.RegisterKVServer(server, watched)
+		etcdserverpb.RegisterWatchServer(server, watched)
+	}
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	return listener.Addr().String()
