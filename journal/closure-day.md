@@ -36,5 +36,6 @@ Simulation, on one core of a shared AMD EPYC VM: about 20 minutes and 17 GB per 
 | Seed | Admitted | Longest admission | Joins, changes at p99 | Longest queue of the leader, of a shard | Violations |
 |---|---|---|---|---|---|
 | 41 | All 1,446,548 | 1.7 s | 87, 50 ms | 184, 21 ms | 0 |
+| 90210, not used before | All | 1.6 s | 86, 52 ms | 169, 21 ms | 0 |
 
 The busiest shard was 45% busy. The leader is saturated for about a second after the zone's loss, by the polls. Gateways have unlimited CPU in this model, so it says nothing about 260,000 TLS handshakes.

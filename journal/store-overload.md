@@ -39,3 +39,28 @@ With `fsync` at 400 to 600 ms on all members and 50 joins per second, 1,000 of 1
 
 - The first scenario tried to saturate an unthrottled store with 60,000 members on 24 gateways. Admissions stopped at 37,200 in both builds, presumably at the forwarders' capacity. The machine was then saturated, the generator was seconds late, and commits stopped in both. The old build had 497,239 unknown outcomes and the new one 7,547. Whether 23,000 retrying joiners can stop a cluster that has enough CPU is not known.
 - One run on four starved cores, with the generator 17 s late, had 90 stored changes that check 1 could not explain. Its history was not kept ([probable cause](overload-violations.md)). A quorum loss of 23 s during 1,000 joins did not reproduce it. It showed 21 and 25 joins without an answer for 5 s, before and after this change: the Go client renewed its session ID, and so its connection, just before the answer. It now waits for the answer, and one more run had none.
+
+## Watches caused a second collapse
+
+The scenario's first full run, at 0.4, made only 550 commits per second, and moderation took 15.5 s. The leader's profile had 27% in `syncWatchers`, and 15% in the garbage collection behind it.
+
+Each watch checks its member with a linearizable read, which had a fixed timeout of 1 s. When that passed, two things followed. The client left the leader, with its commits, and attempts on a follower are abandoned after 1 s. And the watch resumed from its last event. For a quiet prefix such as the revocations that is arbitrarily old, so etcd decoded all later writes while it held the lock of its store. Every failover of the store had that second cost too.
+
+The check now waits for a confirmed leader as a commit does, and members send progress notifications every second. etcd also no longer formats slow requests for warnings that nobody logs (2%). These were measured only together.
+
+Real processes, one run per row, with the leader at 0.4 of its earlier CPU use. The first three ran on 20 busy vCPUs of a shared AMD EPYC VM, and the last on an idle one:
+
+| Offered changes per second | Mean commits per second while throttled | Lowest 5 s | Moderation p99 | p99 from 5 s after |
+|---|---|---|---|---|
+| 12,000, before | 550 | 230 | 15.5 s | 48 ms |
+| 2,500, about the capacity | 2,330 | 2,090 | 1.2 s | 45 ms |
+| 7,000, three times that | 2,200 | 1,960 | 1.9 s | 54 ms |
+| 12,000, about seven times it on that VM | 1,530 | 1,250 | 3.5 s | 44 ms |
+
+At three times the capacity, 94% of the rate remains. The best single seconds of both runs had 3,300 to 3,700 commits; dips every 4 to 5 s, probably garbage collections and checkpoints, take the rest.
+
+**`store-overload.yaml` still fails**, and was not changed. Its factor of 0.4 was a wrong interpolation: it offers five to seven times the capacity. Its share also divides by the run's peak, which is the unthrottled leader's work on the backlog (15,000 in one second). A correct criterion needs a phase at the capacity under the same throttle.
+
+## The first join's deadline
+
+With `fsync` at 500 ms, a first join could wait 2.5 s for its route and 2.5 s for its commit. The owner now answers it with `outcome_unknown` 3 to 3.5 s after its connection opened. SLOWRESULT

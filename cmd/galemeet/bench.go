@@ -22,7 +22,7 @@ type benchFlags struct {
 }
 
 func newBenchCommand() *cobra.Command {
-	values := benchFlags{options: bench.Options{NetworkPath: networkpath.KindLoopback}}
+	values := benchFlags{options: bench.Options{NetworkPath: networkpath.KindLoopback, PrioritizesWorkers: true}}
 	command := &cobra.Command{
 		Use:     "bench SCENARIO",
 		Short:   "Run a scenario on a local cluster, score it and check the promises",

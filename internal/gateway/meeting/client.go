@@ -16,9 +16,14 @@ import (
 // It exceeds every retry interval.
 const UnjoinedTimeout = 15 * time.Second
 
+// firstJoinTimeout bounds the routing of a connection's first join and its wait for the store together. The
+// error follows within tickInterval, before the client gives up the connection after 4 s.
+const firstJoinTimeout = 3 * time.Second
+
 var (
 	errNotJoined     = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the connection has no acknowledged join"}
 	errQueueFull     = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "the meeting has too many queued messages; reconnect and repeat any unanswered request", SameGateway: true}
+	errStoreSlow     = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "the store has not confirmed the join yet"}
 	errRosterMissing = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the store is unavailable, so the roster cannot be loaded"}
 )
 
@@ -50,6 +55,8 @@ type Client struct {
 	join, offer *Message
 	// joinTime is the first arrival of the unanswered join, else the last refusal or the end of the session.
 	joinTime time.Duration
+	// firstJoinDeadline is zero once the first join has been refused.
+	firstJoinDeadline time.Duration
 	// isJoined holds from the acknowledgement of a join until the session ends.
 	isJoined bool
 	// hasJoined stays set, so that the roster answers a repeated leave.
@@ -92,7 +99,7 @@ func (m *Meeting) Attach(connection Connection, source Source, claims auth.Claim
 			return
 		}
 		m.attachCount++
-		client.number = m.attachCount
+		client.number, client.firstJoinDeadline = m.attachCount, max(source.OpenTime+firstJoinTimeout, m.now+tickInterval)
 		m.clients[client], m.unjoined[client] = struct{}{}, struct{}{}
 		if newest := m.newestClients[claims.ParticipantID]; newest == nil || newest.source.OpenTime <= source.OpenTime {
 			m.newestClients[claims.ParticipantID] = client
@@ -247,11 +254,14 @@ func (m *Meeting) removeClient(client *Client) {
 
 func (m *Meeting) expireUnjoinedClients() {
 	for client := range sortClients(m.unjoined) {
+		isOverdue := client.join != nil && !client.hasWaited && !client.hasJoined && client.firstJoinDeadline != 0 && m.now >= client.firstJoinDeadline
 		switch age := m.now - client.joinTime; {
 		case client.join == nil && age > UnjoinedTimeout:
 			m.closeClient(client, errNotJoined)
-		case client.join != nil && m.roster == nil && age > roster.DefaultRequestTimeout:
+		case client.join != nil && m.roster == nil && (isOverdue || age > roster.DefaultRequestTimeout):
 			m.refuseJoin(client, errRosterMissing)
+		case isOverdue && client.session != nil && client.session.isSubmitted:
+			m.refuseJoin(client, errStoreSlow)
 		}
 	}
 }

@@ -266,7 +266,7 @@ func (m *Meeting) refuseJoin(client *Client, err *signaling.Error) {
 	if retryIntervalsMs[err.Code] == 0 && err.Code != signaling.CodeSessionReplaced {
 		m.submitDeparture(client)
 	}
-	client.join, client.joinTime = nil, m.now
+	client.join, client.joinTime, client.firstJoinDeadline = nil, m.now, 0
 	m.sendError(client, request.RequestID, err)
 	if s != nil && !client.isJoined {
 		m.disconnectSession(s)

@@ -56,6 +56,8 @@ type Options struct {
 	BrowserCount int
 	// ProfileWorkers writes a CPU profile of each worker process to the logs.
 	ProfileWorkers bool
+	// PrioritizesWorkers raises the priority of workers that share CPUs with a local cluster. Tests omit it, because it would starve other tests.
+	PrioritizesWorkers bool
 	// Configure, if set, adjusts the local cluster before it starts.
 	Configure func(*localcluster.Options)
 }

@@ -10,3 +10,5 @@ import (
 func readPreciseCPUTime(int) (time.Duration, error) {
 	return 0, errors.New("the cpu_throttle fault needs Linux")
 }
+
+func raisePriority(int) error { return errors.New("raising the priority needs Linux") }

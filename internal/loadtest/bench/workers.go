@@ -110,8 +110,22 @@ func (r *run) startWorkers(ctx context.Context) (_ *workerPool, err error) {
 			return nil, context.Cause(ctx)
 		}
 	}
+	if r.PrioritizesWorkers && r.cluster != nil && !r.cores.isComplete() {
+		r.prioritizeWorkers(pool)
+	}
 	r.printProgress("Generator: %d worker processes with %d event loops each", settings.Worker.Count, settings.LoopCount)
 	return pool, nil
+}
+
+// prioritizeWorkers makes the servers wait for the CPUs that they share with the workers. A late client
+// misses heartbeats and repeats handshakes, which adds load until nothing is measured (journal/closure-day.md).
+func (r *run) prioritizeWorkers(pool *workerPool) {
+	for _, worker := range pool.workers {
+		if err := raisePriority(worker.command.Process.Pid); err != nil {
+			r.manifest.Notes = append(r.manifest.Notes, fmt.Sprintf("The generator shares its CPUs with the servers at equal priority: %v", err))
+			return
+		}
+	}
 }
 
 func (r *run) startWorker(config workerConfig, cpus []int, processorCount int) (*workerProcess, error) {
