@@ -63,4 +63,4 @@ At three times the capacity, 94% of the rate remains. The best single seconds of
 
 ## The first join's deadline
 
-With `fsync` at 500 ms, a first join could wait 2.5 s for its route and 2.5 s for its commit. The owner now answers it with `outcome_unknown` 3 to 3.5 s after its connection opened. SLOWRESULT
+With `fsync` at 500 ms, a first join could wait 2.5 s for its route and 2.5 s for its commit. The owner now answers it with `outcome_unknown` 3 to 3.5 s after its connection opened. With 50 joins per second and `fsync` at 400 to 600 ms, all 1,000 sessions were admitted, and none waited 5 s for an answer; 7 had just before. That is one run each, and a longer interval between the database's commits may share the credit.
