@@ -28,7 +28,7 @@ for (const language of DIRECTIONS_BY_LANGUAGE.keys()) {
 test('every error code of the protocol has a message', (context) => {
   context.mock.method(console, 'error', () => {});
   const directory = new URL('../../api/signaling/', import.meta.url);
-  const codes = readdirSync(directory).flatMap((name) => readFileSync(new URL(name, directory), 'utf8').match(/(?<=ErrorCode = ")\w+/g) ?? []);
+  const codes = readdirSync(directory).filter((name) => name.endsWith('.go')).flatMap((name) => readFileSync(new URL(name, directory), 'utf8').match(/(?<=ErrorCode = ")\w+/g) ?? []);
   assert.ok(codes.includes('forbidden'));
   assert.deepEqual(codes.filter((code) => !messages.includes(describeError(new SignalingError({ code, message: '' }), ''))), []);
 });
