@@ -43,7 +43,7 @@ What failed first:
 - **The loss of both froze Chromium for 2.4 s.** I blamed the timeout of 1 s, and halving it changed nothing. The cause was the same priority: the successor answered through the second server, so no restart followed. The timeout now ends only when the new path is selected.
 - **Chromium needed 3 to 14 s for an allocation.** It resolves the server's name with a final period, which the test's hosts file lacked, and the firewall dropped DNS.
 - **Firefox's statistics name the wrong relay** when it has two, so the test pauses each server in turn.
-- In one early run under heavy load, Firefox replaced its connection twice just after the first restart. The cause was not found. The replacement now starts with TURN.
+- **Firefox failed its DTLS handshake after the first restart**, in 9 of 14 joins, although ICE had connected. The reason inside Firefox was not found. It now gets a new connection with TURN instead of a restart. The table's join times precede that change.
 
 ## Viewers per core
 

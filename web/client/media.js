@@ -329,7 +329,11 @@ export class MediaConnection {
     const statistics = [.../** @type {Map<string, object>} */ (/** @type {unknown} */ (report)).values()];
     // An answer, and in Firefox an adoption, has just started the allocations of a transport with TURN. Older ones may be lost with the forwarder's zone.
     const hasNewAllocations = transport.hasTURN && (IS_FIREFOX || !transport.isConnected());
-    if (this.#turnPolicy.observeStatistics(statistics) && !hasNewAllocations) transport.restartICE(this.#turnPolicy.getServer()).catch(() => this.#abandonTransport(transport));
+    if (this.#turnPolicy.observeStatistics(statistics) && !hasNewAllocations) {
+      // Firefox mostly fails its DTLS handshake after an ICE restart.
+      if (IS_FIREFOX && !transport.isConnected()) this.#replaceTransport(false);
+      else transport.restartICE(this.#turnPolicy.getServer()).catch(() => this.#abandonTransport(transport));
+    }
     if (!transport.isConnected()) return;
     if (this.voiceActivity.observeStatistics(statistics, (trackID) => transport.findAudioSourceID(trackID))) queueMicrotask(this.#listener.onChange);
     if (this.cpuMonitor.observeStatistics(statistics, performance.now())) {

@@ -18,6 +18,7 @@ test('viewers behind a firewall that passes only TLS survive the loss of a forwa
   for (const [id, browser] of Object.entries(browsers)) {
     const page = await joinMeeting(browser, site.createLink({ id, role: 'viewer' }));
     const startTime = performance.now();
+    await waitUntil(`${id} is connected`, () => page.evaluate(() => globalThis.session?.isMediaConnected));
     await waitUntil(`${id} is relayed`, async () => TURN_ADDRESSES.includes((await getLocalCandidate(page))?.address));
     context.diagnostic(`${id}: relayed after ${Math.round(performance.now() - startTime)} ms`);
     await waitForVideo(page, 'teacher');

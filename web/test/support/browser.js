@@ -172,7 +172,8 @@ export function getLocalCandidate(page) {
 }
 
 async function getSelectedCandidate(page, sideKey) {
-  const entries = await page.evaluate(async () => [...((await session.getStats())?.values() ?? [])]);
+  // Firefox never settles the statistics of a connection that closes meanwhile.
+  const entries = await page.evaluate(async () => [...((await Promise.race([session.getStats(), new Promise((resolve) => setTimeout(resolve, 20_000))]))?.values() ?? [])]);
   const selectedID = entries.find((entry) => entry.type === 'transport')?.selectedCandidatePairId;
   const pair = entries.find((entry) => entry.type === 'candidate-pair' && (entry.id === selectedID || entry.selected));
   return entries.find((entry) => entry.id === pair?.[sideKey]);
