@@ -129,3 +129,21 @@ func TestLinkGetsNoDeferralUntilLongAfterCongestion(t *testing.T) {
 	s.runTicks(int(instabilityDuration / tickDuration))
 	require.Positive(t, viewer.session.batching.deferral)
 }
+
+func TestWideLinkKeepsItsDeferralAfterRandomLossInALongBurst(t *testing.T) {
+	s := newSimulation(1, 1, 0)
+	viewer := s.viewers[0]
+	controller := &viewer.session.bandwidth.controller
+	// A service takes over 25 ms at this rate.
+	viewer.capacityKbps, viewer.session.redPayloadType = 3800, 63
+	s.warmUp()
+	s.dropsPacket = func(header rtpheader.Header) bool { return header.TransportSequence%200 < 2 }
+	shallowTickCount := 0
+	for range 10000 {
+		if s.runTicks(1); controller.HasShallowQueue() {
+			shallowTickCount++
+		}
+		require.Positive(t, viewer.session.batching.deferral)
+	}
+	require.Greater(t, shallowTickCount, 1000)
+}

@@ -64,3 +64,26 @@ func TestLinkOfOneStreamCausesNoSubscriptionToTheOther(t *testing.T) {
 	m.runMaintenance()
 	require.False(t, m.streams[previous].isAwaitingAnswer())
 }
+
+func TestCameraThatIsOffLeavesTheMaintenanceUntilEventsAreRepeated(t *testing.T) {
+	s := newSimulation(1, 1, 0)
+	m, key := s.viewers[0].session.meeting, SessionKey{MemberIndex: 2, TransportID: 1}
+	demands := addCamera(m, key)
+	camera, state := m.sessions[key].getUplinks()[0].stream.source, m.state
+	s.runTicks(int(2 * demandHoldTime / tickDuration))
+	require.Contains(t, m.maintainedSources, camera.id)
+
+	state.Routes = state.Routes[:len(state.Routes)-1]
+	for _, state.RepeatEvents = range []bool{false, true} {
+		*demands = nil
+		m.applyState(state)
+		s.runTicks(int(2 * maintenanceInterval / tickDuration))
+		require.Len(t, *demands, 1)
+		require.EqualValues(t, 1, (*demands)[0].LayerCount)
+		require.NotContains(t, m.maintainedSources, camera.id)
+	}
+
+	m.sessions[key].close()
+	s.runTicks(int(2 * maintenanceInterval / tickDuration))
+	require.NotContains(t, m.sources, camera.id)
+}
