@@ -122,7 +122,7 @@ func TestQueueOfACollapseIsProjectedUntilItIsAboutToDrain(t *testing.T) {
 }
 
 func TestStallOfTheReceiverCostsNoLayer(t *testing.T) {
-	for stall := 50 * time.Millisecond; stall < 900*time.Millisecond; stall += 37 * time.Millisecond {
+	for stall := 50 * time.Millisecond; stall < emptyQueueAllowance; stall += 37 * time.Millisecond {
 		l := newClosedLoop(t, link.Config{RateKbps: 5000, QueueDuration: time.Second}, 0)
 		l.advance(t, stall)
 		l.resetExtremes()

@@ -25,6 +25,10 @@ const (
 	// minBurstBytes lets two packets leave together, so that their spacing can be measured.
 	minBurstBytes = 1400
 
+	// Video waits when feedback is missing for restartDelay, or for emptyQueueAllowance while none has
+	// shown a queue or an overload. It is then more likely lost or delayed on its own path.
+	emptyQueueAllowance = 900 * time.Millisecond
+
 	// Retransmissions may use retransmissionShare of the estimate or of twice the allocated rate,
 	// whichever is lower, averaged over retransmissionWindow.
 	retransmissionShare  = 0.25
@@ -133,7 +137,7 @@ func (c *Controller) isQueueFull(now time.Duration) bool {
 func (c *Controller) isFeedbackMissing(now time.Duration) bool {
 	allowance := restartDelay
 	if c.delay.queueDelay <= standingQueueDelay && c.getState(now) == stateSteady {
-		allowance = stateDuration // Feedback is then more likely lost or delayed on its own path.
+		allowance = emptyQueueAllowance
 	}
 	if now-c.queue.updateTime <= allowance {
 		return false
