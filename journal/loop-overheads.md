@@ -66,7 +66,7 @@ Two randomly lost packets in a burst of 25 ms set `HasShallowQueue`, and nothing
 | 2 minutes after any overflow or pacing limit | 32.1 | 27.9 ± 1.3 | 37.6 ± 0.6 | 0.901 ± 0.007 |
 | **2 minutes after one at a shallow queue** | 31.4 | 27.7 ± 2.9 | 36.6 ± 1.4 | 0.888 ± 0.014 |
 
-No difference of the chosen rule is significant, but its smooth share is the lowest, and it had 4 violations of check 9 against 1, which were not examined. The two cheaper rules cost audio on links that really are unstable.
+No difference of the chosen rule is significant, but its smooth share is the lowest, and it had 4 violations of check 9 against 1. All five were [false suspensions](bugs/false-suspensions.md), four of them behind a policer. So both rules ran again on policed downlinks alone, with a later estimator, in 12 paired seeds: no violation in either, 0.65 against 0.68 ± 0.12 s/h of frozen main tiles, and 99.6% smooth sessions in both. The two cheaper rules cost audio on links that really are unstable.
 
 ### The last packet
 
