@@ -64,6 +64,7 @@ func (t *transport) deliverVideo(now time.Duration, slot *videoSlot, packet *Pac
 	if !t.selectStream(now, source, packet) || packet.Position <= source.position {
 		return
 	}
+	m.observeSelection(now, slot, packet)
 	source.position, source.isAtPictureEnd = packet.Position, packet.EndOfPicture
 	source.needsKeyframe = (source.needsKeyframe || packet.AfterGap) && !packet.KeyframeStart
 	if source.needsKeyframe {
@@ -107,8 +108,11 @@ func (e *Engine) RequestKeyframe(now time.Duration, source signaling.SourceID) {
 }
 
 func (m *mediaConnection) requestKeyframe(now time.Duration, source signaling.SourceID) {
-	slot, isSubscribed := m.slots.findSlot(source)
-	if transport := m.getConnectedTransport(); isSubscribed && transport != nil {
+	transport := m.getConnectedTransport()
+	if transport == nil {
+		return
+	}
+	if slot, isPresent := transport.findSourceSlot(source); isPresent {
 		transport.requestKeyframe(now, slot)
 	}
 }

@@ -103,6 +103,8 @@ type Packet struct {
 	Fenced bool
 	// AfterGap reports that packets before this delivered packet were lost for good.
 	AfterGap bool
+	// isSelected is set for signaling.SourceSelectedCamera.
+	isSelected bool
 }
 
 // IsAudio reports whether the packet carries an Opus frame.

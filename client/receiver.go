@@ -45,6 +45,8 @@ type receiver struct {
 }
 
 type videoSlot struct {
+	// selectedID is the source of the last packet if the forwarder has selected it, else zero.
+	selectedID signaling.SourceID
 	// windows has the media stream's replay window, then the RTX stream's.
 	windows [2]srtp.ReplayWindow
 	// source caches the state of the slot's latest source.
@@ -232,6 +234,9 @@ func (t *transport) decodePacket(packet *Packet, header *rtpheader.Header, paylo
 			return false
 		}
 		packet.Sequence, payload = binary.BigEndian.Uint16(payload), payload[originalSequenceBytes:]
+	}
+	if packet.SourceID.GetKind() == signaling.SourceSelectedCamera {
+		packet.SourceID, packet.isSelected = signaling.MakeSourceID(packet.SourceID.GetMemberIndex(), signaling.SourceCamera), true
 	}
 	var descriptor vp9.Descriptor
 	descriptorBytes, err := descriptor.Parse(payload)

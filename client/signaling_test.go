@@ -260,17 +260,17 @@ func TestApplyDeltasAndResynchronizeAfterGap(t *testing.T) {
 func TestKeepSubscribedSourcesInTheirSlots(t *testing.T) {
 	h, _ := startConnected(t)
 	second, third := signaling.MakeSourceID(3, signaling.SourceCamera), signaling.MakeSourceID(4, signaling.SourceScreen)
-	require.NoError(t, h.engine.Subscribe(h.now, []Subscription{{second, 2}, {teacherCamera, 0}}))
+	require.NoError(t, h.engine.Subscribe(h.now, []Subscription{{SourceID: second, MaxLayer: 2}, {SourceID: teacherCamera, MaxLayer: 0}}))
 	require.Equal(t, []signaling.Tile{{Slot: 1, SourceID: second, MaxLayer: 2}, {Slot: 0, SourceID: teacherCamera}}, h.takeMessage().Subscribe.Tiles)
 	for range 2 {
-		require.NoError(t, h.engine.Subscribe(h.now, []Subscription{{second, 2}, {third, 0}}))
+		require.NoError(t, h.engine.Subscribe(h.now, []Subscription{{SourceID: second, MaxLayer: 2}, {SourceID: third, MaxLayer: 0}}))
 	}
 	require.Equal(t, []signaling.Tile{{Slot: 1, SourceID: second, MaxLayer: 2}, {Slot: 0, SourceID: third}}, h.takeMessage().Subscribe.Tiles)
 
-	require.ErrorContains(t, h.engine.Subscribe(h.now, []Subscription{{second, 0}, {second, 0}}), "twice")
-	require.ErrorContains(t, h.engine.Subscribe(h.now, []Subscription{{teacherMicrophone, 0}}), "not a camera")
-	require.ErrorContains(t, h.engine.Subscribe(h.now, []Subscription{{second, 3}}), "MaxLayer")
-	require.ErrorContains(t, h.engine.Subscribe(h.now, []Subscription{{second, 0}, {third, 0}, {teacherCamera, 0}}), "exceed")
+	require.ErrorContains(t, h.engine.Subscribe(h.now, []Subscription{{SourceID: second, MaxLayer: 0}, {SourceID: second, MaxLayer: 0}}), "twice")
+	require.ErrorContains(t, h.engine.Subscribe(h.now, []Subscription{{SourceID: teacherMicrophone, MaxLayer: 0}}), "not a camera")
+	require.ErrorContains(t, h.engine.Subscribe(h.now, []Subscription{{SourceID: second, MaxLayer: 3}}), "MaxLayer")
+	require.ErrorContains(t, h.engine.Subscribe(h.now, []Subscription{{SourceID: second, MaxLayer: 0}, {SourceID: third, MaxLayer: 0}, {SourceID: teacherCamera, MaxLayer: 0}}), "exceed")
 }
 
 func TestCloseFromAnyObserverCall(t *testing.T) {

@@ -12,6 +12,9 @@ import (
 type Subscription struct {
 	SourceID signaling.SourceID
 	MaxLayer uint8
+	// FollowsSpeaker lets the forwarder replace the source with the dominant speaker's camera while it has no gateway.
+	// A SpeakerEvent precedes that camera's packets.
+	FollowsSpeaker bool
 }
 
 // slotMap keeps each subscribed source in its slot, because a slot changes its source only at a keyframe.
@@ -71,7 +74,7 @@ func (m *slotMap) assignSlots(subscriptions []Subscription) {
 			slot = uint8(slices.Index(isUsed[:], false))
 			isUsed[slot] = true
 		}
-		tiles[index] = signaling.Tile{Slot: slot, SourceID: subscription.SourceID, MaxLayer: subscription.MaxLayer}
+		tiles[index] = signaling.Tile{Slot: slot, SourceID: subscription.SourceID, MaxLayer: subscription.MaxLayer, FollowsSpeaker: subscription.FollowsSpeaker}
 	}
 	m.tiles = tiles
 }
@@ -90,4 +93,29 @@ func (m *mediaConnection) resendChangedTiles(announced []signaling.Tile) {
 	if !m.config.DisableMedia && !slices.Equal(announced, m.slots.tiles) {
 		m.gateway.sendMessage(&signaling.ClientMessage{Subscribe: &signaling.Subscribe{Tiles: m.slots.tiles}})
 	}
+}
+
+// observeSelection takes the speaker from a packet of slot, whose camera the forwarder may have selected.
+func (m *mediaConnection) observeSelection(now time.Duration, slot *videoSlot, packet *Packet) {
+	previousID := slot.selectedID
+	if slot.selectedID = 0; !packet.isSelected {
+		return
+	}
+	slot.selectedID = packet.SourceID
+	if index, speaker := packet.SourceID.GetMemberIndex(), &m.meeting.speaker; packet.SourceID != previousID && index != speaker.Current {
+		*speaker = signaling.Speaker{Current: index, Previous: speaker.Current, PreviousID: speaker.CurrentID}
+		if offset, isMember := m.meeting.findMember(signaling.Member{Index: index}); isMember {
+			speaker.CurrentID = m.meeting.members[offset].ID
+		}
+		m.emitEvent(now, SpeakerEvent{*speaker})
+	}
+}
+
+// findSourceSlot returns the slot of a subscription or, while the forwarder selects a camera, the one in which source arrives.
+func (t *transport) findSourceSlot(source signaling.SourceID) (slot uint8, isPresent bool) {
+	if t.receiver == nil || !slices.ContainsFunc(t.receiver.videoSlots, func(slot videoSlot) bool { return slot.selectedID != 0 }) {
+		return t.media.slots.findSlot(source)
+	}
+	index := slices.IndexFunc(t.receiver.videoSlots, func(slot videoSlot) bool { return slot.source != nil && slot.source.id == source })
+	return uint8(index), index >= 0
 }

@@ -1146,12 +1146,13 @@ func (x *Subscribe) GetTiles() []*Tile {
 
 // Tile is signaling.Tile. A list has the highest priority first.
 type Tile struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Slot          uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
-	SourceId      uint32                 `protobuf:"varint,2,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
-	MaxLayer      uint32                 `protobuf:"varint,3,opt,name=max_layer,json=maxLayer,proto3" json:"max_layer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Slot           uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	SourceId       uint32                 `protobuf:"varint,2,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
+	MaxLayer       uint32                 `protobuf:"varint,3,opt,name=max_layer,json=maxLayer,proto3" json:"max_layer,omitempty"`
+	FollowsSpeaker bool                   `protobuf:"varint,4,opt,name=follows_speaker,json=followsSpeaker,proto3" json:"follows_speaker,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Tile) Reset() {
@@ -1203,6 +1204,13 @@ func (x *Tile) GetMaxLayer() uint32 {
 		return x.MaxLayer
 	}
 	return 0
+}
+
+func (x *Tile) GetFollowsSpeaker() bool {
+	if x != nil {
+		return x.FollowsSpeaker
+	}
+	return false
 }
 
 // HandOver ends the downlink of a transport in a planned move. The forwarder requests keyframes, stops each
@@ -2339,11 +2347,12 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x19repaired_rid_extension_id\x18\a \x01(\rR\x16repairedRidExtensionId\"\x83\x01\n" +
 	"\tSubscribe\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12/\n" +
-	"\x05tiles\x18\x02 \x03(\v2\x19.galemeet.cluster.v1.TileR\x05tilesJ\x04\b\x03\x10\x04\"T\n" +
+	"\x05tiles\x18\x02 \x03(\v2\x19.galemeet.cluster.v1.TileR\x05tilesJ\x04\b\x03\x10\x04\"}\n" +
 	"\x04Tile\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1b\n" +
 	"\tsource_id\x18\x02 \x01(\rR\bsourceId\x12\x1b\n" +
-	"\tmax_layer\x18\x03 \x01(\rR\bmaxLayer\"\x9f\x01\n" +
+	"\tmax_layer\x18\x03 \x01(\rR\bmaxLayer\x12'\n" +
+	"\x0ffollows_speaker\x18\x04 \x01(\bR\x0efollowsSpeaker\"\x9f\x01\n" +
 	"\bHandOver\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12!\n" +
 	"\fis_immediate\x18\x02 \x01(\bR\visImmediate\x12/\n" +

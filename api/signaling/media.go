@@ -14,6 +14,8 @@ const (
 	SourceMicrophone SourceKind = iota
 	SourceCamera
 	SourceScreen
+	// SourceSelectedCamera is only in the CSRC of a camera that the forwarder has selected for Tile.FollowsSpeaker.
+	SourceSelectedCamera
 )
 
 const sourceKindBitCount = 2

@@ -270,6 +270,8 @@ type Tile struct {
 	Slot     uint8    `json:"slot"`
 	SourceID SourceID `json:"source_id"`
 	MaxLayer uint8    `json:"max_layer"`
+	// FollowsSpeaker lets the forwarder put the dominant speaker's camera into this slot while it has no gateway.
+	FollowsSpeaker bool `json:"follows_speaker,omitempty"`
 }
 
 // Speaker names the dominant speaker and the one before it by member index. Zero is nobody.

@@ -177,7 +177,7 @@ func reduceTiles(tiles []*clusterpb.Tile, limit budget.Cost) (reduced []*cluster
 		for layers[index] = tile.MaxLayer; layers[index] > 0 && !isWithinLimit(); {
 			layers[index]--
 		}
-		reduced = append(reduced, &clusterpb.Tile{Slot: tile.Slot, SourceId: tile.SourceId, MaxLayer: layers[index]})
+		reduced = append(reduced, &clusterpb.Tile{Slot: tile.Slot, SourceId: tile.SourceId, MaxLayer: layers[index], FollowsSpeaker: tile.FollowsSpeaker})
 	}
 	return reduced
 }

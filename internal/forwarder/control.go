@@ -63,6 +63,12 @@ func (q *eventQueue) takeEvents() ([]*clusterpb.Event, bool) {
 	return events, !q.isClosed
 }
 
+func (q *eventQueue) isOpen() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return !q.isClosed
+}
+
 func (q *eventQueue) close() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

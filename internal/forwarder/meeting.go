@@ -48,6 +48,8 @@ func (m *meeting) listTransports() iter.Seq2[engine.SessionKey, *transport] {
 	return ordered.SortEntries(m.transports, engine.SessionKey.Compare)
 }
 
+func (m *meeting) hasOwner() bool { return m.events.Load().isOpen() }
+
 func (m *meeting) emitEvent(event *clusterpb.Event) {
 	event.MeetingId = m.id
 	m.connections.recordEvent(event)
@@ -136,6 +138,7 @@ func (r *registry) syncLoops(m *meeting, repeatEvents bool) {
 			Forwarders:   m.otherForwarders,
 			Rooms:        m.rooms,
 			EmitEvent:    m.emitEvent,
+			HasOwner:     m.hasOwner,
 			Usage:        &m.usage,
 			RepeatEvents: repeatEvents,
 		}

@@ -1,6 +1,7 @@
 package zonecontroller
 
 import (
+	"context"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -11,6 +12,8 @@ import (
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/lease"
 )
+
+const removalCheckInterval = 5 * time.Second
 
 // findOwnIndex returns the index of this process among its zone's controllers in topology, or -1.
 func (c *zoneController) findOwnIndex(topology *config.StoredTopology) int {
@@ -54,4 +57,29 @@ func (c *zoneController) findUnreadyReason(now time.Duration, report lease.Repor
 		return "fewer than half of the home zones' controllers grant the zone lease"
 	}
 	return ""
+}
+
+// detectRemoval asks the other zones' controllers for their topology while no global leader is connected, until ctx ends.
+// A leader sends nothing to a zone that was declared lost while it was only unreachable.
+func (c *zoneController) detectRemoval(ctx context.Context) error {
+	for clock.Sleep(ctx, removalCheckInterval) {
+		c.mutex.Lock()
+		hasLeader := len(c.supervisors) > 0
+		c.mutex.Unlock()
+		if hasLeader || c.findOwnIndex(c.environment.GetTopology()) < 0 {
+			continue
+		}
+		record := c.environment.FindZoneControllerTopology(ctx)
+		if record.GetVersion() <= c.environment.GetTopology().Version {
+			continue
+		}
+		topology, err := config.DecodeTopology(record)
+		if err == nil && c.findOwnIndex(topology) < 0 {
+			err = c.environment.AdoptTopology(record)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

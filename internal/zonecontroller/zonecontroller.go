@@ -86,6 +86,7 @@ func Run(ctx context.Context, environment *node.Environment, _ Options) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(listener) })
 	group.Go(func() error { return controller.recoverFromPeers(groupContext) })
+	group.Go(func() error { return controller.detectRemoval(groupContext) })
 	group.Go(func() error { providers.Run(groupContext); return nil })
 	controller.runClock(groupContext)
 	server.Stop()

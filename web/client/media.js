@@ -9,7 +9,7 @@ import { PATH_POLL_INTERVAL_MS, PathMonitor } from './path_monitor.js';
 import { QualityMonitor } from './quality.js';
 import { QualityReporter } from './quality_reporter.js';
 import { SlotHistory } from './slot_history.js';
-import { assignSlots, getMemberIndex, getSourceKind } from './sources.js';
+import { assignSlots, getMemberIndex, getSourceID, getSourceKind, isSelectedCamera } from './sources.js';
 import { IS_FIREFOX, Transport } from './transport.js';
 import { TURNPolicy } from './turn_policy.js';
 import { VoiceActivity } from './voice_activity.js';
@@ -35,6 +35,7 @@ const ADOPTION_TIMEOUT_MS = 1000;
  * @property {(body: object) => void} sendWhileResuming
  * @property {(offer: Offer) => Promise<unknown>} sendOffer
  * @property {() => void} onChange
+ * @property {(memberIndex: number) => void} onSpeakerSelected The forwarder has selected a speaker, because it has no gateway.
  * @property {() => void} onAddressChange
  * @property {() => void} onPathRecovered
  * @property {() => number} getJoinedDurationMs Zero while no gateway has acknowledged the session.
@@ -71,6 +72,8 @@ export class MediaConnection {
   /** A page that resumes a session sets it before the first offer. */
   lastTransportID = 0;
   #slotHistory = new SlotHistory();
+  /** @type {number | undefined} The source ID of the camera that the forwarder has selected. */
+  #selectedID;
   /** The transport whose forwarder reported suspendedSourceIDs. */
   #statusTransportID = 0;
   #transportStartTime = 0;
@@ -435,13 +438,35 @@ export class MediaConnection {
     this.#spareTransport = null;
   }
 
+  /** @param {number | undefined} selectedID */
+  #followSelection(selectedID) {
+    if (selectedID === this.#selectedID) return;
+    this.#selectedID = selectedID;
+    // The slots have shown other sources than slotHistory knows of, so no earlier track can be kept.
+    this.#videoTracks = new Map();
+    if (selectedID) this.#listener.onSpeakerSelected(getMemberIndex(selectedID));
+  }
+
+  /**
+   * The forwarder's slots differ from the tiles while it selects a camera.
+   * @param {Tile} tile
+   * @param {(number | undefined)[]} shownIDs
+   */
+  #findTrackInAnySlot({ slot, source_id: sourceID }, shownIDs) {
+    const cameraIDs = shownIDs.map((id) => (id && isSelectedCamera(id) ? getSourceID({ index: getMemberIndex(id) }, 'camera') : id));
+    const shownSlot = [shownIDs.indexOf(this.#selectedID), slot, cameraIDs.indexOf(sourceID)].find((index) => cameraIDs[index] === sourceID);
+    return shownSlot === undefined ? null : this.transport?.getVideoTrack(shownSlot, shownIDs[shownSlot] ?? 0);
+  }
+
   /** A source keeps its last track, and so its last picture, until a transport delivers a newer one. */
   #updateVideoTracks() {
     /** @type {Map<number, MediaStreamTrack>} */
     const tracks = new Map();
+    const shownIDs = this.#selectedID || this.tiles.some((tile) => tile.follows_speaker) ? (this.transport?.listShownSources() ?? []) : [];
+    this.#followSelection(shownIDs.find(isSelectedCamera));
     for (const tile of this.tiles) {
       const getTrack = (/** @type {number} */ sourceID) => this.transport?.getVideoTrack(tile.slot, sourceID) ?? null;
-      const track = this.#slotHistory.selectTrack(tile, getTrack, this.#videoTracks.get(tile.source_id));
+      const track = this.#selectedID ? this.#findTrackInAnySlot(tile, shownIDs) : this.#slotHistory.selectTrack(tile, getTrack, this.#videoTracks.get(tile.source_id));
       if (track) tracks.set(tile.source_id, track);
     }
     const hasChanged =

@@ -573,6 +573,7 @@
  * @property {number} slot
  * @property {SourceID} source_id
  * @property {number} max_layer
+ * @property {boolean} [follows_speaker] FollowsSpeaker lets the forwarder put the dominant speaker's camera into this slot while it has no gateway.
  */
 
 /**

@@ -5,6 +5,7 @@
  * @typedef {object} TileRequest
  * @property {number} sourceID
  * @property {number} maxLayer 0 is 180p, 1 is 360p and 2 is 720p.
+ * @property {boolean} [followsSpeaker] While no gateway runs, the forwarder then replaces the source with each new speaker's camera.
  */
 
 /**
@@ -17,6 +18,8 @@ export const SOURCE_KINDS = ['microphone', 'camera', 'screen'];
 export const SCREEN_FRAME_RATES = { detail: 10, motion: 30 };
 
 const SOURCE_IDS_PER_MEMBER = 4;
+/** The low bits of a camera that the forwarder has selected for a tile that follows the speaker. */
+const SELECTED_CAMERA_BITS = 3;
 
 /**
  * @param {{index: number}} member
@@ -54,10 +57,16 @@ export function assignSlots(requests, previousTiles, slotCount) {
     slot: previousSlots.get(request.sourceID) ?? freeSlots[freeSlotIndex++],
     source_id: request.sourceID,
     max_layer: request.maxLayer,
+    ...(request.followsSpeaker && { follows_speaker: true }),
   }));
 }
 
 /** @param {number} sourceID */
 export function getMemberIndex(sourceID) {
   return Math.floor(sourceID / SOURCE_IDS_PER_MEMBER);
+}
+
+/** @param {number | undefined} sourceID */
+export function isSelectedCamera(sourceID) {
+  return (sourceID ?? 0) % SOURCE_IDS_PER_MEMBER === SELECTED_CAMERA_BITS;
 }

@@ -291,11 +291,19 @@ export class Transport {
    * @returns {MediaStreamTrack | null} Null while the slot's newest frame is not from sourceID.
    */
   getVideoTrack(slot, sourceID) {
-    const receiver = this.#videoReceivers[slot];
+    return this.#findShownSource(slot) === sourceID ? this.#videoReceivers[slot].track : null;
+  }
+
+  /** Returns the source of each slot's newest frame. */
+  listShownSources() {
+    return this.#videoReceivers.map((_, slot) => this.#findShownSource(slot));
+  }
+
+  /** @param {number} slot */
+  #findShownSource(slot) {
     // The list is ordered from the newest frame to the oldest.
-    const [newest] = receiver.getContributingSources();
-    const shownID = IS_FIREFOX ? this.#frameGates[slot].findShownSource(newest, performance.now()) : newest?.source;
-    return shownID === sourceID ? receiver.track : null;
+    const [newest] = this.#videoReceivers[slot].getContributingSources();
+    return IS_FIREFOX ? this.#frameGates[slot].findShownSource(newest, performance.now()) : newest?.source;
   }
 
   close() {

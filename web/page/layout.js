@@ -21,6 +21,7 @@ import { getSourceID } from '../client/sources.js';
  * @property {number} sourceID
  * @property {number} maxLayer
  * @property {boolean} isSelf
+ * @property {boolean} [followsSpeaker]
  */
 
 /**
@@ -98,7 +99,8 @@ export function computeLayout({ members, self, speaker }, view, limits, isFullSc
   const screen = pinned.findLast((tile) => tile.kind === 'screen') ?? screens.at(0);
   const featured = mode === 'gallery' ? [] : [...new Set([...pinned, ...spotlighted])].filter((tile) => tile !== screen).slice(0, MAX_FEATURED_COUNT);
   let main = screen ? [screen] : featured;
-  if (main.length === 0 && mode === 'speaker') main = listSpeakerTile(remote.length > 0 ? remote : candidates, speaker);
+  const followsSpeaker = main.length === 0 && mode === 'speaker';
+  if (followsSpeaker) main = listSpeakerTile(remote.length > 0 ? remote : candidates, speaker);
   const side = screen ? featured : [];
   const remaining = screen && isFullScreen && mode === 'speaker' ? [] : candidates.filter((tile) => !main.includes(tile) && !side.includes(tile));
   const pageSize = getPageSize(mode, main.length, side.length, limits);
@@ -109,7 +111,7 @@ export function computeLayout({ members, self, speaker }, view, limits, isFullSc
   const assignLayer = (tiles, layer) => tiles.map((tile) => ({ ...tile, maxLayer: Math.min(layer, limits.mainLayer) }));
   return {
     mode,
-    main: assignLayer(main, getGridLayer(main.length)),
+    main: assignLayer(main, getGridLayer(main.length)).map((tile) => ({ ...tile, followsSpeaker })),
     side: assignLayer(side, 1),
     others: assignLayer(page, main.length > 0 ? 0 : getGridLayer(page.length)),
     presentedKeys,

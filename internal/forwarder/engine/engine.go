@@ -113,6 +113,8 @@ type MeetingState struct {
 	Rooms map[uint32]uint32
 	// Forwarders lists the other incarnations of the assignment. Relay messages from any other are dropped.
 	Forwarders []uint64
+	// HasOwner, unless nil, reports whether a gateway reads the meeting's events.
+	HasOwner func() bool
 	// EmitEvent delivers an event to the meeting's gateway. It must not block.
 	EmitEvent func(*clusterpb.Event)
 	// Usage receives the meeting's traffic. All loops of the meeting share it.

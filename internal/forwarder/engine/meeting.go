@@ -126,9 +126,13 @@ func (m *meeting) close() {
 
 func (m *meeting) runMaintenance() {
 	defer m.containPanic()
+	isOwnerless := m.state.HasOwner != nil && !m.state.HasOwner()
 	for _, session := range m.listSessions() {
 		session.checkSilence()
 		session.checkFeedbackTimeout()
+		if isOwnerless {
+			session.followSpeaker()
+		}
 		session.checkHandOver()
 		session.refreshAssociation()
 		session.reportTileChange()

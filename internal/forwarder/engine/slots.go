@@ -23,6 +23,8 @@ type slot struct {
 	source   *source
 	index    uint8
 	maxLayer int8
+	// kindBits are added to the CSRC. They turn a camera into signaling.SourceSelectedCamera.
+	kindBits uint8
 	ssrc     uint32
 	// rtxIndex is the next SRTP index of the slot's RTX stream.
 	rtxIndex        uint64
@@ -35,6 +37,8 @@ type slot struct {
 type viewing struct {
 	// requestedTiles is the client's last list. It takes effect while the session isWatching.
 	requestedTiles []*clusterpb.Tile
+	// selectedCameraID is set by followSpeaker, and otherwise zero.
+	selectedCameraID uint32
 	// tileSlots holds the subscribed video slots, highest priority first.
 	tileSlots    []*slot
 	hasScreen    bool
@@ -76,7 +80,7 @@ func (s *session) findVideoSlot(ssrc uint32) *slot {
 }
 
 func (s *session) setTiles(tiles []*clusterpb.Tile) {
-	s.viewing.requestedTiles = tiles
+	s.viewing.requestedTiles, s.viewing.selectedCameraID = tiles, 0
 	s.applySubscriptions()
 }
 
@@ -84,7 +88,7 @@ func (s *session) setTiles(tiles []*clusterpb.Tile) {
 func (s *session) applySubscriptions() {
 	var tiles []*clusterpb.Tile
 	if s.isWatching() {
-		tiles = s.viewing.requestedTiles
+		tiles = s.viewing.listTiles()
 	} else {
 		s.loop.governor.RemoveClaim(&s.bandwidth.claim)
 	}
@@ -107,7 +111,9 @@ func (s *session) applySubscriptions() {
 		if slot.source == nil {
 			slot.bindSource(s.meeting.ensureSource(tile.SourceId))
 		}
-		slot.maxLayer = int8(tile.MaxLayer)
+		if slot.maxLayer, slot.kindBits = int8(tile.MaxLayer), 0; tile.SourceId == s.viewing.selectedCameraID {
+			slot.kindBits = uint8(signaling.SourceSelectedCamera)
+		}
 		slot.cursor.SkipThrough(s.findPosition(tile.SourceId))
 		slot.source.raiseDemand(int(tile.MaxLayer) + 1)
 		s.viewing.tileSlots, s.viewing.hasScreen = append(s.viewing.tileSlots, slot), s.viewing.hasScreen || slot.source.isScreen

@@ -113,7 +113,7 @@ func (s *session) subscribeToTiles(now time.Duration, tiles []scenario.Tile) {
 	s.tiles = tiles
 	subscriptions, record := make([]client.Subscription, len(tiles)), history.Subscription{At: now, Tiles: make([]history.Tile, len(tiles))}
 	for index, tile := range tiles {
-		subscriptions[index] = client.Subscription{SourceID: s.getCameraSourceID(tile.Source), MaxLayer: uint8(tile.MaxLayer)}
+		subscriptions[index] = client.Subscription{SourceID: s.getCameraSourceID(tile.Source), MaxLayer: uint8(tile.MaxLayer), FollowsSpeaker: index == 0 && s.watchedScreenID == 0}
 		record.Tiles[index] = history.Tile{Source: tile.Source.ID, MaxLayer: tile.MaxLayer}
 	}
 	s.writeRecord(&record)

@@ -1,0 +1,51 @@
+package engine
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
+)
+
+func TestTileFollowsTheSpeakerOnlyWithoutAnOwner(t *testing.T) {
+	m := newWireMeeting(t, 1)
+	var cameras, microphones []*wireSource
+	for range 3 {
+		client := m.addClient()
+		cameras, microphones = append(cameras, client.addSource(signaling.SourceCamera, 1)), append(microphones, client.addSource(signaling.SourceMicrophone, 1))
+		client.connectTo(0)
+	}
+	viewer := m.addViewer(1, 0)
+	session := viewer.getSession()
+	tiles := []*clusterpb.Tile{{Slot: 1, SourceId: cameras[0].id, FollowsSpeaker: true}, {Slot: 0, SourceId: cameras[1].id}}
+	session.setTiles(tiles)
+	var sourceIDs [2]uint32
+	viewer.dropsPacket = func(header rtpheader.Header) bool {
+		for index := range sourceIDs {
+			if header.SSRC == signaling.GetVideoSlotSSRC(index) && header.SourceID != 0 {
+				sourceIDs[1-index] = header.SourceID
+			}
+		}
+		return false
+	}
+	letSpeak := func(speakerIndex int, hasOwner bool) [2]uint32 {
+		for index, microphone := range microphones {
+			microphone.isPaused = index != speakerIndex
+		}
+		session.meeting.state.HasOwner = func() bool { return hasOwner }
+		m.advanceTime(5 * time.Second)
+		return sourceIDs
+	}
+	getSelectedID := func(index int) uint32 { return cameras[index].id | uint32(signaling.SourceSelectedCamera) }
+	require.Equal(t, [2]uint32{cameras[0].id, cameras[1].id}, letSpeak(2, true))
+	require.Equal(t, [2]uint32{getSelectedID(2), cameras[1].id}, letSpeak(2, false))
+	require.Equal(t, [2]uint32{getSelectedID(1), cameras[0].id}, letSpeak(1, false))
+	require.Equal(t, [2]uint32{getSelectedID(0), cameras[1].id}, letSpeak(0, false))
+	require.Equal(t, [2]uint32{getSelectedID(0), cameras[1].id}, letSpeak(2, true), "the client has not resumed yet")
+	session.setTiles(tiles)
+	require.Equal(t, [2]uint32{cameras[0].id, cameras[1].id}, letSpeak(2, true))
+}
