@@ -1,6 +1,12 @@
 package clusterpb
 
-import "iter"
+import (
+	"iter"
+	"time"
+)
+
+// CommandBatchInterval is the longest time between two batches of a control stream. They may be empty.
+const CommandBatchInterval = 2 * time.Second
 
 // maxRunLength holds a class's failover. An assembly's publishers, who come first, do not wait for all its viewers.
 const maxRunLength = 256

@@ -288,6 +288,13 @@ func TestForwarderOfZoneThatWasDeclaredLostStopsWhenItReturns(t *testing.T) {
 		log, err := os.ReadFile(c.Find("south-forwarder-1").LogPath)
 		return err == nil && strings.Contains(string(log), "node lease fenced")
 	})
+	for _, process := range unreachable {
+		if process.Role == pki.RoleZoneController {
+			c.waitUntil(process.Name+" is not ready", func() bool {
+				return strings.Contains(process.GetStatus().Reason, "the stored topology has no zone controller")
+			})
+		}
+	}
 }
 
 func TestShardKeepsItsKeysWhenAllItsMembersMove(t *testing.T) {

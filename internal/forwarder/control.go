@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -16,13 +18,16 @@ const (
 	maxQueuedEventCount = 200_000
 	// maxBatchEventCount keeps a batch far below gRPC's message size limit.
 	maxBatchEventCount = 1000
+	// gatewaySilenceTimeout is when a gateway that has not closed its stream counts as lost.
+	gatewaySilenceTimeout = 2 * clusterpb.CommandBatchInterval
 )
 
 // eventQueue holds the events for one control stream. Adding never blocks.
 type eventQueue struct {
 	// streamNumber increases with each stream that the forwarder accepts.
-	streamNumber uint64
-	onEvent      func()
+	streamNumber    uint64
+	onEvent         func()
+	isGatewaySilent atomic.Bool
 
 	mutex  sync.Mutex
 	events []*clusterpb.Event
@@ -63,10 +68,10 @@ func (q *eventQueue) takeEvents() ([]*clusterpb.Event, bool) {
 	return events, !q.isClosed
 }
 
-func (q *eventQueue) isOpen() bool {
+func (q *eventQueue) hasReader() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return !q.isClosed
+	return !q.isClosed && !q.isGatewaySilent.Load()
 }
 
 func (q *eventQueue) close() {
@@ -106,8 +111,12 @@ func (c *controlServer) Control(stream clusterpb.Forwarder_ControlServer) error 
 }
 
 func (c *controlServer) receiveCommands(stream clusterpb.Forwarder_ControlServer, control ControlStream) error {
+	silence := time.AfterFunc(gatewaySilenceTimeout, func() { control.queue.isGatewaySilent.Store(true) })
+	defer silence.Stop()
 	for {
 		batch, err := stream.Recv()
+		silence.Reset(gatewaySilenceTimeout)
+		control.queue.isGatewaySilent.Store(false)
 		if errors.Is(err, io.EOF) {
 			return nil
 		}

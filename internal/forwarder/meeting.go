@@ -48,7 +48,7 @@ func (m *meeting) listTransports() iter.Seq2[engine.SessionKey, *transport] {
 	return ordered.SortEntries(m.transports, engine.SessionKey.Compare)
 }
 
-func (m *meeting) hasOwner() bool { return m.events.Load().isOpen() }
+func (m *meeting) hasOwner() bool { return m.events.Load().hasReader() }
 
 func (m *meeting) emitEvent(event *clusterpb.Event) {
 	event.MeetingId = m.id

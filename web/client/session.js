@@ -434,6 +434,10 @@ export class MeetingSession extends SessionEventTarget {
       sendWhileResuming: (body) => this.#connection.membership.sendWhileResuming(body),
       sendOffer: (offer) => this.#connection.sendRequest({ offer }),
       onChange: () => this.#dispatchChange(),
+      onSpeakerSelected: (index) => {
+        if (index !== this.speaker.current) this.speaker = { current: index, previous: this.speaker.current };
+        this.#dispatchChange();
+      },
       onPathRecovered: () => this.#connection.handlePathRecovery(),
       getJoinedDurationMs: () => this.#connection.getJoinedDurationMs(),
       onAddressChange: () => this.#connection.handleAddressChange(),

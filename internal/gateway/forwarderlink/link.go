@@ -141,18 +141,23 @@ func (l *link) setStream(abort context.CancelCauseFunc, isConnected bool) {
 
 // sendCommands returns when the stream fails, which receiveEvents then reports.
 func (l *link) sendCommands(ctx context.Context, stream clusterpb.Forwarder_ControlClient) {
-	for {
+	ticker := time.NewTicker(clusterpb.CommandBatchInterval)
+	defer ticker.Stop()
+	for isDue := false; ; {
 		l.mutex.Lock()
 		commands := l.queue
 		l.queue = nil
 		l.mutex.Unlock()
-		if len(commands) > 0 && stream.Send(&clusterpb.CommandBatch{Commands: commands}) != nil {
+		if (len(commands) > 0 || isDue) && stream.Send(&clusterpb.CommandBatch{Commands: commands}) != nil {
 			return
 		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-l.wakeups:
+			isDue = false
+		case <-ticker.C:
+			isDue = true
 		}
 	}
 }

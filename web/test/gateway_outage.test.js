@@ -1,0 +1,38 @@
+import { test } from 'node:test';
+import { joinMeeting, launchChromium, waitForVideo } from './support/browser.js';
+import { startCluster } from './support/cluster.js';
+
+// Muting needs a gateway, so the test disables the microphone's track.
+function installMicrophoneSwitch() {
+  const tracks = [];
+  const getUserMedia = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
+  navigator.mediaDevices.getUserMedia = async (constraints) => {
+    const stream = await getUserMedia(constraints);
+    tracks.push(...stream.getAudioTracks());
+    return stream;
+  };
+  globalThis.setSpeaking = (isSpeaking) => tracks.forEach((track) => (track.enabled = isSpeaking));
+}
+
+test('the main tile follows the speaker while no gateway runs, and afterwards', async (context) => {
+  const cluster = await startCluster(context);
+  const browser = await launchChromium(context, [], 10);
+  const speakers = new Map();
+  for (const id of ['first', 'second']) {
+    speakers.set(id, await joinMeeting(browser, cluster.createLink({ id, role: 'teacher' }), (page) => page.evaluateOnNewDocument(installMicrophoneSwitch)));
+  }
+  const viewer = await joinMeeting(browser, cluster.createLink({ id: 'viewer', role: 'viewer' }));
+  const letSpeak = async (speakerID) => {
+    for (const [id, page] of speakers) await page.evaluate((isSpeaking) => globalThis.setSpeaking(isSpeaking), id === speakerID);
+    await viewer.waitForSelector(`.tile.main[data-member-id="${speakerID}"]`);
+    for (const id of speakers.keys()) await waitForVideo(viewer, id);
+  };
+  await letSpeak('first');
+  await cluster.runWhilePaused('gateway', async () => {
+    await letSpeak('second');
+    await letSpeak('first');
+    await letSpeak('second');
+  });
+  await viewer.waitForFunction(() => session.state === 'joined');
+  await letSpeak('first');
+});
