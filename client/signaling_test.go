@@ -2,6 +2,7 @@ package client
 
 import (
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -301,4 +302,19 @@ func FuzzParseAnswerSDP(f *testing.F) {
 			require.NotZero(t, description.fingerprint)
 		}
 	})
+}
+
+func TestCameraThatTheForwarderSelectsIsDeliveredAndNamesTheSpeaker(t *testing.T) {
+	h, forwarder := startConnected(t)
+	const speakerIndex = 7
+	for number := range uint32(2) {
+		packets := forwarder.buildPicture(number+1, 1, true)
+		for index := range packets {
+			packets[index].header.SourceID = uint32(signaling.MakeSourceID(speakerIndex, signaling.SourceSelectedCamera))
+		}
+		forwarder.sendPackets(packets...)
+	}
+	speakerEvents := slices.DeleteFunc(h.events, func(event Event) bool { _, isSpeaker := event.(SpeakerEvent); return !isSpeaker })
+	require.Equal(t, []Event{SpeakerEvent{signaling.Speaker{Current: speakerIndex}}}, speakerEvents)
+	require.Equal(t, signaling.MakeSourceID(speakerIndex, signaling.SourceCamera), h.deliveries[len(h.deliveries)-1].SourceID)
 }

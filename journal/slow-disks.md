@@ -36,7 +36,7 @@ A gateway now complains only if most members also fail to answer a request from 
 
 None of 3 runs then had a demotion. Members were still disconnected: 210 and 595 times for 3,000 sessions, and 32,634 times in a run that took 210 s instead of 80 s at a load average near 200. Tests shared the cores, and the cause was not examined.
 
-## `slow-disks.yaml` does not pass
+## `slow-disks.yaml` did not pass
 
 The leadership moved once in each of three runs of seed 44, with 2,435 sessions:
 
@@ -47,3 +47,14 @@ The leadership moved once in each of three runs of seed 44, with 2,435 sessions:
 | 778 ms, invalid | 400 | 375 ms | 12 joins without an answer in 5 s |
 
 The bound of the median join was first guessed at 300 ms, about what home links take without a fault. It is 600 ms.
+
+## The database's commits blocked the writes
+
+On an idle 32-vCPU VM the scenario failed too, with 360 late joins, so busy CPUs were not the cause. A trace of each `fsync` and commit showed it. etcd commits its database every 100 ms, with two calls of `fsync` and a lock that every write and status request needs. At 250 ms per call, the store applied writes for 100 of each 600 ms. A commit took 0.5 to 2.2 s, and a meeting's first join needs three.
+
+The log already makes a write durable, and a start rebuilds the database from it. The database is now committed every 5 s or 3,000 writes, which is the old interval for a saturated store. On four cores, one valid run each:
+
+| | Admitted too late | Slowest join | Outcome |
+|---|---|---|---|
+| Before | 17 | 15.6 s | Fails |
+| After | 0 | 4.1 s | Passes |

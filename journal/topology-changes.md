@@ -52,3 +52,15 @@ Real processes on four cores of a 32-vCPU AMD EPYC VM that other work shared. A 
 In the last run, a change of voters or durations took 6 to 8 s, moving the leader 2.4 s, and adding two members 3.3 s. The first six fences expired 74 to 111 ms after their decision. No valid run has yet shown that a change freezes nothing by itself; that needs an idle machine.
 
 A wrong guess: zone controllers were first made to follow the global controllers like every other node. Those refuse their certificate, so they repeated six handshakes a second. They get the topology with the leader's views.
+
+## On an idle machine
+
+Real processes on an idle 32-vCPU AMD EPYC VM, at full scale with the scenarios' seeds. All three runs are valid, pass, and have no violation.
+
+| Scenario | Sessions | Smooth | Fault freeze p50, p99, longest |
+|---|---|---|---|
+| `cluster-changes.yaml` | 2,152 | 99.7% | 515, 642, 843 ms |
+| `lost-zone.yaml` | 1,080 | 100% | 977, 1,338, 1,425 ms |
+| `rack-loss.yaml` | 1,063 | 100% | 0, 449, 482 ms |
+
+The controllers of a zone that was declared lost while it only was unreachable stayed ready, because no leader calls them again. Without a leader's stream, a controller now asks the others for their topology every 5 s.

@@ -291,7 +291,7 @@ func TestForwarderOfZoneThatWasDeclaredLostStopsWhenItReturns(t *testing.T) {
 	for _, process := range unreachable {
 		if process.Role == pki.RoleZoneController {
 			c.waitUntil(process.Name+" is not ready", func() bool {
-				return strings.Contains(process.GetStatus().Reason, "the stored topology has no zone controller")
+				return strings.Contains(process.ReadLogTail(), "no longer has this zone controller") && !process.GetStatus().Ready
 			})
 		}
 	}
