@@ -289,9 +289,9 @@ func TestForwarderOfZoneThatWasDeclaredLostStopsWhenItReturns(t *testing.T) {
 		return err == nil && strings.Contains(string(log), "node lease fenced")
 	})
 	for _, process := range unreachable {
-		if process.Role == pki.RoleZoneController {
+		if strings.HasPrefix(process.Name, "south-controller-") {
 			c.waitUntil(process.Name+" is not ready", func() bool {
-				return strings.Contains(process.ReadLogTail(), "no longer has this zone controller") && !process.GetStatus().Ready
+				return strings.Contains(process.ReadLogTail(), "the stored topology has no zone controller") && !process.GetStatus().Ready
 			})
 		}
 	}

@@ -75,7 +75,6 @@ func (c *zoneController) detectRemoval(ctx context.Context) error {
 		}
 		topology, err := config.DecodeTopology(record)
 		if err == nil && c.findOwnIndex(topology) < 0 {
-			c.environment.Logger.Warn("the stored topology no longer has this zone controller", "version", topology.Version)
 			err = c.environment.AdoptTopology(record)
 		}
 		if err != nil {

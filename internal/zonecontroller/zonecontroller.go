@@ -132,6 +132,7 @@ func (c *zoneController) runClock(ctx context.Context) {
 			c.environment.Logger.Info("voting state changed", "can_grant", report.CanGrant, "is_recovered", report.IsRecovered)
 		}
 		if status := (node.Status{Ready: reason == "", Reason: reason}); status != previousStatus {
+			c.environment.Logger.Info("readiness changed", "is_ready", status.Ready, "reason", reason)
 			c.environment.SetStatus(status)
 			previousStatus = status
 		}
