@@ -980,6 +980,8 @@ type MeetingLoad struct {
 	// The meeting's cost in the unit of capacity_kbps (budget.Budget.ConvertToKbps).
 	CommittedKbps uint64 `protobuf:"varint,4,opt,name=committed_kbps,json=committedKbps,proto3" json:"committed_kbps,omitempty"`
 	MeasuredKbps  uint64 `protobuf:"varint,5,opt,name=measured_kbps,json=measuredKbps,proto3" json:"measured_kbps,omitempty"`
+	// The part of committed_kbps that does not grow with member_count: the speakers and the relays.
+	FixedKbps uint64 `protobuf:"varint,6,opt,name=fixed_kbps,json=fixedKbps,proto3" json:"fixed_kbps,omitempty"`
 	// The meeting has one of the members that make the forwarder unreachable.
 	Unanswered              bool     `protobuf:"varint,40,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
 	UnansweredMemberIndexes []uint32 `protobuf:"varint,41,rep,packed,name=unanswered_member_indexes,json=unansweredMemberIndexes,proto3" json:"unanswered_member_indexes,omitempty"`
@@ -1058,6 +1060,13 @@ func (x *MeetingLoad) GetCommittedKbps() uint64 {
 func (x *MeetingLoad) GetMeasuredKbps() uint64 {
 	if x != nil {
 		return x.MeasuredKbps
+	}
+	return 0
+}
+
+func (x *MeetingLoad) GetFixedKbps() uint64 {
+	if x != nil {
+		return x.FixedKbps
 	}
 	return 0
 }
@@ -1286,14 +1295,16 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\bdraining\x18\a \x01(\bR\bdraining\x12<\n" +
 	"\bmeetings\x18\b \x03(\v2 .galemeet.cluster.v1.MeetingLoadR\bmeetings\x12 \n" +
 	"\vunreachable\x18( \x01(\bR\vunreachable\x12#\n" +
-	"\rnever_reached\x18) \x01(\bR\fneverReachedJ\x04\b\x05\x10\x06\"\xa9\x04\n" +
+	"\rnever_reached\x18) \x01(\bR\fneverReachedJ\x04\b\x05\x10\x06\"\xc8\x04\n" +
 	"\vMeetingLoad\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
 	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\x12%\n" +
 	"\x0ecommitted_kbps\x18\x04 \x01(\x04R\rcommittedKbps\x12#\n" +
-	"\rmeasured_kbps\x18\x05 \x01(\x04R\fmeasuredKbps\x12\x1e\n" +
+	"\rmeasured_kbps\x18\x05 \x01(\x04R\fmeasuredKbps\x12\x1d\n" +
+	"\n" +
+	"fixed_kbps\x18\x06 \x01(\x04R\tfixedKbps\x12\x1e\n" +
 	"\n" +
 	"unanswered\x18( \x01(\bR\n" +
 	"unanswered\x12:\n" +

@@ -105,6 +105,12 @@ type Publishers struct {
 	RelayKbps int64
 }
 
+// ComputeFixedCost returns the part of ComputeCost that further publishers do not raise.
+func (p Publishers) ComputeFixedCost() Cost {
+	p.Count, p.ActiveCount = min(p.Count, SpeakerCount), min(p.ActiveCount, SpeakerCount)
+	return p.ComputeCost()
+}
+
 // ComputeCost returns the cost of receiving and relaying the publishers. A loop's shedding saves nothing of
 // that, so the speakers' upper layers and all relays are base cost.
 func (p Publishers) ComputeCost() Cost {

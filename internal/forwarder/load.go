@@ -123,8 +123,10 @@ func (r *registry) collectMeetingLoad(m *meeting, now time.Time, interval time.D
 	cost, measuredKbps := m.computeCost(), m.clientKbps+m.relayKbps
 	// Placement also sees a meeting that sends more than it has reserved.
 	cost.Full.Kbps = max(cost.Full.Kbps, int64(measuredKbps))
+	committedKbps := r.budget.ConvertToKbps(cost)
+	fixedKbps := committedKbps - r.budget.ConvertToKbps(cost.Subtract(m.senders.ComputeFixedCost()))
 	return &clusterpb.MeetingLoad{
 		MeetingId: m.id, Epoch: m.assignment, MemberCount: uint32(len(m.transports)), SignalingOnlyCount: signalingOnlyCount,
-		CommittedKbps: uint64(r.budget.ConvertToKbps(cost)), MeasuredKbps: measuredKbps,
+		CommittedKbps: uint64(committedKbps), FixedKbps: uint64(fixedKbps), MeasuredKbps: measuredKbps,
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/budget"
 )
 
@@ -213,4 +214,15 @@ func TestFirstCompletedMeetingsOfAStormDoNotShrinkReservations(t *testing.T) {
 		fleet.AdvanceClock(fleet.now + undeclaredHoldTime)
 	}
 	require.InDelta(t, 9*memberKbps, placeMeeting(t, fleet, 0, 1).load.Reserved, memberKbps, "the final sizes replace the predicted ones")
+}
+
+func TestGrowthOmitsTheFixedCostOfAMeeting(t *testing.T) {
+	const memberCount, declaredSize, fixedKbps = 10, 40, 4 * memberKbps
+	fleet := newTestFleet(1)
+	meeting := placeMeeting(t, fleet, declaredSize, memberCount)
+	load := &clusterpb.MeetingLoad{MeetingId: meeting.ID, MemberCount: memberCount, CommittedKbps: memberCount*memberKbps + fixedKbps, FixedKbps: fixedKbps}
+	fleet.ApplyReport(fleet.now, fleet.forwarders[1], fleet.now, &clusterpb.ForwarderLoad{Meetings: []*clusterpb.MeetingLoad{load}})
+	require.InDelta(t, declaredSize*memberKbps+fixedKbps, meeting.load.Reserved, 1)
+	fleet.RemoveMeeting(meeting)
+	require.Zero(t, fleet.memberCost.fixedKbps)
 }

@@ -18,9 +18,9 @@ var pageMemberKbps = budget.ComputeViewerCost(append([]uint32{2}, make([]uint32,
 type costEstimator struct {
 	firstMemberKbps   float64
 	firstMemberWeight float64
-	// reportedKbps and reportedMemberCount are the sums over all shares.
-	reportedKbps        int64
-	reportedMemberCount int
+	// reportedKbps, fixedKbps and reportedMemberCount are the sums over all shares.
+	reportedKbps, fixedKbps int64
+	reportedMemberCount     int
 }
 
 func (c *costEstimator) addFirstMember(kbps int64) {
@@ -38,6 +38,11 @@ func (c *costEstimator) estimateMemberKbps(reportedKbps int64, reportedMemberCou
 	}
 	fleetKbps = blendMean(c.reportedKbps, c.reportedMemberCount, fleetKbps)
 	return blendMean(reportedKbps, reportedMemberCount, fleetKbps)
+}
+
+// estimateFixedKbps returns the part of estimateMemberKbps that a further member does not add. Few members of a young class share its fixed cost.
+func (c *costEstimator) estimateFixedKbps(fixedKbps int64, reportedMemberCount int) float64 {
+	return blendMean(fixedKbps, reportedMemberCount, blendMean(c.fixedKbps, c.reportedMemberCount, 0))
 }
 
 // estimateScheduledMemberKbps blends the reported cost per member with one class on the meeting page, so

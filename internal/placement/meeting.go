@@ -62,8 +62,9 @@ type Share struct {
 	// SignalingOnlyCount is the number of reported members without media.
 	SignalingOnlyCount int
 
-	reportedKbps        int64
-	reportedMemberCount int
+	// fixedKbps is the part of reportedKbps that does not grow with reportedMemberCount.
+	reportedKbps, fixedKbps int64
+	reportedMemberCount     int
 	// isAwaitingReport is true for a share of an earlier leader until its forwarder reports the meeting.
 	isAwaitingReport bool
 	// isAwaitingMembers is true for the successor of a fallback until a report shows a member there.
@@ -220,6 +221,7 @@ func (f *Fleet) attachShare(meeting *Meeting, forwarder *Forwarder, allottedKbps
 
 func (f *Fleet) detachShare(share *Share) {
 	f.setShareReport(share, 0, 0)
+	f.setFixedKbps(share, 0)
 	share.setLoad(Load{})
 	share.Meeting.countSplitShares(-1)
 	share.Meeting.Shares = removeElement(share.Meeting.Shares, share)

@@ -28,6 +28,7 @@ func (f *Fleet) ApplyReport(now time.Duration, forwarder *Forwarder, measuredAt 
 				continue
 			}
 			share.SignalingOnlyCount, share.hasRecentConnection, share.isAwaitingReport = int(entry.SignalingOnlyCount), entry.HasRecentConnection, false
+			f.setFixedKbps(share, int64(entry.FixedKbps))
 			if kbps != share.reportedKbps || memberCount != share.reportedMemberCount {
 				f.setShareReport(share, kbps, memberCount)
 				f.updateLoad(meeting)
@@ -40,6 +41,11 @@ func (f *Fleet) ApplyReport(now time.Duration, forwarder *Forwarder, measuredAt 
 		}
 	}
 	forwarder.setUnrestoredLoads(unrestoredKbps)
+}
+
+func (f *Fleet) setFixedKbps(share *Share, kbps int64) {
+	f.memberCost.fixedKbps += kbps - share.fixedKbps
+	share.fixedKbps = kbps
 }
 
 func (f *Fleet) setShareReport(share *Share, kbps int64, memberCount int) {
@@ -59,13 +65,14 @@ func (f *Fleet) setShareReport(share *Share, kbps int64, memberCount int) {
 // are changing forwarder and growth, goes where the allotments leave free capacity.
 func (f *Fleet) updateLoad(meeting *Meeting) {
 	f.work.MeetingVisitCount++
-	var reportedKbps, openKbps int64
+	var reportedKbps, fixedKbps, openKbps int64
 	var reportedMemberCount int
 	var lastShare *Share
 	for _, share := range meeting.Shares {
 		if !share.IsLeaving {
 			reportedKbps += share.reportedKbps
 			reportedMemberCount += share.reportedMemberCount
+			fixedKbps += share.fixedKbps
 			openKbps += share.getOpenKbps()
 			if lastShare == nil || !share.IsFallback {
 				lastShare = share
@@ -78,8 +85,9 @@ func (f *Fleet) updateLoad(meeting *Meeting) {
 	}
 	memberKbps, unreportedCount := f.estimateMemberKbps(meeting), float64(max(0, meeting.growth.MemberCount-reportedMemberCount))
 	imminentCount, slowCount, reservedCount := meeting.growth.predictJoins(f.now, &f.history)
-	meeting.setSlowGrowth(int64(slowCount * memberKbps))
-	unreported := addKbps(Load{Imminent: int64(imminentCount * memberKbps), Reserved: int64(reservedCount * memberKbps)}, int64(unreportedCount*memberKbps))
+	marginalKbps := max(memberKbps-f.memberCost.estimateFixedKbps(fixedKbps, reportedMemberCount), 0)
+	meeting.setSlowGrowth(int64(slowCount * marginalKbps))
+	unreported := addKbps(Load{Imminent: int64(imminentCount * marginalKbps), Reserved: int64(reservedCount * marginalKbps)}, int64(unreportedCount*memberKbps))
 	meeting.setLoad(addKbps(unreported, scaleKbps(reportedKbps, retainedShare)))
 
 	for _, share := range meeting.Shares {
