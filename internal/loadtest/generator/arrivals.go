@@ -1,7 +1,6 @@
 package generator
 
 import (
-	"runtime"
 	"slices"
 	"time"
 
@@ -178,12 +177,7 @@ func (s *session) deliverArrival(delivered *arrival) {
 		// The packet's stream started while it was inside the link.
 		s.deliverMedia(delivered)
 	case ice.ClassifyDatagram(copied.payload) == ice.ProtocolDTLS:
-		s.deferTask(func(now time.Duration) {
-			s.engine.HandleDatagram(now, copied.remote, copied.payload)
-			s.loop.packets.releasePacket(copied)
-			// This runs the handshake's goroutine, so that the loop's never waits behind many of them.
-			runtime.Gosched()
-		})
+		s.deferHandshakeInput(copied)
 		return
 	default:
 		s.engine.HandleDatagram(s.now, copied.remote, copied.payload)

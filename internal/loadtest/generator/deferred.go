@@ -1,6 +1,7 @@
 package generator
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -19,17 +20,39 @@ type deferredTask struct {
 
 // deferTask runs task after the loop's due events, unless the session has closed by then.
 func (s *session) deferTask(task func(now time.Duration)) {
-	s.deferredCount++
 	s.loop.deferredTasks = append(s.loop.deferredTasks, deferredTask{s, s.now, task})
 }
 
-// runInOrder runs task now, unless it is costly or would overtake a deferred one.
-func (s *session) runInOrder(isCostly bool, task func(now time.Duration)) {
-	if isCostly || s.deferredCount > 0 {
-		s.deferTask(task)
-	} else {
-		task(s.now)
+// deferHandshakeInput takes a DTLS datagram. A session has at most one such task, so the retransmissions
+// that a late loop causes do not lengthen its queue.
+func (s *session) deferHandshakeInput(datagram *packet) {
+	if s.handshakeInput = append(s.handshakeInput, datagram); len(s.handshakeInput) > 1 {
+		return
 	}
+	s.deferTask(func(now time.Duration) {
+		input := s.handshakeInput
+		s.handshakeInput = nil
+		for _, queued := range input {
+			s.engine.HandleDatagram(now, queued.remote, queued.payload)
+			s.loop.packets.releasePacket(queued)
+		}
+		// This runs the handshake's goroutine, so that the loop's never waits behind many of them.
+		runtime.Gosched()
+	})
+}
+
+// runInOrder runs the task of a signaling event now, unless it is costly or would overtake a deferred one.
+// It does not wait for DTLS: a heartbeat that did would make the client repeat its TLS handshake too.
+func (s *session) runInOrder(isCostly bool, task func(now time.Duration)) {
+	if !isCostly && s.deferredMessageCount == 0 {
+		task(s.now)
+		return
+	}
+	s.deferredMessageCount++
+	s.deferTask(func(now time.Duration) {
+		s.deferredMessageCount--
+		task(now)
+	})
 }
 
 func isCostlyMessage(message *signaling.ServerMessage) bool {
@@ -43,7 +66,6 @@ func (l *loop) runDeferredTasks(deadline time.Duration) {
 		next := l.deferredTasks[0]
 		l.deferredTasks[0], l.deferredTasks = deferredTask{}, l.deferredTasks[1:]
 		l.recordDelay(next.deadline)
-		next.owner.deferredCount--
 		if next.owner.advanceTime(l.clockTime); !next.owner.isClosed {
 			next.run(next.owner.now)
 		}

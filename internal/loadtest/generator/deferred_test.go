@@ -22,3 +22,17 @@ func TestDeferredTasksKeepTheSessionsOrderAndReportTheirDelay(t *testing.T) {
 	require.Equal(t, []int{0, 1, 2, 3}, order)
 	require.GreaterOrEqual(t, host.loop.meter.sample.SchedulingDelays.GetPercentile(100), 15*time.Millisecond)
 }
+
+func TestHandshakeInputTakesOneTaskAndDelaysNoMessage(t *testing.T) {
+	host := newOfflineHost(t)
+	host.loop.generator = &Generator{start: time.Now()}
+	host.discardArrivals()
+	for range 3 {
+		host.deferHandshakeInput(&packet{})
+	}
+	require.Len(t, host.loop.deferredTasks, 1)
+	require.Len(t, host.handshakeInput, 3)
+	isHandled := false
+	host.runInOrder(false, func(time.Duration) { isHandled = true })
+	require.True(t, isHandled)
+}

@@ -43,9 +43,10 @@ type session struct {
 	// connection is nil, or has connectionID. The same holds for backup and backupID.
 	connection, backup     gatewayConnection
 	connectionID, backupID client.ConnectionID
-	// deferredCount is the number of the session's entries in loop.deferredTasks.
-	deferredCount int
-	churn         rosterChurn
+	// deferredMessageCount signaling events and the datagrams of handshakeInput wait in loop.deferredTasks.
+	deferredMessageCount int
+	handshakeInput       []*packet
+	churn                rosterChurn
 	publisher
 	observations
 }
