@@ -1,4 +1,4 @@
-# The closure day in the simulator
+# The closure day
 
 ## Problem
 
@@ -39,3 +39,26 @@ Simulation, on one core of a shared AMD EPYC VM: about 20 minutes and 17 GB per 
 | 90210, not used before | All | 1.6 s | 86, 52 ms | 169, 21 ms | 0 |
 
 The busiest shard was 45% busy. The leader is saturated for about a second after the zone's loss, by the polls. Gateways have unlimited CPU in this model, so it says nothing about 260,000 TLS handshakes.
+
+## A twentieth on real processes
+
+`closure-day-twentieth.yaml` has 72,698 sessions with TLS and DTLS, and about 200 processes. On an idle 32-vCPU AMD EPYC VM it collapsed within 15 s, and never recovered.
+
+| Cores in use, 50,000 members | Generator | Forwarders | Gateways | Shards | Other controllers |
+|---|---|---|---|---|---|
+| 1,250 joins per second | 8.8 | 10.5 | 4.7 | 2.1 | 1.2 |
+| Only roster traffic and leaves | 7.2 | 7.1 | 3.7 | 2.6 | 1.6 |
+
+The profiles are flat, apart from wake-ups. Go's scheduler and monitor thread take 29% of the forwarders, each of which wakes for about 170 connectivity checks per second. The collapse was the generator's own:
+
+- **It competed with the servers as an equal.** Once late, its clients missed heartbeats and reconnected, and TLS handshakes grew from 11% to 28% of its time. `galemeet bench` now raises the priority of workers that share CPUs with servers. The servers then show the lack of CPU time, so no result is flattered.
+- **Heartbeats waited behind DTLS.** Each DTLS datagram was a deferred task with a yield, and the session's messages kept their order with it. A late loop received each flight again every 100 ms, so its queue grew by itself: it was 9 s late on 3 busy cores. A session now has one such task, and its messages do not wait for it. At a quarter of the size on shared vCPUs, that alone took the violations from 8,890 to 0, the late admissions from 839 to 0, and the generator's p99 from 8.9 s to 133 ms.
+
+Real processes on the idle VM, one run each:
+
+| Generator | Its delay at p99 | Admitted in time | Evicted | Violations |
+|---|---|---|---|---|
+| As before | 35.7 s | 50,668 | 109 | 164,172 |
+| With priority | 21 ms | 72,353 | 0 | 99 |
+
+The first run's violations are 125,645 joins without an answer in 5 s (each retry counts), 30,144 outdated rosters, 8,257 late chat messages and 125 evictions. One member was removed while its client, over a minute late, still counted as connected. None is a lost or wrong write.

@@ -43,3 +43,9 @@ An idle member fell from 92 to about 40 µs per second. Both versions nearly sat
 Both rows include a defect that this measurement exposed: the zone controllers used 0.25 cores, against 0.14 at 1bae2d4. Each followed the topology at the global controllers, which refuse that role, so it repeated three TLS handshakes about twice per second. They no longer do.
 
 Next ideas: parse an offer only at the owner, send clients to the owner instead of proxying them, and defer the deltas of cameras that no layout shows.
+
+## Stack growth
+
+Most of a gateway's work runs on goroutines that live for one batch of tasks. Each started with a small stack, which the runtime doubled two or three times, deep in JSON or gRPC. `stack.Grow` enlarges it once, while it has two frames. In `BenchmarkDurableJoins` at 1,500 joins and 3,000 changes per second, `morestack` fell from 9.3% to 1.6% of the gateways' samples, and their cores from 1.12 to 1.08: one run each on three busy vCPUs. A pool of goroutines was not built, because tests in `synctest` bubbles cannot share one.
+
+**A join's cost is still not halved.** At 240 joins per second with media, no part of the gateways exceeds a sixth: TLS handshakes 12%, WebSocket writes 15%, the meetings' tasks 11%, parsing joins and tokens 10% (a third of it again at the owner), and gRPC's transports with the proxy 13%. Parsing only at the owner would gain about 2%. The next idea with more than 10% is to send clients to the owner.
