@@ -10,13 +10,6 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
-const (
-	// overloadRetryInterval is the mean delay after a refused handshake. It doubles with each such
-	// refusal, because the refusals of all waiting clients take processor time from the joins.
-	overloadRetryInterval    = 1500 * time.Millisecond
-	maxOverloadRetryInterval = 6 * time.Second
-)
-
 var errJoinUnanswered = errors.New("client: the gateway did not answer the join in time")
 
 // membership joins the meeting, resumes the session on each new connection, and interprets the answers to requests.
@@ -95,7 +88,7 @@ func (m *membership) handleConnectionClosed(now time.Duration, cause error) {
 		m.replaceConnection(now, cause)
 		return
 	}
-	mean := min(overloadRetryInterval<<min(m.overloadCount, 8), maxOverloadRetryInterval)
+	mean := min(signaling.OverloadRetryInterval<<min(m.overloadCount, 8), signaling.MaxOverloadRetryInterval)
 	m.overloadCount++
 	retryAfter := mean/2 + time.Duration(m.random.Int64N(int64(mean)))
 	m.handleConnectionError(now, &signaling.Error{Code: signaling.CodeOverloaded, Message: cause.Error(), RetryAfterMs: uint32(retryAfter.Milliseconds())})

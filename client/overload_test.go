@@ -34,7 +34,7 @@ func TestOutageDoesNotLengthenTheRetryAfterARefusedHandshake(t *testing.T) {
 	}
 	h.engine.HandleConnectionClosed(h.now, h.connection, errGatewayOverloaded)
 	h.messages = nil
-	h.advanceTime(overloadRetryInterval * 3 / 2)
+	h.advanceTime(signaling.OverloadRetryInterval * 3 / 2)
 	require.NotEmpty(t, h.messages)
 }
 

@@ -86,6 +86,10 @@ func (r *traceRunner) runLine(line string) {
 		r.openNextConnection()
 	case "close":
 		r.engine.HandleConnectionClosed(r.now, r.connection, io.EOF)
+	case "overload":
+		r.waitForConnection()
+		r.runClock(signaling.OverloadRefusalDelay)
+		r.engine.HandleConnectionClosed(r.now, r.connection, errGatewayOverloaded)
 	case "receive":
 		r.receiveText(argument)
 	case "fragment":
@@ -143,11 +147,15 @@ func (r *traceRunner) runClock(duration time.Duration) {
 	}
 }
 
-func (r *traceRunner) openNextConnection() {
-	const roundTripTime = 10 * time.Millisecond
+func (r *traceRunner) waitForConnection() {
 	for deadline := r.now + time.Minute; r.connection == 0 || r.progress.Elapsed != 0; r.runClock(time.Millisecond) {
 		require.Less(r.t, r.now, deadline, "the client opens no connection")
 	}
+}
+
+func (r *traceRunner) openNextConnection() {
+	const roundTripTime = 10 * time.Millisecond
+	r.waitForConnection()
 	r.runClock(signaling.HandshakeCount * roundTripTime)
 	elapsed := r.now - r.connectTime
 	r.progress = HandshakeProgress{Elapsed: elapsed, RoundTripTime: elapsed / signaling.HandshakeCount}

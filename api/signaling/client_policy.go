@@ -25,6 +25,14 @@ const (
 	// MaxReconnectionDelay lets a member reach a gateway that serves again before it expires.
 	MaxReconnectionDelay = 800 * time.Millisecond
 
+	// OverloadRefusalDelay is the wait after which an overloaded gateway refuses a handshake, unless its queue is full.
+	// It is half of FirstMessageTimeout, so that the refusal arrives first.
+	OverloadRefusalDelay = time.Second
+	// OverloadRetryInterval is a newcomer's mean delay after that refusal. It doubles with each one,
+	// because the refusals of all waiting clients take processor time from the joins.
+	OverloadRetryInterval    = 1500 * time.Millisecond
+	MaxOverloadRetryInterval = 6 * time.Second
+
 	// AnswerTimeout repeats a request on a connection that still has heartbeats. It exceeds a slow commit.
 	AnswerTimeout = 2 * time.Second
 	// TranscriptionAnswerTimeout replaces it for a Caption with Audio, whose repetition would load the uplink for nothing.

@@ -1,8 +1,8 @@
 /** @import { ServerMessage } from './messages.js' */
 
 import {
-  FIRST_MESSAGE_TIMEOUT_MS, HANDSHAKE_COUNT, HEARTBEAT_INTERVAL_MS, HEARTBEAT_TIMEOUT_MS, MAX_FIRST_MESSAGE_TIMEOUT_MS,
-  MAX_RECONNECTION_DELAY_MS, MAX_ROUND_TRIP_TIME_MS, MIN_RECONNECTION_DELAY_MS, ZONE_LOSS_HEARTBEAT_MARGIN_MS,
+  FIRST_MESSAGE_TIMEOUT_MS, HANDSHAKE_COUNT, HEARTBEAT_INTERVAL_MS, HEARTBEAT_TIMEOUT_MS, MAX_FIRST_MESSAGE_TIMEOUT_MS, MAX_OVERLOAD_RETRY_INTERVAL_MS,
+  MAX_RECONNECTION_DELAY_MS, MAX_ROUND_TRIP_TIME_MS, MIN_RECONNECTION_DELAY_MS, OVERLOAD_REFUSAL_DELAY_MS, OVERLOAD_RETRY_INTERVAL_MS, ZONE_LOSS_HEARTBEAT_MARGIN_MS,
 } from './protocol.js';
 import { StallMonitor } from './stall_monitor.js';
 
@@ -13,11 +13,15 @@ import { StallMonitor } from './stall_monitor.js';
 const CONNECT_TIMEOUT_MS = 5500;
 const MAX_CONNECT_TIMEOUT_MS = 3 * CONNECT_TIMEOUT_MS;
 /**
- * The mean delay after a new session's WebSocket fails to open. It doubles with each failure. A browser hides whether
- * the gateway is down or overloaded, so the delay lies between those that the Go client has for the two causes.
+ * The mean delay after a new session's WebSocket fails to open for an unknown cause. It doubles with each failure. The gateway
+ * may be down or have a full queue, so the delay lies between those that the Go client has for the two causes.
  */
 const UNOPENED_RETRY_INTERVAL_MS = 400;
 const MAX_UNOPENED_RETRY_INTERVAL_MS = 2000;
+/** After more failures Chromium delays each WebSocket itself, in the end by 1 to 5 s, which would look like an overload. */
+const MAX_UNDELAYED_FAILURE_COUNT = 10;
+/** A router reports a host as unreachable after three ARP requests of 1 s. */
+const UNREACHABLE_HOST_DELAY_MS = 3000;
 /** How late a heartbeat may be. */
 const HEARTBEAT_MARGIN_MS = HEARTBEAT_TIMEOUT_MS - HEARTBEAT_INTERVAL_MS;
 
@@ -36,6 +40,7 @@ export class ConnectionState {
   /** Counts the connections since the last acknowledged join or resume. */
   failureCount = 0;
   stallMonitor = new StallMonitor();
+  #overloadCount = 0;
   #heartbeatIntervalMs = HEARTBEAT_INTERVAL_MS;
   /** @type {number | undefined} How much earlier than the regular heartbeat a requested one is due. */
   #requestedHeartbeatLeadMs;
@@ -120,8 +125,18 @@ export class ConnectionState {
     return doublingCount === 0 ? 0 : (Math.min(MIN_RECONNECTION_DELAY_MS * 2 ** doublingCount, MAX_RECONNECTION_DELAY_MS) * (1 + randomShare)) / 2;
   }
 
-  /** @param {number} randomShare From 0 to below 1. */
-  getUnopenedRetryMs(randomShare) {
-    return Math.floor(Math.min(UNOPENED_RETRY_INTERVAL_MS * 2 ** this.failureCount, MAX_UNOPENED_RETRY_INTERVAL_MS) * (0.5 + randomShare));
+  /**
+   * Returns a newcomer's delay after a WebSocket that has failed to open. A browser hides an overloaded gateway's TLS alert, but
+   * that takes OVERLOAD_REFUSAL_DELAY_MS, or twice as long in Chromium. A stopped gateway resets the connection sooner.
+   * @param {number} nowMs
+   * @param {number} randomShare From 0 to below 1.
+   */
+  drawUnopenedRetryMs(nowMs, randomShare) {
+    const elapsedMs = nowMs - this.createTimeMs;
+    const isOverloaded = elapsedMs >= OVERLOAD_REFUSAL_DELAY_MS && elapsedMs < UNREACHABLE_HOST_DELAY_MS && this.failureCount < MAX_UNDELAYED_FAILURE_COUNT + this.#overloadCount;
+    const meanMs = isOverloaded
+      ? Math.min(OVERLOAD_RETRY_INTERVAL_MS * 2 ** this.#overloadCount++, MAX_OVERLOAD_RETRY_INTERVAL_MS)
+      : Math.min(UNOPENED_RETRY_INTERVAL_MS * 2 ** this.failureCount, MAX_UNOPENED_RETRY_INTERVAL_MS);
+    return Math.floor(meanMs * (0.5 + randomShare));
   }
 }

@@ -208,7 +208,7 @@ export class Membership {
       this.#reconnect(nowMs);
       return;
     }
-    const retryAfterMs = connection.getUnopenedRetryMs(this.#host.drawRandom());
+    const retryAfterMs = connection.drawUnopenedRetryMs(nowMs, this.#host.drawRandom());
     this.#reconnect(nowMs, new SignalingError({ code: 'unavailable', message: 'the server is overloaded or unreachable', retry_after_ms: retryAfterMs }), retryAfterMs);
   }
 

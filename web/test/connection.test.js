@@ -21,6 +21,17 @@ test('a join whose WebSocket does not open gets a code and a growing retry inter
   connection.close(new Error('closed'));
 });
 
+test("the browser's own delay of WebSockets in a long outage does not count as an overload", (context) => {
+  const { connection, sockets, errors } = openConnection(context);
+  for (let failureCount = 0; failureCount < 20; failureCount++) {
+    if (failureCount >= 12) advanceClock(1500);
+    sockets.at(-1).onclose();
+    advanceClock(errors.at(-1).retryAfterMs);
+  }
+  assert.equal(errors.at(-1).retryAfterMs, 1000);
+  connection.close(null);
+});
+
 test('a network change replaces the WebSocket before the heartbeat timeout', (context) => {
   const page = new EventTarget();
   globalThis.addEventListener = page.addEventListener.bind(page);

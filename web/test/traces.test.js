@@ -4,6 +4,7 @@ import assert from 'node:assert/strict';
 import { readdirSync, readFileSync } from 'node:fs';
 import { test } from 'node:test';
 import { Membership } from '../client/membership.js';
+import { OVERLOAD_REFUSAL_DELAY_MS } from '../client/protocol.js';
 
 const TRACE_DIRECTORY = new URL('../../api/signaling/testdata/traces/', import.meta.url);
 const HANDSHAKES_MS = 30;
@@ -34,6 +35,7 @@ class TraceRunner {
       wait: () => this.#runClock(Number(argument)),
       open: () => this.#openNextConnection(),
       close: () => membership.handleClose(this.#nowMs),
+      overload: () => this.#refuseNextConnection(),
       receive: () => this.#receiveMessage(JSON.parse(argument)),
       fragment: () => membership.handleFragment(this.#nowMs),
       heartbeats: () => (this.#heartbeatTimeMs = this.#nowMs + 1000),
@@ -95,8 +97,18 @@ class TraceRunner {
     }
   }
 
-  #openNextConnection() {
+  #waitForConnection() {
     for (const deadlineMs = this.#nowMs + 60_000; !this.#isConnecting; this.#runClock(1)) assert.ok(this.#nowMs < deadlineMs, 'the client opens no connection');
+  }
+
+  #refuseNextConnection() {
+    this.#waitForConnection();
+    this.#runClock(OVERLOAD_REFUSAL_DELAY_MS);
+    this.#membership.handleClose(this.#nowMs);
+  }
+
+  #openNextConnection() {
+    this.#waitForConnection();
     this.#runClock(HANDSHAKES_MS);
     this.#isConnecting = false;
     this.#membership.handleOpen(this.#nowMs);

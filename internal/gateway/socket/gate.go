@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
 const (
@@ -17,8 +19,8 @@ const (
 	// reorderDelay is the wait at which the gate serves the newest connection first. In
 	// arrival order, an overload would make every client wait until it has given up.
 	reorderDelay = 300 * time.Millisecond
-	// maxQueueDelay is half of a client's connection timeout, so that the refusal arrives before it.
-	maxQueueDelay = time.Second
+	// maxQueueDelay lets a browser recognize the refusal.
+	maxQueueDelay = signaling.OverloadRefusalDelay
 	// refusalTimeout bounds the wait for the first bytes of a connection that is refused.
 	refusalTimeout = 50 * time.Millisecond
 	// requestBufferBytes holds a ClientHello or an HTTP request.
