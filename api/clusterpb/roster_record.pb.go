@@ -995,6 +995,7 @@ type ParticipantRecord_Session struct {
 	DeletedChatRequestId uint64                 `protobuf:"varint,14,opt,name=deleted_chat_request_id,json=deletedChatRequestId,proto3" json:"deleted_chat_request_id,omitempty"`
 	ChatRefusal          uint32                 `protobuf:"varint,60,opt,name=chat_refusal,json=chatRefusal,proto3" json:"chat_refusal,omitempty"`
 	LastCaptionRequestId uint64                 `protobuf:"varint,80,opt,name=last_caption_request_id,json=lastCaptionRequestId,proto3" json:"last_caption_request_id,omitempty"`
+	CaptionOutcome       uint32                 `protobuf:"varint,81,opt,name=caption_outcome,json=captionOutcome,proto3" json:"caption_outcome,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1137,6 +1138,13 @@ func (x *ParticipantRecord_Session) GetChatRefusal() uint32 {
 func (x *ParticipantRecord_Session) GetLastCaptionRequestId() uint64 {
 	if x != nil {
 		return x.LastCaptionRequestId
+	}
+	return 0
+}
+
+func (x *ParticipantRecord_Session) GetCaptionOutcome() uint32 {
+	if x != nil {
+		return x.CaptionOutcome
 	}
 	return 0
 }
@@ -1511,7 +1519,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\vrequest_key\x18\x03 \x01(\tR\n" +
 	"requestKey\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x16\n" +
-	"\x06option\x18\x05 \x01(\rR\x06option\"\xf2\x11\n" +
+	"\x06option\x18\x05 \x01(\rR\x06option\"\x9b\x12\n" +
 	"\x11ParticipantRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1542,7 +1550,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
 	"room_moves\x18= \x03(\v2/.galemeet.cluster.v1.ParticipantRecord.RoomMoveR\troomMoves\x12\x1c\n" +
 	"\tcaptioner\x18P \x01(\bR\tcaptioner\x12W\n" +
-	"\x0frecent_captions\x18Q \x03(\v2..galemeet.cluster.v1.ParticipantRecord.CaptionR\x0erecentCaptions\x1a\x88\x05\n" +
+	"\x0frecent_captions\x18Q \x03(\v2..galemeet.cluster.v1.ParticipantRecord.CaptionR\x0erecentCaptions\x1a\xb1\x05\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x13connection_sequence\x18\x02 \x01(\rR\x12connectionSequence\x12!\n" +
@@ -1563,7 +1571,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x17refused_chat_request_id\x18\r \x01(\x04R\x14refusedChatRequestId\x125\n" +
 	"\x17deleted_chat_request_id\x18\x0e \x01(\x04R\x14deletedChatRequestId\x12!\n" +
 	"\fchat_refusal\x18< \x01(\rR\vchatRefusal\x125\n" +
-	"\x17last_caption_request_id\x18P \x01(\x04R\x14lastCaptionRequestId\x1aL\n" +
+	"\x17last_caption_request_id\x18P \x01(\x04R\x14lastCaptionRequestId\x12'\n" +
+	"\x0fcaption_outcome\x18Q \x01(\rR\x0ecaptionOutcome\x1aL\n" +
 	"\x04Wait\x12#\n" +
 	"\rstart_version\x18\x01 \x01(\x04R\fstartVersion\x12\x1f\n" +
 	"\vend_version\x18\x02 \x01(\x04R\n" +

@@ -18,12 +18,26 @@ const (
 	captionOverheadBytes = 100
 )
 
-var (
-	errNoCaptioner         = &signaling.Error{Code: signaling.CodeForbidden, Message: "only a teacher, or a member after allow_captions, may send caption.text"}
-	errNoAutomaticCaptions = &signaling.Error{Code: signaling.CodeForbidden, Message: "caption.audio needs enable_automatic_captions and the permission to speak"}
-	errCaptionRoom         = &signaling.Error{Code: signaling.CodeForbidden, Message: "the sender is no longer in caption.room"}
-	errCaptionSpeaker      = &signaling.Error{Code: signaling.CodeForbidden, Message: "caption.speaker_id is no member of the caption's room"}
+// CaptionOutcome is the final answer to a caption. The numbers are part of the store's format.
+type CaptionOutcome uint32
+
+const (
+	captionAccepted CaptionOutcome = iota
+	captionNeedsCaptioner
+	captionNeedsAutomaticCaptions
+	captionOfOtherRoom
+	captionOfAbsentSpeaker
+	captionUntranscribed
 )
+
+// captionErrors lacks captionAccepted.
+var captionErrors = map[CaptionOutcome]*signaling.Error{
+	captionNeedsCaptioner:         {Code: signaling.CodeForbidden, Message: "only a teacher, or a member after allow_captions, may send caption.text"},
+	captionNeedsAutomaticCaptions: {Code: signaling.CodeForbidden, Message: "caption.audio needs enable_automatic_captions and the permission to speak"},
+	captionOfOtherRoom:            {Code: signaling.CodeForbidden, Message: "the sender is no longer in caption.room"},
+	captionOfAbsentSpeaker:        {Code: signaling.CodeForbidden, Message: "caption.speaker_id is no member of the caption's room"},
+	captionUntranscribed:          {Code: signaling.CodeTranscriptionFailed, Message: "the speech-to-text server did not transcribe caption.audio"},
+}
 
 // Caption is a committed caption. The history keeps it as an EventCaption.
 type Caption struct {
@@ -58,42 +72,53 @@ func (r *Roster) ListRecentCaptions() (captions []Caption) {
 // Otherwise its audio must not leave the gateway.
 func (r *Roster) NeedsTranscription(request *Request) bool {
 	sender := r.FindParticipant(request.ParticipantID)
-	return sender.HasSession(request.SessionID) && request.ID > sender.Session.LastCaptionRequestID && (&draft{roster: r, head: r.head}).checkCaption(sender, request.Caption) == nil
+	return sender.HasSession(request.SessionID) && request.ID > sender.Session.LastCaptionRequestID &&
+		(&draft{roster: r, head: r.head}).checkCaption(sender, request.Caption) == captionAccepted
 }
 
-func (d *draft) checkCaption(sender *Participant, caption *signaling.Caption) *signaling.Error {
+func (d *draft) checkCaption(sender *Participant, caption *signaling.Caption) CaptionOutcome {
 	isAutomatic := caption.AudioFormat != ""
 	switch room := sender.findRoomAt(d.roster.version); {
 	case isAutomatic && (!d.head.Settings.AutomaticCaptions || !sender.CanSpeak(d.head.Settings)):
-		return errNoAutomaticCaptions
+		return captionNeedsAutomaticCaptions
 	case !isAutomatic && !sender.isTeacher() && !sender.Captioner:
-		return errNoCaptioner
+		return captionNeedsCaptioner
 	case caption.Room != nil && *caption.Room != room:
-		return errCaptionRoom
+		return captionOfOtherRoom
 	}
-	return nil
+	return captionAccepted
 }
 
+// applyCaption stores a refusal too, because another attempt of request may be in transcription or follow.
 func (d *draft) applyCaption(sender *Participant, request *Request) *signaling.Error {
 	switch lastID := sender.Session.LastCaptionRequestID; {
 	case request.ID == lastID:
-		return nil
+		return captionErrors[sender.Session.CaptionOutcome]
 	case request.ID < lastID:
 		return errOlderRequest
 	}
-	caption := *request.Caption
-	if err := d.checkCaption(sender, &caption); err != nil || caption.Text == "" {
-		return err
+	outcome := d.checkCaption(sender, request.Caption)
+	switch {
+	case outcome != captionAccepted:
+	case request.IsUntranscribed:
+		outcome = captionUntranscribed
+	case request.Caption.Text != "":
+		outcome = d.addMemberCaption(sender, request.ID, *request.Caption)
 	}
+	session := &d.editRecord(sender.ID).Session
+	session.LastCaptionRequestID, session.CaptionOutcome = request.ID, outcome
+	return captionErrors[outcome]
+}
+
+func (d *draft) addMemberCaption(sender *Participant, requestID uint64, caption signaling.Caption) CaptionOutcome {
 	caption.SpeakerID = cmp.Or(caption.SpeakerID, sender.ID)
-	if err := d.addCaption(formatRequestKey(sender.Index, request.ID), sender.ID, &caption, sender.findRoomAt(d.roster.version)); err != nil {
-		return err
+	outcome := d.addCaption(formatRequestKey(sender.Index, requestID), sender.ID, &caption, sender.findRoomAt(d.roster.version))
+	if outcome == captionAccepted {
+		edited := d.editRecord(sender.ID)
+		recent := slices.DeleteFunc(slices.Clone(edited.RecentCaptions), func(older Caption) bool { return older.UnixMs < d.unixMs-CaptionReplayMs })
+		edited.RecentCaptions = append(recent[max(0, len(recent)+1-maxRecentCaptionCount):], d.captions[len(d.captions)-1])
 	}
-	edited := d.editRecord(sender.ID)
-	recent := slices.DeleteFunc(slices.Clone(edited.RecentCaptions), func(older Caption) bool { return older.UnixMs < d.unixMs-CaptionReplayMs })
-	edited.RecentCaptions = append(recent[max(0, len(recent)+1-maxRecentCaptionCount):], d.captions[len(d.captions)-1])
-	edited.Session.LastCaptionRequestID = request.ID
-	return nil
+	return outcome
 }
 
 func (d *draft) applyOperatorCaption(request *Request) *signaling.Error {
@@ -109,10 +134,10 @@ func (d *draft) applyOperatorCaption(request *Request) *signaling.Error {
 	case room > d.roster.head.Rooms.Count:
 		return rejectRequest("room is %d; expected 0 to %d", room, d.roster.head.Rooms.Count)
 	}
-	return d.addCaption(fmt.Sprintf("api.%d.%d", d.roster.version, len(d.captions)), "api/"+request.OperatorID, request.Caption, room)
+	return captionErrors[d.addCaption(fmt.Sprintf("api.%d.%d", d.roster.version, len(d.captions)), "api/"+request.OperatorID, request.Caption, room)]
 }
 
-func (d *draft) addCaption(captionID, authorID string, caption *signaling.Caption, room uint8) *signaling.Error {
+func (d *draft) addCaption(captionID, authorID string, caption *signaling.Caption, room uint8) CaptionOutcome {
 	added := Caption{Version: d.roster.version, UnixMs: d.unixMs, CaptionMessage: signaling.CaptionMessage{
 		ID: captionID, SpeakerID: caption.SpeakerID, Text: caption.Text, Automatic: caption.AudioFormat != "", Room: room,
 		StartUnixMs: min(cmp.Or(caption.StartUnixMs, d.unixMs), d.unixMs-caption.DurationMs), DurationMs: caption.DurationMs,
@@ -120,14 +145,14 @@ func (d *draft) addCaption(captionID, authorID string, caption *signaling.Captio
 	if speaker := d.findRecord(caption.SpeakerID); speaker.isListed() && speaker.findRoomAt(d.roster.version) == room {
 		added.Name, added.IsTeacherSpeech = speaker.Name, speaker.isTeacher()
 	} else if caption.SpeakerID != "" {
-		return errCaptionSpeaker
+		return captionOfAbsentSpeaker
 	}
 	// The message type has no field that JSON cannot represent.
 	encoded, _ := json.Marshal(added.CaptionMessage)
 	d.events = append(d.events, Event{Kind: EventCaption, UnixMs: d.unixMs, LessonID: d.head.Lesson.ID, ParticipantID: added.SpeakerID, ActorID: authorID, Detail: string(encoded)})
 	d.captions = append(d.captions, added)
 	d.byteCount += eventOverheadBytes + len(encoded) + added.estimateBytes()
-	return nil
+	return captionAccepted
 }
 
 func (c *Caption) estimateBytes() int {

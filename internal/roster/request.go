@@ -28,6 +28,8 @@ type Request struct {
 	Vote     *signaling.Vote
 	// Caption has no Audio. With AudioFormat, its Text is the transcription.
 	Caption *signaling.Caption
+	// IsUntranscribed refuses a Caption whose audio has no transcription, unless an earlier attempt has an outcome.
+	IsUntranscribed bool
 	// LeavesLobby is a Leave that has no effect on a member.
 	LeavesLobby bool
 	// LobbyVersion is the roster version whose lobby signaling.ActionAdmitAll admits.

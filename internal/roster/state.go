@@ -103,8 +103,9 @@ type Session struct {
 	// of a message that the lesson's history no longer has.
 	RefusedChatRequestID, DeletedChatRequestID uint64
 	ChatRefusal                                ChatRefusal
-	// LastCaptionRequestID is that of the last applied Caption.
+	// LastCaptionRequestID is that of the last applied or refused Caption.
 	LastCaptionRequestID uint64
+	CaptionOutcome       CaptionOutcome
 	// SlotLayers and HasMedia let a new owner restore the member's reservation.
 	SlotLayers []uint32
 	HasMedia   bool

@@ -27,7 +27,6 @@ var (
 	audioFormats = []string{"webm", "ogg", "mp4", "wav"}
 
 	errTranscriptionDisabled = &signaling.Error{Code: signaling.CodeInvalidRequest, Message: config.ErrTranscriptionDisabled.Error()}
-	errTranscriptionFailed   = &signaling.Error{Code: signaling.CodeTranscriptionFailed, Message: "the speech-to-text server did not transcribe caption.audio"}
 	errTooManyUtterances     = &signaling.Error{Code: signaling.CodeRateLimited, Message: "the participant or its room sends too many captions with audio"}
 )
 
@@ -68,7 +67,7 @@ func ValidateCaption(caption *signaling.Caption) error {
 // handleCaption submits the caption of message, after its transcription if it has audio that the roster would accept.
 func (m *Meeting) handleCaption(client *Client, message *Message) {
 	audio := message.Caption.Audio
-	message.Caption.Audio = nil
+	message.Caption.Audio, message.isUntranscribed = nil, len(audio) > 0
 	switch request := (&roster.Request{Origin: client.origin, ID: message.RequestID, Caption: message.Caption}); {
 	case len(audio) == 0 || !m.roster.NeedsTranscription(request):
 		m.submitRequest(client, message)
@@ -103,11 +102,9 @@ func (m *Meeting) startTranscription(client *Client, message *Message, audio []b
 	m.services.System.StartTask(func() {
 		text, err := m.services.Transcriber.TranscribeAudio(m.ctx, audio, caption.AudioFormat)
 		m.queueTask(func() {
-			if client.transcriptionRequestID, caption.Text = 0, text; err != nil {
-				m.sendError(client, message.RequestID, errTranscriptionFailed)
-			} else {
-				m.submitRequest(client, message)
-			}
+			// Only the roster can refuse it, because the commit of an earlier attempt may be pending.
+			client.transcriptionRequestID, caption.Text, message.isUntranscribed = 0, text, err != nil
+			m.submitRequest(client, message)
 		})
 	})
 }

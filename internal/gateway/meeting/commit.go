@@ -23,15 +23,16 @@ type (
 
 func (m *Meeting) submitRequest(client *Client, message *Message) {
 	m.submitToRoster(&roster.Request{
-		Origin:       client.origin,
-		ID:           message.RequestID,
-		Leave:        message.Leave != nil,
-		Change:       message.Change,
-		Moderate:     message.Moderate,
-		Vote:         message.Vote,
-		Caption:      message.Caption,
-		LobbyVersion: cmp.Or(message.LobbyVersion, m.roster.GetVersion()),
-		Tag:          clientRequest{client},
+		Origin:          client.origin,
+		ID:              message.RequestID,
+		Leave:           message.Leave != nil,
+		Change:          message.Change,
+		Moderate:        message.Moderate,
+		Vote:            message.Vote,
+		Caption:         message.Caption,
+		IsUntranscribed: message.isUntranscribed,
+		LobbyVersion:    cmp.Or(message.LobbyVersion, m.roster.GetVersion()),
+		Tag:             clientRequest{client},
 	}, func(err *signaling.Error) { m.sendError(client, message.RequestID, err) })
 }
 

@@ -62,7 +62,8 @@ type fakeCluster struct {
 	failedPaths                    []lease.Path
 	pendingJoinCount, maxJoinCount int
 	// priorities has that of each commit, and each raise.
-	priorities []commitqueue.Priority
+	priorities  []commitqueue.Priority
+	transcriber fakeTranscriber
 }
 
 type transportKey struct{ memberIndex, transportID uint32 }
@@ -147,7 +148,7 @@ func (c *fakeCluster) replaceOwner() {
 func (c *fakeCluster) startOwner() (previous *Meeting) {
 	services := &Services{
 		System: system.Real{}, GatewayName: "owner", Rosters: c, Forwarders: c, Leader: c, Cluster: c, Observer: c,
-		Logger: slog.New(slog.DiscardHandler), PromptMessages: c.promptMessages, ChatBudget: NewChatBudget(),
+		Logger: slog.New(slog.DiscardHandler), PromptMessages: c.promptMessages, ChatBudget: NewChatBudget(), Transcriber: &c.transcriber,
 		GetHeartbeatInterval: func() time.Duration { return c.heartbeatInterval },
 		ReadClock:            func() time.Duration { return time.Since(c.startTime) },
 	}

@@ -40,6 +40,8 @@ type Message struct {
 	signaling.ClientMessage
 	// offer is the parsed SDP of Offer or of Join.Offer, whose text is dropped.
 	offer *negotiation.Offer
+	// isUntranscribed is the value of roster.Request.IsUntranscribed.
+	isUntranscribed bool
 }
 
 // ParseMessage decodes payload and checks every limit that does not depend on the meeting.

@@ -236,6 +236,7 @@ func convertSession(session *roster.Session) *clusterpb.ParticipantRecord_Sessio
 		DeletedChatRequestId: session.DeletedChatRequestID,
 		ChatRefusal:          uint32(session.ChatRefusal),
 		LastCaptionRequestId: session.LastCaptionRequestID,
+		CaptionOutcome:       uint32(session.CaptionOutcome),
 	}
 }
 
@@ -256,5 +257,6 @@ func restoreSession(record *clusterpb.ParticipantRecord_Session) roster.Session 
 		DeletedChatRequestID: record.GetDeletedChatRequestId(),
 		ChatRefusal:          roster.ChatRefusal(record.GetChatRefusal()),
 		LastCaptionRequestID: record.GetLastCaptionRequestId(),
+		CaptionOutcome:       roster.CaptionOutcome(record.GetCaptionOutcome()),
 	}
 }
