@@ -260,8 +260,15 @@ func (s *simulation) warmUp() {
 }
 
 func TestSaturatedLoopSendsEveryPictureInFewMessagesWithoutAllocating(t *testing.T) {
+	// 0.2 is the default of max_padding_share.
+	checkSaturatedLoop(t, 0.2, 0.18, 1)
+	checkSaturatedLoop(t, 0.09, 0.1, 2)
+}
+
+func checkSaturatedLoop(t *testing.T, configuredPaddingShare, maxPaddingShare, maxMessagesPerPicture float64) {
 	const pictureCount, viewerCount = 90, 50
 	s := newSimulation(2, viewerCount/2, 4)
+	s.loop.config.MaxPaddingShare = configuredPaddingShare
 	s.warmUp()
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
@@ -274,8 +281,8 @@ func TestSaturatedLoopSendsEveryPictureInFewMessagesWithoutAllocating(t *testing
 		require.Equal(t, packetlog.TopLayer, viewer.session.mainSlot.cursor.GetLayer())
 	}
 	counters := s.loop.counters
-	require.Less(t, float64(counters.SentMessages)/(pictureCount*viewerCount), 1.0)
-	require.Less(t, float64(counters.PaddingBytes)/float64(counters.SentBytes), s.loop.config.MaxPaddingShare+0.01)
+	require.Less(t, float64(counters.SentMessages)/(pictureCount*viewerCount), maxMessagesPerPicture)
+	require.Less(t, float64(counters.PaddingBytes)/float64(counters.SentBytes), maxPaddingShare)
 	require.Less(t, after.Mallocs-before.Mallocs, counters.SentDatagrams/50, "only log growth and statistics allocate")
 }
 

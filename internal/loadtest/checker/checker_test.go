@@ -365,10 +365,14 @@ func TestChangeOfFrameRateWithoutKeyframeIsReported(t *testing.T) {
 		}
 	}
 	runInjections(t, []injection{
-		{name: "both changes are at keyframes", edit: reduceFrameRate(makePeriod(10, 20))},
+		{name: "both changes are at keyframes, but the base layer fits", check: CheckBaseLayer, edit: reduceFrameRate(makePeriod(10, 20))},
 		{name: "reduction", check: CheckKeyframeSwitch, message: "changed its frame rate", edit: reduceFrameRate(makePeriod(10.2, 20))},
 		{name: "restoration", check: CheckKeyframeSwitch, message: "changed its frame rate", edit: reduceFrameRate(makePeriod(10, 20.7))},
 	})
+	f := historytest.Synthesize(t, historytest.Class)
+	reduceFrameRate(makePeriod(10, 20))(f)
+	checks, _ := runChecks(f)
+	require.Empty(t, checks.getResult(CheckKeyframeSwitch).Examples)
 }
 
 func TestEvictionIsReported(t *testing.T) {

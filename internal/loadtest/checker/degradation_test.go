@@ -15,6 +15,7 @@ func TestOnlyAnAnnouncedAndNeededDegradationIsExcused(t *testing.T) {
 		withheldSources      []history.SessionID
 		endTime              time.Duration
 		isUnaffected, isIdle bool
+		hasReserve           bool
 	}
 	degrade := func(d degradation) func(*fixture) {
 		return func(f *fixture) {
@@ -22,6 +23,9 @@ func TestOnlyAnAnnouncedAndNeededDegradationIsExcused(t *testing.T) {
 				f.InjectFault(0, historytest.SecondForwarder.Name)
 			} else {
 				f.InjectFault(0, historytest.FirstForwarder.Name)
+			}
+			if d.hasReserve {
+				f.Run.Nodes = append(f.Run.Nodes, history.Node{Name: "north-forwarder-3", Role: history.RoleForwarder, Zone: "north"})
 			}
 			if !d.isIdle {
 				loadForwarder(f, historytest.FirstForwarder, 20)
@@ -39,6 +43,7 @@ func TestOnlyAnAnnouncedAndNeededDegradationIsExcused(t *testing.T) {
 		{name: "not announced", sections: kill, check: CheckBaseLayer, edit: degrade(degradation{frozenSource: thumbnail, endTime: endTime})},
 		{name: "freeze outlasts the announcement", sections: kill, check: CheckBaseLayer, edit: degrade(degradation{frozenSource: thumbnail, withheldSources: oneThumbnail, endTime: 23 * time.Second})},
 		{name: "member kept its forwarder", sections: kill, check: CheckBaseLayer, edit: degrade(degradation{frozenSource: thumbnail, withheldSources: oneThumbnail, endTime: endTime, isUnaffected: true})},
+		{name: "loss within the failover reserve", sections: kill, check: CheckBaseLayer, edit: degrade(degradation{frozenSource: thumbnail, withheldSources: oneThumbnail, endTime: endTime, hasReserve: true})},
 		{name: "forwarder has capacity", sections: kill, check: CheckBaseLayer, edit: degrade(degradation{frozenSource: thumbnail, withheldSources: oneThumbnail, endTime: endTime, isIdle: true})},
 	})
 }

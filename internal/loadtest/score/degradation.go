@@ -2,7 +2,10 @@ package score
 
 import (
 	"slices"
+	"time"
 
+	"github.com/galewood-learning/galemeet/internal/budget"
+	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 )
 
@@ -14,7 +17,7 @@ func (v *viewer) isDegradedInOrder(source *viewer, freeze Freeze) bool {
 		return isLoss && fault.At <= freeze.End && v.isServedByTarget(fault, makeInterval(fault.At, freeze.End))
 	})
 	start := min(v.getFirstDeadline(source, freeze.Start), freeze.End)
-	if !hasLostForwarder || !isLimited(v.Degradations, source.ID, start) {
+	if !hasLostForwarder || !v.meeting.exceedsFailoverReserve(freeze.End) || !isLimited(v.Degradations, source.ID, start) {
 		return false
 	}
 	for _, status := range v.Degradations {
@@ -25,4 +28,22 @@ func (v *viewer) isDegradedInOrder(source *viewer, freeze Freeze) bool {
 	return !freeze.IsMain || !slices.ContainsFunc(v.findSpans(start), func(s *span) bool {
 		return !s.isStarting(start-changeExclusion) && !isLimited(v.Degradations, s.source.ID, start)
 	})
+}
+
+// exceedsFailoverReserve reports whether the faults until at have hit more forwarders than the default reserve covers.
+func (s *Scorer) exceedsFailoverReserve(at time.Duration) bool {
+	forwarderNames, faultedNames := map[string]bool{}, map[string]bool{}
+	for _, node := range s.Run.Nodes {
+		if node.Role == history.RoleForwarder && node.At <= at {
+			forwarderNames[node.Name] = true
+		}
+	}
+	for _, fault := range s.Faults {
+		for _, name := range fault.Nodes {
+			if forwarderNames[name] && fault.At <= at && fault.Type != scenario.FaultDelayLoadReports {
+				faultedNames[name] = true
+			}
+		}
+	}
+	return len(faultedNames) > 1 || budget.ComputeBaseReserve(1, len(forwarderNames), 1, int64(len(forwarderNames))) == 0
 }

@@ -113,7 +113,7 @@ func (v *viewer) measureQuality(horizon time.Duration, delays *history.Histogram
 		if s.isMain {
 			beforeFirstPicture[0].End = min(firstPictureAt, mainDeadline)
 		}
-		gaps := pictures.findGaps(scored.Subtract(beforeFirstPicture), freezeThreshold)
+		gaps := pictures.selectFullFrameRate().findGaps(scored.Subtract(beforeFirstPicture), freezeThreshold)
 		quality.addFreezes(s.isMain, scored.GetDuration(), gaps)
 		for _, gap := range gaps {
 			freezes = append(freezes, Freeze{gap, s.source.ID, s.isMain})

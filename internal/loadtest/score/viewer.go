@@ -183,7 +183,7 @@ func (v *viewer) decodePictures(source *viewer, received []history.ReceivedPictu
 		pictures = append(pictures, picture{
 			capturedAt: sent.CapturedAt, completedAt: current.CompletedAt, propagation: propagation, source: source.ID,
 			payloadBytes: current.PayloadBytes, enhancementBytes: v.getEnhancementBytes(sent, current),
-			packetCount: current.PacketCount, layer: uint8(layer), isReduced: isTemporalBase && followsTemporalBase && layer == 0,
+			packetCount: current.PacketCount, layer: uint8(layer), isReduced: isTemporalBase && followsTemporalBase,
 			isRendered: isDecodable && current.CompletedAt <= sent.CapturedAt+renderDeadline+propagation,
 		})
 		followsTemporalBase = isTemporalBase
@@ -237,6 +237,15 @@ func (l pictureList) findFirstRendered(notBefore time.Duration) time.Duration {
 		}
 	}
 	return Never
+}
+
+// selectFullFrameRate omits the pictures of a reduced frame rate, which is less than the base layer of a reference tile.
+func (l pictureList) selectFullFrameRate() pictureList {
+	isReduced := func(current picture) bool { return current.isReduced }
+	if !slices.ContainsFunc(l, isReduced) {
+		return l
+	}
+	return slices.DeleteFunc(slices.Clone(l), isReduced)
 }
 
 // findGaps returns the gaps of at least threshold between the capture times of rendered pictures.

@@ -57,6 +57,7 @@ func TestCameraSurgeBeyondTheReserveSparesUnaffectedViewers(t *testing.T) {
 	t.Parallel()
 	fleet := buildFleet(2, wideLinkFields)
 	runSurgeAfterKill(t, 10, fleet)
+	runSurgeAfterKill(t, 12, fleet)
 	thumbnailFreezeShare := runSurgeAfterKill(t, 1, strings.Replace(fleet, "cluster: {", "cluster: {forwarder_egress_limit_mbps: 200, ", 1))
 	require.Positive(t, thumbnailFreezeShare, "the surge takes some members' thumbnails")
 }
