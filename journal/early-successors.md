@@ -46,3 +46,20 @@ The school hour at scale 4.6, shortened to 36 s, with all arrivals within 25 s a
 A failed sampling script may have left another benchmark starting beside the first and the fourth run.
 
 **The target of 0.6 s at p99 is missed.** The remaining tail has mobile viewers of lectures, publishers with a round trip of 70 ms, and viewers who start at the second keyframe. The cost of the second assignment with 20,000 viewers was not measured.
+
+## A closed port, and one message per meeting
+
+Two options of the table above were built later.
+
+- **A closed port.** When a gateway's control stream ends and the next connection is refused, it tells its zone controllers. They then call the forwarder overdue after 150 ms without a renewal instead of 400 ms, unless it has renewed since. A firewall that refuses connections therefore fences nothing by itself. The fence still waits for the lease, while the meetings move. A first version took the end of the stream as enough; a gateway that resumes from a pause would have accused every forwarder.
+- **One message.** The commands of one step of a meeting now leave in one batch, the forwarder answers them in one, and the owner handles those in one task.
+
+Real processes on four shared cores, with about 150 viewers on the failed forwarder and one run per cell. A pause closes no port, like the loss of a machine, so its columns show the second change alone.
+
+| Seed | Kill, before: freeze p50, p99 | After | Pause, before | After |
+|---|---|---|---|---|
+| 511 | 501, 529 ms | 303, 340 | 571, 599 (invalid) | 566, 604 |
+| 512 | 525, 566 | 261, 299 | 559, 597 | 561, 600 |
+| 513 | 571, 638 | 339, 450 | 571, 672 | 530, 659 |
+
+The closed port gains about 0.23 s. The single message gains nothing measurable at this load. **The loss of a machine still costs a whole lease.**

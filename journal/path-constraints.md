@@ -59,3 +59,7 @@ A report now names its relay, which was the obstacle to a second fallback. A mem
 ## One state machine per transport
 
 A transport had five states, five phases of adoption and four of hand-over. The adoption's phase turned out to follow from the others: the client gets its credentials exactly when the predecessor is told to stop at once, or is gone. `transport_state.go` has the eight states that remain, and checks each transition.
+
+## TURN in place of fallbacks
+
+Fallbacks were kept. This was decided by reading, without a run. A client gets one [TURN server](../docs/turn.md) of another zone, and uses it after 1 s of unanswered checks, long before the 10 s after which a fallback is added. So where TURN runs and reaches the forwarder, it already takes the fallback's place. But a cluster has TURN only if `init` gets `--turn`, with a DNS name and port 443 per server, and `client.Engine` does not use it. Deleting fallbacks would leave the members of all other clusters without media.

@@ -99,3 +99,24 @@ The independent promise check had two unexplained recoveries of 27 and 47 s. The
 | With `-power-loss` the store starts 1.3 to 8 s after its process, as the test's file system runs in the busy test process | The logs. By reading, it copies the rest of a file, up to 64 MB, at each truncation | None |
 
 The 28.6 s case had its fence after 8.3 s, and the nodes' logs show nothing in the following 20 s. Its run was stopped before it wrote the clients' traces. Two or three such backoffs would explain it, and so would a class on a full forwarder, whose next move must wait 15 s. It has not recurred in 218 recoveries with relays. The check now logs what each recovery waited for last.
+
+## The tail of a silent zone
+
+On an idle 32-vCPU VM, seeds 4301 and 4302 of `silent-zone.yaml` froze for 1.38 and 1.44 s at p50, 2.1 s at p99, and at most 2.6 and 2.3 s. A class's tail is that of its slowest publisher. Traces showed three causes:
+
+| Cause | Change |
+|---|---|
+| The Go client took a message after its last datagram as proof that its gateway had survived, and then waited 2 s. The browser counts only one after the silence was noticed | Both use the browser's rule |
+| A client waited for its next heartbeat, up to 1.2 s | It asks for one, unless the gateway has announced that it is congested |
+| If the zone had the leader, a gateway's lookup waited 1 s for it, although the stream from that leader had already timed out | That timeout ends the calls too |
+
+Scale 0.25 on four shared cores, one run per cell, as p50 and longest. The second and third change were made together.
+
+| Seed | With the first change | With all |
+|---|---|---|
+| 431 | 1.89, 2.23 s | 1.30, 2.15 s |
+| 433 | 1.50, 2.22 s | 1.35, 2.26 s |
+| 434, both invalid | 1.37, 1.75 s | 1.38, 2.25 s |
+| 435 | 1.94, 2.78 s | 1.34, 2.42 s |
+
+Which zone has the leader varies between runs, so the rows are not strict pairs. What remains is 0.75 s until a client notices, and about nine round trips: the keys are lost with the owner, so each member needs a WebSocket, an offer and a handshake. The longest freezes have a lost TCP segment in those. Next: put the offer into the resume.
