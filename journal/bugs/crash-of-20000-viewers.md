@@ -17,6 +17,8 @@
 
 **The refusals are explicit.** About 16,800 smooth viewers take 11.5 to 11.7 of the 13 cores, so in proportion the scenario's 20,157 need about 13.9. Batching makes a fuller loop cheaper, so this is an estimate and no proof. An earlier version that admitted them all froze base layers (large-scenarios.md).
 
+**With [the later limits](../full-cpu-admission.md#runs)**, 5% instead of 15% were refused, and 20,085 viewers were present at the crash, in one invalid run.
+
 **Fixed with rehoming-refused.** In the scaled simulation, which has only one successor, all of 20 seeds refused re-homing and froze tiles for 1.6 to 3.5 s. Now none does, and the longest freeze is 0.6 s.
 
 **Test.** `TestSurvivorCarriesMembersBeyondTheReserve/crash-of-a-full-core`. Since service-batching.md that simulation refuses no join in 20 seeds, so only real processes can show the bug. It lacks the load of 20,000 offers on the gateways.
