@@ -106,12 +106,12 @@ A loop that sheds still receives every layer, because demand follows the tiles. 
 
 ## Runs
 
-74d808f2 with the temporary log, on one idle VM, in this order. The first seed's fleet demands 7,200 viewers at scale 6.5. **The same VM was 26% slower in the first run than in the fourth**, which is more than these changes gain.
+74d808f2 with the temporary log, on one idle VM, in this order. **The same VM was 26% slower in the first run than in the fourth**, which is more than these changes gain.
 
 | Run, seed | Cost factor | Result | Smooth per core | Refused | Fault freeze p99 |
 |---|---|---|---|---|---|
 | Loopback 6.5, 930103 | 1.11 | Fails on refusals, at 0.86 cores. No violation | 642 | 20% | 715 ms |
-| veth 9, 930103 | 0.65 | Fails: 31,951 freezes, the first at 70 s | 676 | 3.4% | 815 ms |
+| veth 9, 930103 | 0.65 | Fails: 31,951 freezes, one of 2.8 s at 70 s | 676 | 3.4% | 815 ms |
 | `forwarder-crash-20k.yaml`, 930103 | 0.86 | **Invalid**: generator 541 ms late. 20,085 viewers on 11.2 cores | | 5.2%, by the full limit during the arrivals | 1,265 ms |
 | Loopback 6.0, 930104 | 0.88 | **Passes**, 84% full | **696** | 0 | 461 ms |
 | veth 9, 930103, receive threads at nice -20 | 0.56 | Fails: 3 freezes of 233 ms at socket drops, first frame 1,521 ms | 1,059 | 0 | 779 ms |
@@ -122,8 +122,8 @@ Of `random-overload` seeds 5100000 to 5100026, four failed. 5100013 and 5100015 
 
 ## Open
 
-- **750 on loopback needs a cost factor of 0.95 or less.** The capacity is about 715 viewers per core divided by the factor. Admission has no more to give; faster loops do.
-- **Freezes on veth.** All four runs from scale 8 to 10.3 with default priorities froze 800 or more sessions for over 1 s. In the three whose checks were printed, repairs on clean links broke check 6. One forwarder with 1,230 viewers alone does not show it. The receive threads run for 10% of the time and wait for a harness core for 26%, with or without nice. I suspect that their wait fills a forwarder's send buffer; the next step is `SCHED_FIFO` or cores of their own.
+- **750 on loopback needs a cost factor of about 0.9.** A full fleet holds about 715 viewers per core divided by the factor, and a run without refusals a few percent less. Admission has no more to give; faster loops do.
+- **Freezes on veth.** Both runs with default settings on a quiet host, at scale 8 on a51b1ef9 and at 9, froze 800 or more sessions for over 1 s, and repairs on clean links broke check 6. One forwarder with 1,230 viewers alone does not show it. The receive threads run for 10% of the time and wait for a harness core for 26%, with or without nice. I suspect that their wait fills a forwarder's send buffer; the next step is `SCHED_FIFO` or cores of their own.
 - **Twice the load saturates the two control cores** with about 1,000 refused admissions and 400 refused extensions per second. The forwarders were at 78%. A gateway could refuse from the meeting's last refusal before it parses an offer.
 - `forwarder-crash-20k.yaml` fits only after the storm: the full factor is 0.86 during 800 joins per second, and 0.77 afterwards. Its 16 harness cores did not carry all viewers either.
 - Three of 11 earlier school hours had 1 to 3 base-layer freezes. They were not traced.
