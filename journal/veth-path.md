@@ -12,7 +12,7 @@ Commit 9528287 added the path, and is its baseline. [school-hour-bottlenecks.md]
 |---|---|---|
 | Cleanup | Unnamed namespaces. The bench executes itself again in a new one, and holds the servers' by a descriptor | `ip netns add` survives SIGKILL |
 | Addresses | The same 127.x addresses, with `route_localnet` | Other ranges would change plans, provider groups and histories |
-| Who receives | Threaded NAPI, pinned to the harness's cores | Plain veth receives on the sender's core. RPS cost the sender 20 to 47% more in a prototype, probably for its interrupts |
+| Who receives | Threaded NAPI, pinned to the harness's cores, under [`SCHED_FIFO`](full-cpu-admission.md#open) | Plain veth receives on the sender's core. RPS cost the sender 20 to 47% more in a prototype, probably for its interrupts |
 | Wake-ups | Receive threads poll every 0.5 ms | Otherwise the sender wakes a thread on another core for each batch |
 | Loss | A queueing discipline, which a full ring of 256 packets stops. Any drop invalidates the run | A prototype without one lost up to 2.1% |
 | Order | Two queues per forwarder core. All cores of one forwarder choose among them by the flow's hash | With a queue per core, a goroutine that changes its core reorders packets, which check 6 reports |

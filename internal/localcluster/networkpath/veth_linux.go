@@ -153,7 +153,8 @@ func (v *Veth) configureReceiver(queueCount int, cpus []int) error {
 		err = fmt.Errorf("/proc lists %d of the kernel's %d receive threads; pinning them needs the machine's PID namespace", len(threadIDs), queueCount)
 	}
 	for _, threadID := range threadIDs {
-		err = errors.Join(err, affinity.PinThread(threadID, cpus))
+		// Like a softirq, the thread preempts the generator. Its backlog counts against the sender's socket buffer.
+		err = errors.Join(err, affinity.PinThread(threadID, cpus), unix.SchedSetAttr(threadID, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1}, 0))
 	}
 	return err
 }
