@@ -413,7 +413,7 @@ export class MeetingSession extends SessionEventTarget {
 
   /** @returns {Promise<RTCStatsReport | undefined>} The statistics of the newest transport. */
   async getStats() {
-    return this.#media.transport?.peerConnection.getStats();
+    return this.#media.transport?.getStats();
   }
 
   /** @param {SessionOptions} options */

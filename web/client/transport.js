@@ -75,6 +75,8 @@ export class Transport {
   #reportClosure = () => {};
   /** @type {Promise<void>} The operations that a peer connection has pending at its closure never settle. */
   #closure = new Promise((resolve) => (this.#reportClosure = resolve));
+  /** @type {Set<(report: undefined) => void>} A race with #closure would retain each report until then. */
+  #statisticsResolvers = new Set();
 
   /**
    * @param {number} videoSlotCount
@@ -245,6 +247,14 @@ export class Transport {
     await Promise.race([update, this.#closure]);
   }
 
+  /** @returns {Promise<RTCStatsReport | undefined>} Undefined if the transport closes first. */
+  getStats() {
+    return new Promise((resolve, reject) => {
+      this.#statisticsResolvers.add(resolve);
+      this.peerConnection.getStats().then(resolve, reject).finally(() => this.#statisticsResolvers.delete(resolve));
+    });
+  }
+
   /** @param {number} layerCount */
   setCameraLayerCount(layerCount) {
     this.#camera.setDemand(layerCount);
@@ -308,6 +318,7 @@ export class Transport {
 
   close() {
     this.#reportClosure();
+    for (const resolve of this.#statisticsResolvers) resolve(undefined);
     this.#stopLipSync();
     this.#stopScreenRepetition?.();
     this.#stopCameraRepetition?.();

@@ -39,6 +39,19 @@ test('each call of a MeetingSession ends with a true outcome', async (context) =
     }), 'resolved');
   });
 
+  await context.test('getStats() whose connection closes first', async () => {
+    await joinAsTeacher('statistics');
+    assert.equal(await page.evaluate(async () => {
+      const { getStats } = RTCPeerConnection.prototype;
+      // Firefox never settles it then.
+      RTCPeerConnection.prototype.getStats = () => new Promise(() => {});
+      const report = fixture.sessions.teacher.getStats();
+      RTCPeerConnection.prototype.getStats = getStats;
+      await fixture.sessions.teacher.leave();
+      return fixture.getOutcome(report);
+    }), 'resolved');
+  });
+
   await context.test('a chat text beyond the message limit, and the next one', async () => {
     await joinAsTeacher('oversized');
     const sendTexts = () => Promise.all([300_000, 5].map((byteCount) => fixture.getOutcome(fixture.sessions.teacher.sendChat('x'.repeat(byteCount)))));
