@@ -27,6 +27,9 @@ func (s *session) repairReportedVideo(feedback []byte, newCount int, hasLoss boo
 		return
 	}
 	s.rtcp.nextReportedSequence = first + count
+	if hasLoss || int16(first-unreported) > 0 {
+		s.rtcp.lossTime = s.loop.now
+	}
 	if int16(first-unreported) > 0 {
 		s.repairEnhancement(unreported, first-unreported, first-unreported <= maxUnreportedRepairCount || s.bandwidth.hasSpareCapacity)
 	}

@@ -33,7 +33,9 @@ type rtcpState struct {
 	// nextReportedSequence follows the last packet that transport-wide feedback has covered, if hasFeedback.
 	nextReportedSequence uint16
 	hasFeedback          bool
-	workBucket           overload.Bucket
+	// lossTime is when feedback last omitted a packet or reported one as lost, or when a video packet was last requested.
+	lossTime   time.Duration
+	workBucket overload.Bucket
 }
 
 type rtcpSender struct {
@@ -152,6 +154,7 @@ func (s *session) queueRetransmissions(packet rtcppacket.Packet) {
 	if slot == nil || s.rtxPayloadType == 0 {
 		return
 	}
+	s.rtcp.lossTime = s.loop.now
 	for sequence := range packet.IterateLostSequences {
 		if !s.queueRetransmission(retransmission{slot, sequence}) {
 			break

@@ -71,6 +71,7 @@ func (s *source) runMaintenance() {
 	s.refreshRates()
 	s.raiseFanOutLimit()
 	s.recomputeDemand()
+	s.confirmDelivery()
 	if len(s.streams) > 0 || len(s.subscribers) > 0 {
 		return
 	}

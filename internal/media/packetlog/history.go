@@ -23,9 +23,16 @@ func (r *sentRange) addPacket(index uint64, sequence uint32) {
 
 // findSentPacket returns the video packet that source has sent with one of the last historyLength indexes, or nil if it has left the log.
 func (r *rewriter) findSentPacket(source *mapping, index uint64) *Packet {
+	if sequence, isKnown := r.findSentSequence(source, index); isKnown {
+		return source.log.FindPacket(sequence)
+	}
+	return nil
+}
+
+func (r *rewriter) findSentSequence(source *mapping, index uint64) (sequence uint32, isKnown bool) {
 	if index < source.sent.oldestIndex {
-		return nil
+		return 0, false
 	}
 	distance := uint16(source.sent.newestSequence) - r.history[index%historyLength].sequence
-	return source.log.FindPacket(source.sent.newestSequence - uint32(distance))
+	return source.sent.newestSequence - uint32(distance), true
 }

@@ -18,6 +18,8 @@ type payloadStorage struct {
 	unused []byte
 	// endSequence follows the highest sequence number that was stored.
 	endSequence int64
+	// confirmedSequence follows the packets that ConfirmPackets has released.
+	confirmedSequence int64
 	// chunks[firstIndex:] are in use, oldest first.
 	chunks     []chunk
 	firstIndex int
@@ -50,12 +52,16 @@ func (l *Log) storePayload(now time.Duration, sequence int64, payload []byte) []
 }
 
 // releaseChunks frees the chunks whose entries have left the ring or are older than
-// retentionTime. It keeps the entry at keptSequence.
+// their retention time. It keeps the entry at keptSequence.
 func (l *Log) releaseChunks(now time.Duration, keptSequence int64) {
 	storage := &l.storage
 	for ; storage.firstIndex < len(storage.chunks); storage.firstIndex++ {
 		oldest := &storage.chunks[storage.firstIndex]
-		if oldest.endSequence > keptSequence || (oldest.endSequence > l.tail && now-oldest.fillTime < l.getRetentionTime()) {
+		retention := l.getRetentionTime()
+		if oldest.endSequence <= storage.confirmedSequence {
+			retention = minRetentionTime
+		}
+		if oldest.endSequence > keptSequence || (oldest.endSequence > l.tail && now-oldest.fillTime < retention) {
 			break
 		}
 		l.tail = max(l.tail, oldest.endSequence)
