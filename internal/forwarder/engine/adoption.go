@@ -36,61 +36,64 @@ func (s *session) getSSRCBase() uint32 {
 }
 
 // sealRTCP encrypts compound in place. The nonce contains the first packet's sender, which is forced into the session's range.
-func (s *session) sealRTCP(compound []byte) {
-	binary.BigEndian.PutUint16(compound[4:], uint16(s.getSSRCBase()>>16))
-	s.sendContext.SealRTCP(compound, s.rtcp.nextIndex)
-	s.rtcp.nextIndex++
+func (r *rtcpChannel) sealRTCP(compound []byte) {
+	binary.BigEndian.PutUint16(compound[4:], uint16(r.session.getSSRCBase()>>16))
+	r.session.sendContext.SealRTCP(compound, r.nextIndex)
+	r.nextIndex++
 }
 
 // installKeys connects the session. It runs once, because the packet indexes start at zero.
-func (s *session) installKeys(localKey, remoteKey srtp.MasterKey) {
+func (a *association) installKeys(localKey, remoteKey srtp.MasterKey) {
+	s := a.session
 	s.sendContext, s.receiveContext = &s.contexts.send, &s.contexts.receive
 	s.sendContext.SetMasterKey(localKey)
 	s.receiveContext.SetMasterKey(remoteKey)
 	if s.config.IsAdoptable {
-		s.connection.keys = remoteKey.AppendTo(localKey.AppendTo(nil))
+		a.keys = remoteKey.AppendTo(localKey.AppendTo(nil))
 	}
-	s.startBandwidthEstimation()
+	s.bandwidth.startBandwidthEstimation()
 	if adopted := s.config.Adopted; adopted != nil {
 		s.receiveContext.AdoptStreams()
 		s.bandwidth.controller.StartSequenceAt(uint16(adopted.TransportSequence + adoptedSequenceStep))
 	}
-	s.viewing.holdEndTime = s.loop.now + holdTimeout
+	s.succession.holdEndTime = s.loop.now + holdTimeout
 	s.reportTransportState()
 	s.scheduleService(s.loop.now)
 }
 
 // completeAdoption follows the first authenticated connectivity check of an adopted session.
-func (s *session) completeAdoption() {
+func (a *association) completeAdoption() {
+	s := a.session
 	keys := s.config.Adopted.Keys
 	s.loop.counters.Adoptions++
-	s.installKeys(srtp.ParseMasterKey(keys), srtp.ParseMasterKey(keys[srtp.MasterKeyBytes:]))
+	a.installKeys(srtp.ParseMasterKey(keys), srtp.ParseMasterKey(keys[srtp.MasterKeyBytes:]))
 	// The client changes its path when the check's response arrives, so this request saves a round trip.
 	for _, uplink := range s.getUplinks() {
 		if stream := uplink.stream; stream.isRouted && !stream.source.audio {
 			stream.keyframes.RequestKeyframe(s.loop.now, keyframe.PriorityUrgent)
 			uplink.needsKeyframe = stream.keyframes.PollRequest(s.loop.now)
-			s.scheduleFeedback(s.loop.now)
+			s.publishing.scheduleFeedback(s.loop.now)
 		}
 	}
 }
 
 // describeAssociation returns what a successor needs, or nil if the session cannot be adopted now.
-func (s *session) describeAssociation() *clusterpb.Association {
-	if s.connection.keys == nil || !s.isConnected() {
+func (a *association) describeAssociation() *clusterpb.Association {
+	s := a.session
+	if a.keys == nil || !s.isConnected() {
 		return nil
 	}
-	s.connection.reportedSequence = s.bandwidth.controller.GetNextSequence()
+	a.reportedSequence = s.bandwidth.controller.GetNextSequence()
 	return &clusterpb.Association{
-		Keys: s.connection.keys, TransportSequence: uint32(s.connection.reportedSequence), Parameters: s.config.Parameters,
+		Keys: a.keys, TransportSequence: uint32(a.reportedSequence), Parameters: s.config.Parameters,
 		UplinkPayloadTypes: s.config.Adopted.GetUplinkPayloadTypes(),
 	}
 }
 
 // refreshAssociation keeps the gateway's copy of the transport-wide sequence number within adoptedSequenceStep.
-func (s *session) refreshAssociation() {
-	c := &s.connection
-	if c.keys != nil && s.isConnected() && s.bandwidth.controller.GetNextSequence()-c.reportedSequence >= sequenceReportInterval {
+func (a *association) refreshAssociation() {
+	s := a.session
+	if a.keys != nil && s.isConnected() && s.bandwidth.controller.GetNextSequence()-a.reportedSequence >= sequenceReportInterval {
 		s.reportTransportState()
 	}
 }

@@ -64,7 +64,7 @@ func (u *uplink) countAudioLoss(gapLength uint32) {
 	}
 	if fractionLost := uint8(min(a.lostCount*256/a.expectedCount, math.MaxUint8)); fractionLost != 0 || a.fractionLost != 0 {
 		a.fractionLost, u.needsReport = fractionLost, true
-		u.session.scheduleFeedback(u.session.loop.now)
+		u.session.publishing.scheduleFeedback(u.session.loop.now)
 	}
 	a.expectedCount, a.lostCount = 0, 0
 }
@@ -100,7 +100,8 @@ func (s *stream) pollReorderDeadline() {
 }
 
 // handleAudioNACK answers at once, because a repair that waits for the next service may miss its playout time.
-func (s *session) handleAudioNACK(packet rtcppacket.Packet) {
+func (r *downlinkRepair) handleAudioNACK(packet rtcppacket.Packet) {
+	s := r.session
 	for index := s.videoSlotCount; index < len(s.slots); index++ {
 		if slot := &s.slots[index]; slot.ssrc == packet.MediaSSRC && slot.source != nil {
 			for sequence := range packet.IterateLostSequences {
@@ -111,7 +112,8 @@ func (s *session) handleAudioNACK(packet rtcppacket.Packet) {
 }
 
 // repairReportedAudio answers the losses in a transport-wide feedback packet as it would a NACK, which Firefox does not send for audio.
-func (s *session) repairReportedAudio(feedback []byte, newCount int) {
+func (r *downlinkRepair) repairReportedAudio(feedback []byte, newCount int) {
+	s := r.session
 	for transportSequence := range listNewLosses(feedback, newCount) {
 		for index := s.videoSlotCount; index < len(s.slots); index++ {
 			slot := &s.slots[index]
@@ -136,7 +138,7 @@ func (s *slot) sendAudioRepair(sequence uint16) {
 	record := s.cursor.GetAudioRecord(packet.output.Index)
 	// A skipped packet was lost before this forwarder, which says nothing about the viewer's link.
 	if !record.IsSkipped && loop.now-packet.output.Packet.ArrivalTime > lateAudioRepairAge {
-		session.redundancyEndTime = loop.now + redundancyDuration
+		session.repair.redundancyEndTime = loop.now + redundancyDuration
 	}
 	packet.slot = s
 	builder.sizes[0] = burst.Packet{Bytes: rtpOverheadBytes + len(packet.output.Packet.Payload), Lane: s.index, Short: true}
@@ -149,7 +151,7 @@ func (s *slot) sendAudioRepair(sequence uint16) {
 // completeAudioPacket adds the frames that wait behind the packet, and on a slow and lossy path also those before it.
 func (s *slot) completeAudioPacket(now time.Duration, packet *burstPacket) {
 	s.cursor.JoinAudio(&packet.output, &packet.joinedAudio)
-	if session := s.session; now < session.redundancyEndTime && session.redPayloadType != 0 && session.bandwidth.hasSpareCapacity {
+	if session := s.session; now < session.repair.redundancyEndTime && session.redPayloadType != 0 && session.bandwidth.hasSpareCapacity {
 		s.cursor.AddRedundancy(&packet.output, &packet.joinedAudio, session.opusPayloadType)
 	}
 }

@@ -52,7 +52,7 @@ func TestAudioRepairIsExactCopyAndLateRequestAddsRedundancy(t *testing.T) {
 		require.Equal(t, expectedType, requested.PayloadType)
 		s.runTicks(200)
 		nack, _, _ := rtcppacket.SplitCompound(rtcppacket.AppendNACK(nil, 7, requested.SSRC, []uint32{uint32(requested.SequenceNumber)}))
-		require.True(t, session.handleRTCPPacket(nack))
+		require.True(t, session.rtcp.handleRTCPPacket(nack))
 		s.runTicks(1)
 		copies := recorder.datagrams[requested.SequenceNumber]
 		require.Len(t, copies, 2)
@@ -77,6 +77,6 @@ func TestAcceptRTCPFromOneSSRCPerMediaSection(t *testing.T) {
 	session, sealer := s.viewers[0].session, srtp.NewContext(srtp.MasterKey{})
 	for index := range uint32(signaling.MaxVideoSlotCount + signaling.MaxAudioSlotCount + 3) {
 		report := rtcppacket.AppendReceiverReport(nil, 100+index, 0, 0, 0, 0, 0)
-		require.True(t, session.handleRTCP(sealer.SealRTCP(report, 1), session.address), index)
+		require.True(t, session.rtcp.handleRTCP(sealer.SealRTCP(report, 1), session.address), index)
 	}
 }

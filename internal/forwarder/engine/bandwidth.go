@@ -32,6 +32,7 @@ const (
 
 // bandwidth connects a session to its congestion controller and to the allocator.
 type bandwidth struct {
+	session *session
 	// hasSpareCapacity permits padding that only saves CPU.
 	hasSpareCapacity bool
 	// extraSpeakerCount is the smoothed number of simultaneous speakers beyond the first.
@@ -68,37 +69,40 @@ func (l *Loop) advanceProviderGroups() {
 }
 
 // startBandwidthEstimation runs when the handshake completes.
-func (s *session) startBandwidthEstimation() {
-	s.bandwidth.controller.Reset(s.loop.now, congestion.Config{InitialKbps: s.config.InitialEstimateKbps, Seed: s.loop.config.System.Uint64()})
+func (b *bandwidth) startBandwidthEstimation() {
+	s := b.session
+	b.controller.Reset(s.loop.now, congestion.Config{InitialKbps: s.config.InitialEstimateKbps, Seed: s.loop.config.System.Uint64()})
 	if s.config.InitialEstimateKbps > 0 && !s.config.IsSuccessor {
-		s.bandwidth.reservationEndTime = s.loop.now + failoverReservationDuration
+		b.reservationEndTime = s.loop.now + failoverReservationDuration
 	}
 	s.nextAllocationTime = 0
 }
 
 // noteAddressChange runs when the session gets its first address, which precedes the handshake, and each later one.
-func (s *session) noteAddressChange() {
+func (b *bandwidth) noteAddressChange() {
+	s := b.session
 	s.nextAllocationTime = 0
 	if s.isConnected() {
-		s.bandwidth.controller.HandlePathChange(s.loop.now)
+		b.controller.HandlePathChange(s.loop.now)
 	}
-	s.leaveProviderGroup()
+	b.leaveProviderGroup()
 	if providers := s.loop.config.Providers; providers != nil {
-		s.loop.providerGroups.tracker.Join(&s.bandwidth.member, providers.FindKey(s.findClientAddress()), uint64(s.meeting.state.Key), s.loop.config.System.Uint64())
+		s.loop.providerGroups.tracker.Join(&b.member, providers.FindKey(s.connection.findClientAddress()), uint64(s.meeting.state.Key), s.loop.config.System.Uint64())
 	}
 }
 
-func (s *session) leaveProviderGroup() { s.loop.providerGroups.tracker.Leave(&s.bandwidth.member) }
+func (b *bandwidth) leaveProviderGroup() { b.session.loop.providerGroups.tracker.Leave(&b.member) }
 
-func (s *session) handleTransportFeedback(packet []byte) bool {
-	err := s.bandwidth.controller.HandleFeedback(s.loop.now, packet)
-	s.scheduleAllocation()
+func (b *bandwidth) handleTransportFeedback(packet []byte) bool {
+	err := b.controller.HandleFeedback(b.session.loop.now, packet)
+	b.scheduleAllocation()
 	return err == nil
 }
 
 // allocateLayers sets the target layer of each tile, and selects the main tile.
-func (s *session) allocateLayers() {
-	now, controller := s.loop.now, &s.bandwidth.controller
+func (b *bandwidth) allocateLayers() {
+	s := b.session
+	now, controller := s.loop.now, &b.controller
 	s.nextAllocationTime = now + congestion.UpdateInterval
 
 	var storage [signaling.MaxVideoSlotCount]allocation.Tile
@@ -109,34 +113,34 @@ func (s *session) allocateLayers() {
 		// A layer counts as held until its downshift takes effect, so a brief fall of the estimate costs no keyframe.
 		tiles[index] = allocation.Tile{Rates: slot.source.rates, Layer: int8(max(slot.cursor.GetTargetLayer(), slot.cursor.GetLayer())), IsReduced: slot.cursor.IsTargetReduced()}
 	}
-	s.limitTiles(tiles)
+	b.limitTiles(tiles)
 	s.loop.advanceProviderGroups()
 	limits := controller.GetLimits(now)
-	audioKbps := s.estimateAudioKbps()
+	audioKbps := b.estimateAudioKbps()
 	if audioKbps == 0 {
 		controller.ReserveSpeech(&limits, audioSlotKbps)
 	}
 	if s.viewing.hasScreen {
-		s.fitScreens(tiles, limits.RaiseKbps-audioKbps)
+		b.fitScreens(tiles, limits.RaiseKbps-audioKbps)
 	}
-	if now < s.bandwidth.reservationEndTime {
+	if now < b.reservationEndTime {
 		reserveSilentSources(tiles, audioKbps, &limits)
 		if !controller.HasCapacitySample() {
 			// The link may have collapsed since the previous transport's last report of its estimate.
 			limits.EnhancementRaiseKbps = 0
 		}
 	}
-	result := s.bandwidth.member.Allocate(controller, now, tiles, audioKbps, limits)
+	result := b.member.Allocate(controller, now, tiles, audioKbps, limits)
 	if controller.RaiseDefaultEstimate(now, result.BaseDemandKbps) {
 		// The repetition has the same demand, so it does not recurse.
-		s.allocateLayers()
+		b.allocateLayers()
 		return
 	}
 	allocation.DeferUpshifts(tiles, sentLayers[:], max(controller.GetSafeKbps(), result.AllocatedKbps)-audioKbps)
-	backlogBytes := s.sumBacklogBytes()
+	backlogBytes := b.sumBacklogBytes()
 	drainDelay := controller.ProjectDelay(now, backlogBytes, audioKbps)
 
-	s.bandwidth.baseKbps, s.burstInterval = result.BaseKbps, controller.GetBurstInterval()
+	b.baseKbps, s.burstInterval = result.BaseKbps, controller.GetBurstInterval()
 	s.mainSlot, s.isCatchingUp = nil, false
 	for index, slot := range s.viewing.tileSlots {
 		slot.cursor.SetTargetLayer(int(tiles[index].Layer))
@@ -169,19 +173,19 @@ func (s *session) allocateLayers() {
 		}
 	}
 	estimateKbps := controller.EstimateKbps()
-	s.claimTiles(tiles, audioKbps, estimateKbps-result.AllocatedKbps)
-	s.selectProtectedLayers(tiles, limits.EnhancementRaiseKbps-result.AllocatedKbps)
-	s.bandwidth.hasSpareCapacity = result.NextKbps == 0 && !s.bandwidth.member.IsLimited() &&
+	b.claimTiles(tiles, audioKbps, estimateKbps-result.AllocatedKbps)
+	b.selectProtectedLayers(tiles, limits.EnhancementRaiseKbps-result.AllocatedKbps)
+	b.hasSpareCapacity = result.NextKbps == 0 && !b.member.IsLimited() &&
 		float64(estimateKbps) > paddingHeadroom*float64(result.AllocatedKbps)
-	s.updateBatching(estimateKbps, result.AllocatedKbps)
+	s.batching.updateBatching(estimateKbps, result.AllocatedKbps)
 	if len(tiles) > 0 {
-		s.reportStatus(estimateKbps, result.AllocatedKbps)
+		s.status.reportStatus(estimateKbps, result.AllocatedKbps)
 	}
 }
 
 // sumBacklogBytes returns the IP size of the unsent packets of all tiles.
-func (s *session) sumBacklogBytes() (backlogBytes int) {
-	for _, slot := range s.viewing.tileSlots {
+func (b *bandwidth) sumBacklogBytes() (backlogBytes int) {
+	for _, slot := range b.session.viewing.tileSlots {
 		backlogBytes += slot.cursor.SumBacklogBytes(rtpOverheadBytes)
 	}
 	return backlogBytes
@@ -198,7 +202,8 @@ func reserveSilentSources(tiles []allocation.Tile, audioKbps int, limits *alloca
 
 // estimateAudioKbps counts one speaker in full and smooths the others. A slot keeps its source for a
 // while after a change of speaker, and a short interjection is not worth a layer switch.
-func (s *session) estimateAudioKbps() int {
+func (b *bandwidth) estimateAudioKbps() int {
+	s := b.session
 	reservedCount, activeCount := 0, 0
 	for index := s.videoSlotCount; index < len(s.slots); index++ {
 		if slot := &s.slots[index]; slot.source != nil {
@@ -211,7 +216,7 @@ func (s *session) estimateAudioKbps() int {
 			}
 		}
 	}
-	extra := &s.bandwidth.extraSpeakerCount
+	extra := &b.extraSpeakerCount
 	*extra += (float32(max(activeCount-1, 0)) - *extra) * extraSpeakerGain
 	if *extra < minExtraSpeakerCount {
 		return reservedCount * audioSlotKbps

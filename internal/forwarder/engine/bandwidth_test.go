@@ -14,10 +14,10 @@ import (
 func TestSilentSpeakerReleasesAudioReservation(t *testing.T) {
 	s := newSimulation(1, 1, 0)
 	s.runTicks(1000)
-	require.Equal(t, audioSlotKbps, s.viewers[0].session.estimateAudioKbps())
+	require.Equal(t, audioSlotKbps, s.viewers[0].session.bandwidth.estimateAudioKbps())
 	s.publishers[0].audio = nil
 	s.runTicks(500)
-	require.Zero(t, s.viewers[0].session.estimateAudioKbps())
+	require.Zero(t, s.viewers[0].session.bandwidth.estimateAudioKbps())
 }
 
 func TestNewMainTileWaitsUntilThePreviousOneHasReleasedItsLayers(t *testing.T) {
@@ -28,10 +28,10 @@ func TestNewMainTileWaitsUntilThePreviousOneHasReleasedItsLayers(t *testing.T) {
 	previous, current := session.viewing.tileSlots[0], session.viewing.tileSlots[1]
 	previous.maxLayer, current.maxLayer = 0, packetlog.TopLayer
 	session.bandwidth.controller.Reset(s.loop.now, congestion.Config{InitialKbps: 2000})
-	session.allocateLayers()
+	session.bandwidth.allocateLayers()
 	require.Zero(t, current.cursor.GetTargetLayer())
 	previous.cursor.Pause()
-	session.allocateLayers()
+	session.bandwidth.allocateLayers()
 	require.Equal(t, packetlog.TopLayer, current.cursor.GetTargetLayer())
 }
 
@@ -45,14 +45,14 @@ func TestRehomedViewerReservesBandwidthForSilentSources(t *testing.T) {
 	session.slots[1].source.refreshRates()
 	// Audio and the middle layer fit, but not together with another base layer.
 	session.config.InitialEstimateKbps, s.viewers[1].capacityKbps = 800, 800
-	session.startBandwidthEstimation()
+	session.bandwidth.startBandwidthEstimation()
 	for endTime := s.getTime() + failoverReservationDuration; s.getTime() < endTime; {
-		session.allocateLayers()
+		session.bandwidth.allocateLayers()
 		require.Zero(t, session.slots[0].cursor.GetTargetLayer())
 		s.runTicks(1)
 	}
 	require.True(t, session.bandwidth.controller.HasCapacitySample())
-	session.allocateLayers()
+	session.bandwidth.allocateLayers()
 	require.Equal(t, 1, session.slots[0].cursor.GetTargetLayer())
 }
 
@@ -62,7 +62,7 @@ func TestRehomedViewerGetsEnhancementLayersAfterTheFirstCapacitySample(t *testin
 	session := s.viewers[0].session
 	s.addViewer(session.meeting, 200, session.viewing.requestedTiles)
 	session = s.viewers[1].session
-	session.allocateLayers()
+	session.bandwidth.allocateLayers()
 	require.Zero(t, session.slots[0].cursor.GetTargetLayer())
 	s.runTicks(2 * feedbackTickCount)
 	require.Equal(t, packetlog.TopLayer, session.slots[0].cursor.GetTargetLayer())
@@ -75,5 +75,5 @@ func TestFallTowardsTheAllocatedRateIsReportedAtOnce(t *testing.T) {
 	s.runTicks(500)
 	session := s.viewers[0].session
 	require.False(t, session.bandwidth.controller.IsRecovering(s.getTime()))
-	require.InEpsilon(t, 2000, session.viewing.status.estimateKbps, statusEstimateRatio-1)
+	require.InEpsilon(t, 2000, session.status.estimateKbps, statusEstimateRatio-1)
 }

@@ -67,6 +67,7 @@ func selectBatching(governor *overload.Governor) (policy batchingPolicy) {
 
 // sessionBatching is the part of the loop's batchingPolicy that one viewer's link permits.
 type sessionBatching struct {
+	session *session
 	// deferral is how much longer than the coalescing delay a packet may wait: a multiple of pictureInterval.
 	deferral        time.Duration
 	lastServiceTime time.Duration
@@ -78,45 +79,46 @@ type sessionBatching struct {
 }
 
 // updateBatching follows each allocation.
-func (s *session) updateBatching(estimateKbps, allocatedKbps int) {
-	batching := &s.batching
-	batching.deferral, batching.paddingShare = 0, 0
-	if s.isCongested() {
-		batching.instabilityEndTime = s.loop.now + instabilityDuration
+func (b *sessionBatching) updateBatching(estimateKbps, allocatedKbps int) {
+	s := b.session
+	b.deferral, b.paddingShare = 0, 0
+	if s.bandwidth.isCongested() {
+		b.instabilityEndTime = s.loop.now + instabilityDuration
 		return
 	}
 	headroom := float64(estimateKbps) / float64(max(allocatedKbps, 1))
-	batching.paddingShare = float32(min(max(1-1/(paddedEstimateShare*headroom), 0)*paddedSpareShare, s.loop.config.MaxPaddingShare))
+	b.paddingShare = float32(min(max(1-1/(paddedEstimateShare*headroom), 0)*paddedSpareShare, s.loop.config.MaxPaddingShare))
 	if controller := &s.bandwidth.controller; controller.HasShallowQueue() && controller.HasOverflowed(s.loop.now) {
-		batching.instabilityEndTime = s.loop.now + instabilityDuration
+		b.instabilityEndTime = s.loop.now + instabilityDuration
 	}
-	if s.loop.now < batching.instabilityEndTime || s.burstInterval >= pictureInterval {
-		batching.paddingShare = min(batching.paddingShare, unstablePaddingShare)
+	if s.loop.now < b.instabilityEndTime || s.burstInterval >= pictureInterval {
+		b.paddingShare = min(b.paddingShare, unstablePaddingShare)
 		return
 	}
-	if s.redPayloadType == 0 && s.loop.now < s.redundancyEndTime {
+	if s.redPayloadType == 0 && s.loop.now < s.repair.redundancyEndTime {
 		// Without RED, only a prompt retransmission repairs audio.
 		return
 	}
 	// The link carries the pictures of one service within one pictureInterval.
-	maxPictureCount := max(int(headroom*float64(1-batching.paddingShare)), 1)
-	batching.deferral = time.Duration(min(s.meeting.countDeferredPictures(), maxPictureCount-1)) * pictureInterval
+	maxPictureCount := max(int(headroom*float64(1-b.paddingShare)), 1)
+	b.deferral = time.Duration(min(s.meeting.countDeferredPictures(), maxPictureCount-1)) * pictureInterval
 }
 
 // scheduleAllocation follows feedback. A link that no longer carries a deferred service does not wait for one.
-func (s *session) scheduleAllocation() {
-	controller, deferral := &s.bandwidth.controller, s.batching.deferral
-	if deferral > 0 && (s.isCongested() || !controller.HasHeadroom(float32(deferral/pictureInterval+1))) {
+func (b *bandwidth) scheduleAllocation() {
+	s := b.session
+	controller, deferral := &b.controller, s.batching.deferral
+	if deferral > 0 && (b.isCongested() || !controller.HasHeadroom(float32(deferral/pictureInterval+1))) {
 		s.scheduleService(s.loop.now)
-	} else if deferral > 0 && s.bandwidth.hasSpareCapacity && controller.HasHeadroom(wideLinkHeadroom) {
+	} else if deferral > 0 && b.hasSpareCapacity && controller.HasHeadroom(wideLinkHeadroom) {
 		return
 	}
 	s.nextAllocationTime = 0
 }
 
-func (s *session) isCongested() bool {
-	now, controller := s.loop.now, &s.bandwidth.controller
-	return s.bandwidth.member.IsLimited() || controller.IsRecovering(now) || controller.HasLongQueue() || controller.YieldsToDownload(now)
+func (b *bandwidth) isCongested() bool {
+	now, controller := b.session.loop.now, &b.controller
+	return b.member.IsLimited() || controller.IsRecovering(now) || controller.HasLongQueue() || controller.YieldsToDownload(now)
 }
 
 // endsDeferral reports whether a picture of the main tile that is complete at time now is the last of its service.
@@ -125,15 +127,16 @@ func (b *sessionBatching) endsDeferral(now time.Duration) bool {
 }
 
 // computeMessageCost returns the padding that the session's next burst may spend for each message that it saves.
-func (s *session) computeMessageCost() int {
+func (b *sessionBatching) computeMessageCost() int {
+	s := b.session
 	costBytes := s.loop.batching.messageCostBytes
 	switch {
-	case s.batching.paddingShare == 0:
+	case b.paddingShare == 0:
 		return minMessageCostBytes
 	case s.loop.governor.IsShedding() && s.bandwidth.hasSpareCapacity:
 		// Padding takes the egress of the withheld layers, and makes the base layers cheaper.
 	default:
-		costBytes = min(int(s.batching.paddingCredit)/paddingCreditRatio, costBytes)
+		costBytes = min(int(b.paddingCredit)/paddingCreditRatio, costBytes)
 	}
 	// With only two significant bits, viewers often have the same cost and share a plan.
 	costBytes = max(costBytes, minMessageCostBytes)

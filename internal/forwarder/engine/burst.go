@@ -111,7 +111,7 @@ func (b *burstBuilder) addRetransmission(request retransmission) (ipBytes int) {
 // addRTCP must be the last addition to a burst. RTCP cannot be padded, and the
 // planner makes the last short packet the last datagram of its message.
 func (b *burstBuilder) addRTCP() {
-	if b.rtcp = b.session.appendRTCP(b.rtcp[:0]); len(b.rtcp) > 0 {
+	if b.rtcp = b.session.rtcp.appendRTCP(b.rtcp[:0]); len(b.rtcp) > 0 {
 		b.reservePacket()
 		b.commitPacket(burst.Packet{Bytes: len(b.rtcp) + srtp.RTCPOverheadBytes, Lane: rtcpLane, Short: true})
 	}
@@ -123,7 +123,7 @@ func (b *burstBuilder) sendBurst() {
 		return
 	}
 	s, loop := b.session, b.session.loop
-	plan := b.planner.PlanBurst(b.sizes[:b.count], s.computeMessageCost())
+	plan := b.planner.PlanBurst(b.sizes[:b.count], s.batching.computeMessageCost())
 	order, ipBytes := plan.Order, 0
 	for _, run := range plan.Runs {
 		message := loop.reserveMessage(run.PacketCount * run.SegmentBytes)
@@ -150,7 +150,7 @@ func (b *burstBuilder) appendDatagram(message []byte, index uint8, datagramBytes
 	message = message[:len(message)+datagramBytes]
 	datagram := message[len(message)-datagramBytes:]
 	if size.Lane == rtcpLane {
-		s.sealRTCP(datagram[:copy(datagram, b.rtcp)])
+		s.rtcp.sealRTCP(datagram[:copy(datagram, b.rtcp)])
 		s.bandwidth.controller.RecordControlPacket(b.now, datagramBytes+ipOverheadBytes)
 		return message
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/galewood-learning/galemeet/internal/transport/dtls"
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
 )
 
@@ -20,8 +19,9 @@ const (
 	maxSTUNResponseBytes = 128
 )
 
-// connection is the ICE and DTLS state of a session.
+// connection is the ICE state of a session.
 type connection struct {
+	session *session
 	// addresses holds the authenticated origins, oldest first.
 	addresses         []netip.AddrPort
 	previousAddress   netip.AddrPort
@@ -34,28 +34,13 @@ type connection struct {
 
 	// isChecked is set by the first authenticated connectivity check.
 	isChecked bool
-	// handshake is set while it runs.
-	handshake dtls.Exchange
-	// handshakeInput waits for the handshake's next step.
-	handshakeInput [][]byte
-	earlyDatagrams []earlyDatagram
-
-	// keys is clusterpb.Association.Keys, or nil unless the session is adoptable and has them.
-	keys []byte
-	// reportedSequence is the last reported clusterpb.Association.TransportSequence.
-	reportedSequence uint16
-}
-
-type earlyDatagram struct {
-	content     []byte
-	arrivalTime time.Duration
 }
 
 func (l *Loop) handleDatagram(datagram []byte, origin netip.AddrPort, arrivalTime time.Duration) {
 	var isAccepted bool
 	session := l.sessions.findSession(origin)
 	if protocol := ice.ClassifyDatagram(datagram); protocol == ice.ProtocolSTUN {
-		isAccepted = l.handleBindingRequest(datagram, origin) || session != nil && session.handleConsentResponse(datagram)
+		isAccepted = l.handleBindingRequest(datagram, origin) || session != nil && session.connection.consent.handleConsentResponse(datagram)
 	} else if session != nil {
 		isAccepted = session.handleDatagram(protocol, datagram, origin, arrivalTime)
 	} else if protocol == ice.ProtocolRTCP {
@@ -67,19 +52,19 @@ func (l *Loop) handleDatagram(datagram []byte, origin netip.AddrPort, arrivalTim
 }
 
 func (s *session) handleDatagram(protocol ice.Protocol, datagram []byte, origin netip.AddrPort, arrivalTime time.Duration) bool {
-	connection := &s.connection
+	association := &s.association
 	switch {
 	case protocol == ice.ProtocolRTP && s.receiveContext != nil:
-		return s.handleRTP(datagram, arrivalTime)
+		return s.publishing != nil && s.publishing.handleRTP(datagram, arrivalTime)
 	case protocol == ice.ProtocolRTCP && s.receiveContext != nil:
-		return s.handleRTCP(datagram, origin)
-	case connection.handshake == nil:
+		return s.rtcp.handleRTCP(datagram, origin)
+	case association.handshake == nil:
 		// After the handshake, DTLS carries only retransmissions and close_notify.
 		return protocol == ice.ProtocolDTLS
 	case protocol == ice.ProtocolDTLS:
-		return s.queueHandshakeInput(datagram)
-	case protocol == ice.ProtocolRTP && len(connection.earlyDatagrams) < maxEarlyDatagramCount:
-		connection.earlyDatagrams = append(connection.earlyDatagrams, earlyDatagram{bytes.Clone(datagram), arrivalTime})
+		return association.queueHandshakeInput(datagram)
+	case protocol == ice.ProtocolRTP && len(association.earlyDatagrams) < maxEarlyDatagramCount:
+		association.earlyDatagrams = append(association.earlyDatagrams, earlyDatagram{bytes.Clone(datagram), arrivalTime})
 		return true
 	}
 	return false
@@ -113,18 +98,18 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 		s.connection.relayedClients[origin.Addr()] = relayedClient
 	}
 
-	s.registerAddress(origin)
+	s.connection.registerAddress(origin)
 	isDelayed := origin == s.connection.previousAddress && l.now-s.connection.addressChangeTime < addressHoldTime
 	if !s.address.IsValid() || (request.Nominated && !isDelayed) {
 		s.followOrigin(origin)
 	} else if origin == s.address {
-		s.sendDueConsentCheck()
+		s.connection.consent.sendDueConsentCheck()
 	}
 	s.noteActivity()
 	if !s.connection.isChecked {
 		s.connection.isChecked = true
 		if s.config.Adopted != nil {
-			s.completeAdoption()
+			s.association.completeAdoption()
 		} else {
 			l.handshakes.queueStart(s)
 		}
@@ -132,9 +117,10 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 	return true
 }
 
-func (s *session) registerAddress(address netip.AddrPort) {
+func (c *connection) registerAddress(address netip.AddrPort) {
+	s := c.session
 	s.loop.sessions.addAddress(s, address)
-	addresses := &s.connection.addresses
+	addresses := &c.addresses
 	if slices.Contains(*addresses, address) {
 		return
 	}
@@ -146,24 +132,22 @@ func (s *session) registerAddress(address netip.AddrPort) {
 	*addresses = append(*addresses, address)
 }
 
-// selectAddress makes address the destination of everything that the session sends.
-func (s *session) selectAddress(address netip.AddrPort) {
-	s.loop.sessions.recordLocalAddress(address)
-	if address == s.address {
-		return
+// selectAddress makes address, which differs from the current one, the destination of everything that the session sends.
+func (c *connection) selectAddress(address netip.AddrPort) {
+	s := c.session
+	c.registerAddress(address)
+	if s.address.IsValid() && address.Addr() != s.address.Addr() && address != c.previousAddress {
+		c.announceAddressChange()
 	}
-	s.registerAddress(address)
-	if s.address.IsValid() && address.Addr() != s.address.Addr() && address != s.connection.previousAddress {
-		s.announceAddressChange()
-	}
-	s.connection.previousAddress, s.connection.addressChangeTime = s.address, s.loop.now
+	c.previousAddress, c.addressChangeTime = s.address, s.loop.now
 	s.address = address
-	s.noteAddressChange()
+	s.bandwidth.noteAddressChange()
 }
 
 // findClientAddress returns the address from which the client reaches the forwarder, also through the ICE-TCP bridge or a TURN server.
-func (s *session) findClientAddress() netip.Addr {
-	if address, isRelayed := s.connection.relayedClients[s.address.Addr()]; isRelayed {
+func (c *connection) findClientAddress() netip.Addr {
+	s := c.session
+	if address, isRelayed := c.relayedClients[s.address.Addr()]; isRelayed {
 		return address
 	}
 	if findBridged := s.loop.config.FindBridgedClient; findBridged != nil {
@@ -174,9 +158,10 @@ func (s *session) findClientAddress() netip.Addr {
 	return s.address.Addr()
 }
 
-func (s *session) releaseConnection() {
-	if s.connection.handshake != nil {
-		s.connection.handshake.Cancel()
+func (c *connection) releaseConnection() {
+	s := c.session
+	if s.association.handshake != nil {
+		s.association.handshake.Cancel()
 	}
 	s.loop.sessions.removeSession(s)
 }

@@ -26,8 +26,8 @@ func TestProviderGroupOfBridgedClientFollowsItsOwnAddress(t *testing.T) {
 	bridgeOrigin, directOrigin, bridgedClient := netip.MustParseAddrPort("127.0.0.1:9"), netip.MustParseAddrPort("192.0.2.7:9"), netip.MustParseAddr("198.51.100.7")
 	s.loop.config.Providers = providers
 	s.loop.config.FindBridgedClient = func(origin netip.AddrPort) (netip.Addr, bool) { return bridgedClient, origin == bridgeOrigin }
-	s.viewers[0].session.selectAddress(bridgeOrigin)
-	s.viewers[0].session.selectAddress(directOrigin)
+	s.viewers[0].session.connection.selectAddress(bridgeOrigin)
+	s.viewers[0].session.connection.selectAddress(directOrigin)
 	require.Equal(t, []netip.Addr{bridgedClient, directOrigin.Addr()}, providers.addresses)
 }
 

@@ -23,6 +23,7 @@ const (
 
 // consentState is what a session needs besides consentDeadline to validate its address.
 type consentState struct {
+	session *session
 	// address is the last one with consent that the session has left.
 	address       netip.AddrPort
 	transactionID ice.TransactionID
@@ -39,15 +40,19 @@ func (s *session) isConsentOverdue() bool {
 
 // followOrigin moves the session to the origin of an authentic datagram, and requests consent while origin has not given it.
 func (s *session) followOrigin(origin netip.AddrPort) {
+	s.loop.sessions.recordLocalAddress(origin)
+	// Each RTCP packet comes here, and usually reads nothing of s.connection, which is not prefetched.
 	if origin != s.address {
-		s.resetConsent(origin)
+		s.connection.consent.resetConsent(origin)
+		s.connection.selectAddress(origin)
 	}
-	s.selectAddress(origin)
-	s.sendDueConsentCheck()
+	if s.consentDeadline != 0 {
+		s.connection.consent.sendDueConsentCheck()
+	}
 }
 
-func (s *session) resetConsent(nextAddress netip.AddrPort) {
-	c, now := &s.connection.consent, s.loop.now
+func (c *consentState) resetConsent(nextAddress netip.AddrPort) {
+	s, now := c.session, c.session.loop.now
 	if s.consentDeadline != 0 {
 		c.usedDuration, c.useTime = consentTimeout-max(s.consentDeadline-now, 0), now
 	} else if now-c.useTime >= consentRenewalInterval {
@@ -61,22 +66,23 @@ func (s *session) resetConsent(nextAddress netip.AddrPort) {
 		c.address = s.address
 	}
 	if nextAddress == c.address {
-		s.recordConsent()
+		c.recordConsent()
 		return
 	}
 	s.consentDeadline, c.nextCheckTime = now+consentTimeout-c.usedDuration, now
 	_, _ = rand.Read(c.transactionID[:]) // It never returns an error.
 }
 
-func (s *session) recordConsent() {
+func (c *consentState) recordConsent() {
+	s := c.session
 	if s.isConsentOverdue() {
 		s.scheduleService(s.loop.now)
 	}
 	s.consentDeadline = 0
 }
 
-func (s *session) sendDueConsentCheck() {
-	c, l := &s.connection.consent, s.loop
+func (c *consentState) sendDueConsentCheck() {
+	s, l := c.session, c.session.loop
 	if s.consentDeadline == 0 || l.now < c.nextCheckTime {
 		return
 	}
@@ -86,8 +92,8 @@ func (s *session) sendDueConsentCheck() {
 }
 
 // handleConsentResponse reports whether datagram answers the pending request.
-func (s *session) handleConsentResponse(datagram []byte) bool {
-	c, codec := &s.connection.consent, &s.loop.stunCodec
+func (c *consentState) handleConsentResponse(datagram []byte) bool {
+	s, codec := c.session, &c.session.loop.stunCodec
 	if s.consentDeadline == 0 {
 		return false
 	}
@@ -99,6 +105,6 @@ func (s *session) handleConsentResponse(datagram []byte) bool {
 	if err != nil || id != c.transactionID {
 		return false
 	}
-	s.recordConsent()
+	c.recordConsent()
 	return true
 }

@@ -46,10 +46,10 @@ func (m *meeting) discardState() {
 	m.isDiscarded, loop.meetings[m.state.Key] = true, replacement
 	for _, s := range m.listSessions() {
 		s.isClosed = true
-		s.releaseConnection()
+		s.connection.releaseConnection()
 		s.reportTransportState()
 		loop.config.OnPanic.RunTask(func() {
-			s.leaveProviderGroup()
+			s.bandwidth.leaveProviderGroup()
 			loop.governor.RemoveClaim(&s.bandwidth.claim)
 		})
 	}

@@ -209,19 +209,19 @@ func (l *Loop) RemoveSession(meetingKey relay.MeetingKey, key SessionKey) {
 
 // SetTiles replaces a viewer's subscriptions. The caller has validated them.
 func (l *Loop) SetTiles(meetingKey relay.MeetingKey, key SessionKey, tiles []*clusterpb.Tile) {
-	l.postSessionTask(meetingKey, key, func(s *session) { s.setTiles(tiles) })
+	l.postSessionTask(meetingKey, key, func(s *session) { s.viewing.setTiles(tiles) })
 }
 
 // HandOverSession performs clusterpb.HandOver.
 func (l *Loop) HandOverSession(meetingKey relay.MeetingKey, key SessionKey, command *clusterpb.HandOver) {
 	l.postSessionTask(meetingKey, key, func(s *session) {
-		s.startHandOver(command.IsImmediate || command.IsImmediateIfLate && (l.isStarved() || l.governor.IsLate()))
+		s.succession.startHandOver(command.IsImmediate || command.IsImmediateIfLate && (l.isStarved() || l.governor.IsLate()))
 	})
 }
 
 // TakeOverSession performs clusterpb.TakeOver.
 func (l *Loop) TakeOverSession(meetingKey relay.MeetingKey, key SessionKey, command *clusterpb.TakeOver) {
-	l.postSessionTask(meetingKey, key, func(s *session) { s.takeOver(command) })
+	l.postSessionTask(meetingKey, key, func(s *session) { s.succession.takeOver(command) })
 }
 
 // DeliverRelayMessage queues a copy of an authenticated bundle from another forwarder.

@@ -15,27 +15,39 @@ import (
 // spare capacity. A longer one ends with a keyframe.
 const maxUnreportedRepairCount = 64
 
+// downlinkRepair answers the losses that a viewer reports in its feedback and its NACKs.
+type downlinkRepair struct {
+	session *session
+	// nextReportedSequence follows the last packet that transport-wide feedback has covered, if hasFeedback.
+	nextReportedSequence uint16
+	hasFeedback          bool
+	// lossTime is when feedback last omitted a packet or reported one as lost, or when a video packet was last requested.
+	lossTime time.Duration
+	// redundancyEndTime is the time until which audio packets repeat earlier frames.
+	redundancyEndTime time.Duration
+}
+
 // repairReportedVideo handles the packets that valid feedback reports as lost. A burst of uplink
 // loss takes both a NACK and the feedback, so the packets whose feedback is missing count too.
-func (s *session) repairReportedVideo(feedback []byte, newCount int, hasLoss bool) {
+func (r *downlinkRepair) repairReportedVideo(feedback []byte, newCount int, hasLoss bool) {
 	first, count := twcc.ReadRange(feedback)
-	if !s.rtcp.hasFeedback {
-		s.rtcp.hasFeedback, s.rtcp.nextReportedSequence = true, first-maxUnreportedRepairCount
+	if !r.hasFeedback {
+		r.hasFeedback, r.nextReportedSequence = true, first-maxUnreportedRepairCount
 	}
-	unreported := s.rtcp.nextReportedSequence
+	unreported := r.nextReportedSequence
 	if int16(first+count-unreported) <= 0 {
 		return
 	}
-	s.rtcp.nextReportedSequence = first + count
+	r.nextReportedSequence = first + count
 	if hasLoss || int16(first-unreported) > 0 {
-		s.rtcp.lossTime = s.loop.now
+		r.lossTime = r.session.loop.now
 	}
 	if int16(first-unreported) > 0 {
-		s.repairEnhancement(unreported, first-unreported, first-unreported <= maxUnreportedRepairCount || s.bandwidth.hasSpareCapacity)
+		r.repairEnhancement(unreported, first-unreported, first-unreported <= maxUnreportedRepairCount || r.session.bandwidth.hasSpareCapacity)
 	}
 	if hasLoss {
 		for sequence := range listNewLosses(feedback, newCount) {
-			s.repairEnhancement(sequence, 1, true)
+			r.repairEnhancement(sequence, 1, true)
 		}
 	}
 }
@@ -54,7 +66,8 @@ func listNewLosses(feedback []byte, newCount int) iter.Seq[uint16] {
 }
 
 // repairEnhancement covers count transport-wide sequence numbers from first on.
-func (s *session) repairEnhancement(first, count uint16, isRepeatable bool) {
+func (r *downlinkRepair) repairEnhancement(first, count uint16, isRepeatable bool) {
+	s := r.session
 	for _, slot := range s.viewing.tileSlots {
 		slot.cursor.MarkEnhancementLost(first, count, func(sequence uint16) {
 			if !isRepeatable || s.rtxPayloadType == 0 || !s.queueRetransmission(retransmission{slot, sequence}) {

@@ -71,7 +71,7 @@ func TestRequestKeyframeIfViewerStillLacksPacketAfterLastRetransmission(t *testi
 		for range nackCount {
 			// The second request has crossed the retransmission.
 			for _, tickCount := range []int{1, 100} {
-				require.True(t, session.handleRTCPPacket(nack))
+				require.True(t, session.rtcp.handleRTCPPacket(nack))
 				s.runTicks(tickCount)
 			}
 		}

@@ -15,6 +15,7 @@ const (
 
 // feedbackMonitor detects a client that gets media and sends nothing. An idle client may be silent for seconds.
 type feedbackMonitor struct {
+	session *session
 	// nextSequence is the next transport sequence number as of checkTime.
 	checkTime    time.Duration
 	nextSequence uint16
@@ -23,16 +24,17 @@ type feedbackMonitor struct {
 }
 
 // checkFeedbackTimeout tells the owner, whose connection to the client may have failed too, that the client does not answer.
-func (s *session) checkFeedbackTimeout() {
-	monitor, now, nextSequence := &s.feedbackMonitor, s.loop.now, s.bandwidth.controller.GetNextSequence()
+func (m *feedbackMonitor) checkFeedbackTimeout() {
+	s := m.session
+	now, nextSequence := s.loop.now, s.bandwidth.controller.GetNextSequence()
 	switch {
-	case s.lastReceiveTime > monitor.checkTime || !s.isConnected():
-		monitor.reportTime = 0
-	case monitor.reportTime == 0 && nextSequence != monitor.nextSequence:
-		monitor.reportTime = now + feedbackTimeout
-	case monitor.reportTime != 0 && now >= monitor.reportTime:
-		monitor.reportTime = now + feedbackTimeoutReportInterval
+	case s.lastReceiveTime > m.checkTime || !s.isConnected():
+		m.reportTime = 0
+	case m.reportTime == 0 && nextSequence != m.nextSequence:
+		m.reportTime = now + feedbackTimeout
+	case m.reportTime != 0 && now >= m.reportTime:
+		m.reportTime = now + feedbackTimeoutReportInterval
 		s.meeting.state.EmitEvent(&clusterpb.Event{Kind: &clusterpb.Event_FeedbackTimeout{FeedbackTimeout: s.config.Key.ConvertToProto()}})
 	}
-	monitor.checkTime, monitor.nextSequence = now, nextSequence
+	m.checkTime, m.nextSequence = now, nextSequence
 }

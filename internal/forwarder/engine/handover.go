@@ -34,6 +34,7 @@ const (
 
 // succession is a session's part in the moves of its viewer.
 type succession struct {
+	session *session
 	// handOverTime is when the session began to hand over, or zero. isHandedOver is set once it has stopped.
 	handOverTime time.Duration
 	isHandedOver bool
@@ -46,23 +47,24 @@ type succession struct {
 	resumptionEndTime time.Duration
 }
 
-func (s *session) startSuccession() {
-	s.viewing.isHeld = s.config.IsHeld
+func (m *succession) startSuccession() {
+	s := m.session
+	m.isHeld = s.config.IsHeld
 	if s.config.IsSuccessor {
-		s.viewing.successionTime = s.loop.now
+		m.successionTime = s.loop.now
 	}
 }
 
 // getReplayStartTime returns the earliest arrival time of a packet at which a slot may start.
-func (s *session) getReplayStartTime() time.Duration {
-	return max(s.viewing.successionTime, s.viewing.admissionTime)
+func (m *succession) getReplayStartTime() time.Duration {
+	return max(m.successionTime, m.session.viewing.admissionTime)
 }
 
 // setHandOverTime makes every tile stop before its next keyframe or, with zero, continue.
-func (s *session) setHandOverTime(handOverTime time.Duration) {
-	s.viewing.handOverTime = handOverTime
-	for index := range s.videoSlotCount {
-		s.slots[index].cursor.HandOver(handOverTime)
+func (m *succession) setHandOverTime(handOverTime time.Duration) {
+	m.handOverTime = handOverTime
+	for index := range m.session.videoSlotCount {
+		m.session.slots[index].cursor.HandOver(handOverTime)
 	}
 }
 
@@ -73,15 +75,16 @@ type handOverQueue struct {
 	nextPollTime time.Duration
 }
 
-func (s *session) startHandOver(isImmediate bool) {
-	if s.viewing.handOverTime == 0 {
+func (m *succession) startHandOver(isImmediate bool) {
+	s := m.session
+	if m.handOverTime == 0 {
 		s.loop.handOvers.sessions = append(s.loop.handOvers.sessions, s)
 	}
-	if s.viewing.handOverTime == 0 || s.viewing.isHandedOver {
-		s.setHandOverTime(s.loop.now)
+	if m.handOverTime == 0 || m.isHandedOver {
+		m.setHandOverTime(s.loop.now)
 	}
-	if isImmediate || s.viewing.isHandedOver || !s.isConnected() || s.mainSlot != nil && s.mainSlot.hasHandOverKeyframe() {
-		s.finishHandOver()
+	if isImmediate || m.isHandedOver || !s.isConnected() || s.mainSlot != nil && s.mainSlot.hasHandOverKeyframe() {
+		m.finishHandOver()
 	}
 }
 
@@ -92,21 +95,22 @@ func (l *Loop) advanceHandOvers() {
 	}
 	queue.nextPollTime = l.now + streamPollInterval
 	queue.sessions = slices.DeleteFunc(queue.sessions, func(s *session) bool {
-		if !s.isClosed && !s.viewing.isHandedOver {
-			s.advanceHandOver()
+		if !s.isClosed && !s.succession.isHandedOver {
+			s.succession.advanceHandOver()
 		}
-		return s.isClosed || s.viewing.isHandedOver
+		return s.isClosed || s.succession.isHandedOver
 	})
 }
 
-func (s *session) advanceHandOver() {
+func (m *succession) advanceHandOver() {
+	s := m.session
 	defer s.containPanic()
 	if s.mainSlot == nil {
-		s.allocateLayers()
+		s.bandwidth.allocateLayers()
 	}
-	elapsed := s.loop.now - s.viewing.handOverTime
+	elapsed := s.loop.now - m.handOverTime
 	if s.mainSlot == nil || s.mainSlot.hasHandOverKeyframe() || elapsed > keyframeTimeout {
-		s.finishHandOver()
+		m.finishHandOver()
 		return
 	}
 	for _, slot := range s.viewing.tileSlots {
@@ -127,58 +131,61 @@ func (s *slot) hasHandOverKeyframe() bool {
 			return false
 		}
 		// A late loop has not sent the keyframe that its own shedding has just requested.
-		return start.ArrivalTime > s.session.viewing.handOverTime-packetlog.FreshKeyframeAge
+		return start.ArrivalTime > s.session.succession.handOverTime-packetlog.FreshKeyframeAge
 	})
 }
 
 // flushDeferredPackets sends what precedes the keyframes at which the successor starts.
-func (s *session) flushDeferredPackets() {
+func (m *succession) flushDeferredPackets() {
+	s := m.session
 	if s.batching.deferral == 0 || s.loop.isDenied() {
 		return
 	}
 	for _, tile := range s.viewing.tileSlots {
-		tile.cursor.HandOver(s.viewing.handOverTime - packetlog.FreshKeyframeAge)
+		tile.cursor.HandOver(m.handOverTime - packetlog.FreshKeyframeAge)
 	}
 	s.service(0)
 }
 
-func (s *session) finishHandOver() {
-	s.flushDeferredPackets()
+func (m *succession) finishHandOver() {
+	s := m.session
+	m.flushDeferredPackets()
 	s.flushMainTile()
 	// The successor starts at the report, also if this loop then stalls.
 	s.loop.flushBatch()
-	s.viewing.isHandedOver = true
+	m.isHandedOver = true
 	// A slot stores its position when it releases its source.
-	s.applySubscriptions()
-	report := &clusterpb.HandedOver{Transport: s.config.Key.ConvertToProto(), MaxReplayAgeMs: uint64((s.loop.now - s.getReplayStartTime()).Milliseconds())}
+	s.viewing.applySubscriptions()
+	report := &clusterpb.HandedOver{Transport: s.config.Key.ConvertToProto(), MaxReplayAgeMs: uint64((s.loop.now - m.getReplayStartTime()).Milliseconds())}
 	for _, stored := range s.viewing.positions {
 		report.Positions = append(report.Positions, &clusterpb.SourcePosition{SourceId: stored.sourceID, Position: uint64(stored.position)})
 	}
 	s.meeting.state.EmitEvent(&clusterpb.Event{Kind: &clusterpb.Event_HandedOver{HandedOver: report}})
 }
 
-func (s *session) takeOver(command *clusterpb.TakeOver) {
-	if !s.viewing.isHeld {
+func (m *succession) takeOver(command *clusterpb.TakeOver) {
+	s := m.session
+	if !m.isHeld {
 		return
 	}
-	s.viewing.isHeld, s.viewing.successionTime = false, max(s.loop.now-time.Duration(command.GetMaxReplayAgeMs())*time.Millisecond, 0)
-	s.viewing.resumptionEndTime = s.loop.now + maxMainReplayAge
+	m.isHeld, m.successionTime = false, max(s.loop.now-time.Duration(command.GetMaxReplayAgeMs())*time.Millisecond, 0)
+	m.resumptionEndTime = s.loop.now + maxMainReplayAge
 	for _, reported := range command.GetPositions() {
-		s.storePosition(reported.SourceId, rtpheader.Position(reported.Position))
+		s.viewing.storePosition(reported.SourceId, rtpheader.Position(reported.Position))
 	}
-	s.applySubscriptions()
+	s.viewing.applySubscriptions()
 }
 
 // checkHandOver ends the states of a move that its gateway has not completed.
-func (s *session) checkHandOver() {
-	v := &s.viewing
-	if v.handOverTime != 0 && s.loop.now-v.handOverTime > handOverTimeout {
-		s.setHandOverTime(0)
-		v.isHandedOver = false
-		s.applySubscriptions()
+func (m *succession) checkHandOver() {
+	s := m.session
+	if m.handOverTime != 0 && s.loop.now-m.handOverTime > handOverTimeout {
+		m.setHandOverTime(0)
+		m.isHandedOver = false
+		s.viewing.applySubscriptions()
 	}
-	if v.isHeld && v.holdEndTime != 0 && s.loop.now > v.holdEndTime {
-		s.takeOver(nil)
+	if m.isHeld && m.holdEndTime != 0 && s.loop.now > m.holdEndTime {
+		m.takeOver(nil)
 	}
 }
 
@@ -187,7 +194,7 @@ func (s *slot) seekAudio(now time.Duration, log *packetlog.Log) {
 	if s.cursor.GetLog() == log {
 		return
 	}
-	if newest := log.FindPacket(log.GetNextSequence() - 1); newest != nil && newest.ArrivalTime >= s.session.getReplayStartTime() {
+	if newest := log.FindPacket(log.GetNextSequence() - 1); newest != nil && newest.ArrivalTime >= s.session.succession.getReplayStartTime() {
 		s.cursor.SeekNewest(now, log)
 	}
 }
@@ -200,19 +207,19 @@ func (s *slot) hasEarlierPictures(now time.Duration, log *packetlog.Log) bool {
 	}
 	start := earlier.FindKeyframe()
 	return start != nil && earlier.GetPosition(start) > s.cursor.GetPosition() && now-start.ArrivalTime <= maxMainReplayAge &&
-		start.ArrivalTime >= s.session.getReplayStartTime()
+		start.ArrivalTime >= s.session.succession.getReplayStartTime()
 }
 
 // seekKeyframe starts the slot at the newest keyframe of stream, unless the previous session may have sent that.
 func (s *slot) seekKeyframe(now time.Duration, stream *stream) {
 	session, log, start := s.session, stream.log, stream.log.FindKeyframe()
-	if start == nil || session.viewing.isHeld || session.viewing.handOverTime != 0 || start.ArrivalTime < session.viewing.successionTime {
+	if start == nil || session.succession.isHeld || session.succession.handOverTime != 0 || start.ArrivalTime < session.succession.successionTime {
 		return
 	}
 	if !stream.allowsReplay(session.viewing.admissionTime) || s.cursor.GetLog() == log && s.needsBacklog(start) {
 		return
 	}
-	isResuming := now < session.viewing.resumptionEndTime
+	isResuming := now < session.succession.resumptionEndTime
 	if isResuming && s.isFirstTile() && s.hasEarlierPictures(now, log) {
 		return
 	}

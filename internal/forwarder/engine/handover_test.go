@@ -17,7 +17,7 @@ func TestKeyframeRequestRepairsFirstPacketsOnlyAtTheStart(t *testing.T) {
 	session := s.viewers[0].session
 	for _, tickCount := range []int{200, 1000} {
 		s.runTicks(tickCount)
-		session.handleRTCPPacket(rtcppacket.Packet{Kind: rtcppacket.KindKeyframeRequest, MediaSSRC: session.slots[0].ssrc})
+		session.rtcp.handleRTCPPacket(rtcppacket.Packet{Kind: rtcppacket.KindKeyframeRequest, MediaSSRC: session.slots[0].ssrc})
 		s.runTicks(pictureTickCount)
 		require.EqualValues(t, firstPacketCount, s.loop.counters.Retransmissions)
 	}
@@ -35,8 +35,8 @@ func startMove() (s *simulation, old, successor *session, reports *[]*clusterpb.
 	}
 	s.addViewer(old.meeting, 200, old.viewing.requestedTiles)
 	successor = s.viewers[1].session
-	successor.config.Key.TransportID, successor.viewing.isHeld = 2, true
-	successor.applySubscriptions()
+	successor.config.Key.TransportID, successor.succession.isHeld = 2, true
+	successor.viewing.applySubscriptions()
 	return s, old, successor, reports
 }
 
@@ -49,13 +49,13 @@ func TestEveryPictureIsSentOnceAcrossHandOver(t *testing.T) {
 	}
 	sendPendingPictures(old)
 	initialMarkerCount, initialPictureID := s.viewers[0].markerCount, s.publishers[0].pictureID
-	old.startHandOver(false)
+	old.succession.startHandOver(false)
 	// The report reaches the successor, and the client connects, five pictures after the keyframe.
 	s.runTicks(6 * pictureTickCount)
 	require.Len(t, *reports, 1)
 	require.Zero(t, s.viewers[1].markerCount)
 
-	successor.takeOver(&clusterpb.TakeOver{MaxReplayAgeMs: (*reports)[0].MaxReplayAgeMs, Positions: (*reports)[0].Positions})
+	successor.succession.takeOver(&clusterpb.TakeOver{MaxReplayAgeMs: (*reports)[0].MaxReplayAgeMs, Positions: (*reports)[0].Positions})
 	s.runTicks(10 * pictureTickCount)
 	sendPendingPictures(successor)
 	require.EqualValues(t, s.publishers[0].pictureID-initialPictureID, s.viewers[0].markerCount-initialMarkerCount+s.viewers[1].markerCount)
@@ -69,12 +69,12 @@ func TestSuccessorSkipsKeyframeThatPredecessorHasSent(t *testing.T) {
 		s.publishers[0].video.requestKeyframe(keyframe.PriorityUrgent)
 		s.runTicks(2 * pictureTickCount)
 		s.serviceAllViewers()
-		old.startHandOver(true)
+		old.succession.startHandOver(true)
 		command := &clusterpb.TakeOver{}
 		if hasPositions {
 			command = &clusterpb.TakeOver{MaxReplayAgeMs: (*reports)[0].MaxReplayAgeMs, Positions: (*reports)[0].Positions}
 		}
-		successor.takeOver(command)
+		successor.succession.takeOver(command)
 		s.runTicks(2 * pictureTickCount)
 		require.Zero(t, s.viewers[1].markerCount)
 		s.runTicks(int(keyframe.UrgentInterval / tickDuration))
@@ -101,7 +101,7 @@ func TestSpeakerWhoBecomesDominantDuringItsMoveIsReported(t *testing.T) {
 
 func TestHandOverResumesAndHoldEndsWithoutGateway(t *testing.T) {
 	s, old, successor, _ := startMove()
-	old.startHandOver(true)
+	old.succession.startHandOver(true)
 	s.runTicks(int(holdTimeout/tickDuration) - 1)
 	packetCount := old.slots[old.videoSlotCount].cursor.GetSentCount()
 	require.Zero(t, s.viewers[1].markerCount)
@@ -114,7 +114,7 @@ func TestHandOverRequestsNoKeyframeFromPublisherThatMoves(t *testing.T) {
 	s, old, _, reports := startMove()
 	camera := s.publishers[0].video
 	old.meeting.ensureStream(relay.StreamID{SourceID: camera.id.SourceID, Generation: 2}).setRoute(Peer{}, true)
-	old.startHandOver(false)
+	old.succession.startHandOver(false)
 	s.runTicks(int(movingPublisherTimeout / tickDuration))
 	require.Empty(t, *reports)
 	s.runTicks(3 * pictureTickCount)
@@ -124,8 +124,8 @@ func TestHandOverRequestsNoKeyframeFromPublisherThatMoves(t *testing.T) {
 func TestSuccessorWithoutPositionsSkipsAudioFromBeforeItsStart(t *testing.T) {
 	s, old, successor, _ := startMove()
 	s.runTicks(audioTickCount - (s.tickCount+s.publishers[0].phase)%audioTickCount + 2)
-	old.startHandOver(true)
-	successor.takeOver(&clusterpb.TakeOver{})
+	old.succession.startHandOver(true)
+	successor.succession.takeOver(&clusterpb.TakeOver{})
 	audio := &successor.slots[successor.videoSlotCount].cursor
 	require.Nil(t, audio.GetLog())
 	s.runTicks(5 * audioTickCount)

@@ -26,6 +26,26 @@ const (
 	maxHandshakeInputCount = 8
 )
 
+// association is a session's DTLS handshake, and the keys that a successor may adopt.
+type association struct {
+	session *session
+	// handshake is set while it runs.
+	handshake dtls.Exchange
+	// handshakeInput waits for the handshake's next step.
+	handshakeInput [][]byte
+	earlyDatagrams []earlyDatagram
+
+	// keys is clusterpb.Association.Keys, or nil unless the session is adoptable and has them.
+	keys []byte
+	// reportedSequence is the last reported clusterpb.Association.TransportSequence.
+	reportedSequence uint16
+}
+
+type earlyDatagram struct {
+	content     []byte
+	arrivalTime time.Duration
+}
+
 // handshakeQueue schedules the handshakes of one loop, which run on their own goroutines. A step is a
 // handshake's start or its reaction to input. Steps begin only between two rounds of sending.
 type handshakeQueue struct {
@@ -98,11 +118,11 @@ func (l *Loop) advanceHandshakes() {
 func (l *Loop) beginHandshakeStep() *session {
 	queue := &l.handshakes
 	for len(queue.withInput) > 0 {
-		if s := popSession(&queue.withInput); s.connection.handshake != nil {
-			for _, datagram := range s.connection.handshakeInput {
-				s.connection.handshake.DeliverDatagram(datagram)
+		if s := popSession(&queue.withInput); s.association.handshake != nil {
+			for _, datagram := range s.association.handshakeInput {
+				s.association.handshake.DeliverDatagram(datagram)
 			}
-			s.connection.handshakeInput = nil
+			s.association.handshakeInput = nil
 			return s
 		}
 	}
@@ -110,7 +130,7 @@ func (l *Loop) beginHandshakeStep() *session {
 	for len(queue.unstarted) > 0 && queue.nextStartTime <= l.now {
 		if s := popSession(&queue.unstarted); !s.isClosed {
 			queue.nextStartTime += handshakeInterval
-			s.startHandshake()
+			s.association.startHandshake()
 			return s
 		}
 	}
@@ -127,21 +147,22 @@ func (q *handshakeQueue) queueStart(s *session) {
 	q.unstarted = slices.Insert(q.unstarted, index, s)
 }
 
-func (s *session) queueHandshakeInput(datagram []byte) (isQueued bool) {
-	input, queue := &s.connection.handshakeInput, &s.loop.handshakes
+func (a *association) queueHandshakeInput(datagram []byte) (isQueued bool) {
+	input, queue := &a.handshakeInput, &a.session.loop.handshakes
 	if len(*input) == maxHandshakeInputCount {
 		return false
 	}
 	if *input = append(*input, bytes.Clone(datagram)); len(*input) == 1 {
-		queue.withInput = append(queue.withInput, s)
+		queue.withInput = append(queue.withInput, a.session)
 	}
 	return true
 }
 
-func (s *session) startHandshake() {
+func (a *association) startHandshake() {
+	s := a.session
 	loop := s.loop
 	loop.handshakes.group.Add(1)
-	s.connection.handshake = loop.config.StartHandshake(dtls.Config{
+	a.handshake = loop.config.StartHandshake(dtls.Config{
 		Role:              dtls.RoleClient,
 		Certificate:       loop.config.Certificate,
 		RemoteFingerprint: dtls.Fingerprint(s.config.Parameters.RemoteFingerprint),
@@ -155,14 +176,15 @@ func (s *session) startHandshake() {
 		OnIdle: func() { loop.postTask(func() { loop.handshakes.endStep(s) }) },
 	}, handshakeTimeout, func(result dtls.Result, err error) {
 		defer loop.handshakes.group.Done()
-		loop.postTask(func() { s.finishHandshake(result, err) })
+		loop.postTask(func() { a.finishHandshake(result, err) })
 	})
 }
 
-func (s *session) finishHandshake(result dtls.Result, err error) {
+func (a *association) finishHandshake(result dtls.Result, err error) {
+	s := a.session
 	defer s.containPanic()
-	earlyDatagrams := s.connection.earlyDatagrams
-	s.connection.handshake, s.connection.handshakeInput, s.connection.earlyDatagrams = nil, nil, nil
+	earlyDatagrams := a.earlyDatagrams
+	a.handshake, a.handshakeInput, a.earlyDatagrams = nil, nil, nil
 	s.loop.handshakes.endStep(s)
 	if s.isClosed {
 		return
@@ -173,8 +195,11 @@ func (s *session) finishHandshake(result dtls.Result, err error) {
 		return
 	}
 	s.loop.counters.CompletedHandshakes++
-	s.installKeys(result.LocalKey, result.RemoteKey)
+	a.installKeys(result.LocalKey, result.RemoteKey)
+	if s.publishing == nil {
+		return
+	}
 	for _, datagram := range earlyDatagrams {
-		s.handleRTP(datagram.content, datagram.arrivalTime)
+		s.publishing.handleRTP(datagram.content, datagram.arrivalTime)
 	}
 }

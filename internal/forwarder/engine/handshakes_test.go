@@ -40,7 +40,7 @@ func (p *handshakePeers) addPeer(t *testing.T, loop *Loop) {
 		Parameters:  &clusterpb.TransportParameters{RemoteFingerprint: certificate.Fingerprint[:]},
 	})
 	session := loop.meetings[0].sessions[key]
-	session.selectAddress(address)
+	session.connection.selectAddress(address)
 	loop.handshakes.unstarted = append(loop.handshakes.unstarted, session)
 	server := dtls.NewHandshake(dtls.Config{
 		Role: dtls.RoleServer, Certificate: certificate, RemoteFingerprint: certificate.Fingerprint,
@@ -88,8 +88,8 @@ func TestHandshakesThatStopReadingDelayOthersOnlyUntilTheStepTimeout(t *testing.
 	s := newSimulation(1, minStepLimit+1, 0)
 	for _, viewer := range s.viewers {
 		// A handshake that does not run never reads its input.
-		viewer.session.connection.handshake = idleExchange{}
-		viewer.session.queueHandshakeInput([]byte{22})
+		viewer.session.association.handshake = idleExchange{}
+		viewer.session.association.queueHandshakeInput([]byte{22})
 	}
 	s.loop.advanceHandshakes()
 	require.Len(t, s.loop.handshakes.withInput, 1)
@@ -103,8 +103,8 @@ func TestStepLimitFollowsTheShareOfWaitingSessions(t *testing.T) {
 	for waitingCount, expectedStepCount := range map[int]int{20: minStepLimit, 100: 8, 300: maxStepLimit} {
 		s := newSimulation(1, sessionCount, 0)
 		for _, viewer := range s.viewers[:waitingCount+1] {
-			viewer.session.connection.handshake = idleExchange{}
-			viewer.session.queueHandshakeInput([]byte{22})
+			viewer.session.association.handshake = idleExchange{}
+			viewer.session.association.queueHandshakeInput([]byte{22})
 		}
 		s.loop.advanceHandshakes()
 		require.Len(t, s.loop.handshakes.withInput, waitingCount+1-expectedStepCount)

@@ -79,7 +79,7 @@ func (m *irregularMeeting) changeSource(source *wireSource) {
 		m.impairUplink(source)
 	case change == 2:
 		previous := source.client.getSession()
-		previous.startHandOver(true)
+		previous.succession.startHandOver(true)
 		m.advanceTime(source.client.downlinkDelay)
 		source.client.connectTo(1 - previous.loop.index)
 		m.advanceTime(500 * time.Millisecond)

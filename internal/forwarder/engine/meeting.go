@@ -129,13 +129,13 @@ func (m *meeting) runMaintenance() {
 	isOwnerless := m.state.HasOwner != nil && !m.state.HasOwner()
 	for _, session := range m.listSessions() {
 		session.checkSilence()
-		session.checkFeedbackTimeout()
+		session.feedbackMonitor.checkFeedbackTimeout()
 		if isOwnerless {
-			session.followSpeaker()
+			session.viewing.followSpeaker()
 		}
-		session.checkHandOver()
-		session.refreshAssociation()
-		session.reportTileChange()
+		session.succession.checkHandOver()
+		session.association.refreshAssociation()
+		session.status.reportTileChange()
 		if session.rtcp.nextIndex > srtp.MaxRTCPIndex {
 			session.abortTransport()
 		}
@@ -154,7 +154,7 @@ func (m *meeting) observeAudio(stream *stream, level uint8) bool {
 	if room.speakers.ObservePacket(m.loop.now, sourceID, level, stream.isTeacher) {
 		for _, session := range m.listSessions() {
 			if session.viewing.room == room {
-				session.assignAudioSlots()
+				session.viewing.assignAudioSlots()
 			}
 		}
 	}

@@ -91,7 +91,7 @@ func TestSuccessorRejectsAudioRepairRequestedAfterHandOver(t *testing.T) {
 	m := newWireMeeting(t, 1)
 	microphone := m.addPublisher(signaling.SourceMicrophone, 1)
 	m.advanceTime(time.Second)
-	microphone.client.getSession().startHandOver(true)
+	microphone.client.getSession().succession.startHandOver(true)
 	microphone.client.downlinkDelay = 100 * time.Millisecond
 	microphone.computeDelay = func(wireStamp, bool) time.Duration { return lostDelay }
 	m.advanceTime(audioFrameDuration)
@@ -115,7 +115,7 @@ func TestReportHandOverAfterLastPacketIsSent(t *testing.T) {
 		}
 	}
 	s.loop.queueDatagram([]byte{0}, s.address)
-	s.startHandOver(true)
+	s.succession.startHandOver(true)
 	require.Equal(t, []int{0}, unsentCounts)
 }
 

@@ -9,9 +9,10 @@ import (
 
 // selectProtectedLayers sets how many layers of each tile are sent twice, lowest first, within
 // spareKbps. That repairs loss on a link where a requested retransmission comes too late.
-func (s *session) selectProtectedLayers(tiles []allocation.Tile, spareKbps int) {
-	s.bandwidth.protectedLayerCount = 0
-	if !s.bandwidth.controller.NeedsProtection(s.loop.now) || s.rtxPayloadType == 0 || s.bandwidth.member.IsLimited() || !s.loop.governor.AllowsCopies() {
+func (b *bandwidth) selectProtectedLayers(tiles []allocation.Tile, spareKbps int) {
+	s := b.session
+	b.protectedLayerCount = 0
+	if !b.controller.NeedsProtection(s.loop.now) || s.rtxPayloadType == 0 || b.member.IsLimited() || !s.loop.governor.AllowsCopies() {
 		return
 	}
 	for layer := range int8(allocation.LayerCount) {
@@ -24,12 +25,13 @@ func (s *session) selectProtectedLayers(tiles []allocation.Tile, spareKbps int) 
 		if copyKbps > spareKbps {
 			return
 		}
-		s.bandwidth.protectedLayerCount++
+		b.protectedLayerCount++
 	}
 }
 
 // collectCopies adds the copies that are due, in the order of the tiles' priority. It returns false if budgetBytes did not suffice.
-func (s *session) collectCopies(now time.Duration, budgetBytes int) (isComplete bool) {
+func (q *sendQueue) collectCopies(now time.Duration, budgetBytes int) (isComplete bool) {
+	s := q.session
 	builder := &s.loop.builder
 	for _, slot := range s.viewing.tileSlots {
 		for {

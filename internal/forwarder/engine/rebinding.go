@@ -30,9 +30,9 @@ func (l *Loop) handleRebinding(datagram []byte, origin netip.AddrPort) (isAccept
 	for _, s := range l.sessions.byFragment {
 		if s.rtcp.isContinuedBy(ssrc, index) {
 			l.sessions.rebindingBudget -= decryptionTrialCost
-			if silence := l.now - s.lastReceiveTime; s.handleRTCP(bytes.Clone(datagram), origin) {
+			if silence := l.now - s.lastReceiveTime; s.rtcp.handleRTCP(bytes.Clone(datagram), origin) {
 				isAccepted = true
-				s.retransmitPacketsInFlight(silence)
+				s.repair.retransmitPacketsInFlight(silence)
 			}
 		}
 	}
@@ -41,7 +41,8 @@ func (l *Loop) handleRebinding(datagram []byte, origin netip.AddrPort) (isAccept
 
 // retransmitPacketsInFlight repeats the video that went to the previous address after the client had left it: from
 // a round trip before the silence on. Waiting for the client's NACKs would take another round trip.
-func (s *session) retransmitPacketsInFlight(silence time.Duration) {
+func (r *downlinkRepair) retransmitPacketsInFlight(silence time.Duration) {
+	s := r.session
 	if s.rtxPayloadType == 0 {
 		return
 	}
@@ -54,7 +55,7 @@ func (s *session) retransmitPacketsInFlight(silence time.Duration) {
 }
 
 // isContinuedBy reports whether index closely follows the newest one from ssrc.
-func (r *rtcpState) isContinuedBy(ssrc, index uint32) bool {
+func (r *rtcpChannel) isContinuedBy(ssrc, index uint32) bool {
 	for _, sender := range r.senders {
 		if sender.ssrc == ssrc {
 			return sender.window.IsNewest(uint64(index)) && (index < maxRebindingIndexStep || !sender.window.IsNewest(uint64(index-maxRebindingIndexStep)))
@@ -65,16 +66,17 @@ func (r *rtcpState) isContinuedBy(ssrc, index uint32) bool {
 
 // announceAddressChange tells the client that its IP address has changed, and so that its WebSocket is dead.
 // Sender reports are the part of the media path that a page can read.
-func (s *session) announceAddressChange() {
-	s.connection.addressChangeCount++
-	s.nextReportTime = 0
+func (c *connection) announceAddressChange() {
+	c.addressChangeCount++
+	c.session.nextReportTime = 0
 }
 
 // repeatAnnouncement advances the next sender report, at growing intervals for senderReportInterval after an address
 // change. The first one follows the repeated packets, and is lost if they overflow the link's queue.
-func (s *session) repeatAnnouncement() {
+func (c *connection) repeatAnnouncement() {
+	s := c.session
 	now := s.loop.now
-	if age := now - s.connection.addressChangeTime; s.connection.addressChangeCount > 0 && age < senderReportInterval {
+	if age := now - c.addressChangeTime; c.addressChangeCount > 0 && age < senderReportInterval {
 		s.nextReportTime = min(s.nextReportTime, now+age/4)
 	}
 }

@@ -41,7 +41,7 @@ func TestAnnouncementOfAddressChangeIsRepeated(t *testing.T) {
 		s.runTicks(int(duration / tickDuration))
 		return int(session.rtcp.nextIndex - firstIndex)
 	}
-	session.selectAddress(netip.MustParseAddrPort("192.0.2.7:0"))
+	session.connection.selectAddress(netip.MustParseAddrPort("192.0.2.7:0"))
 	require.InDelta(t, 6, countReports(500*time.Millisecond), 3)
 	require.InDelta(t, 5, countReports(2*time.Second), 3)
 	require.LessOrEqual(t, countReports(2*senderReportInterval), 2)

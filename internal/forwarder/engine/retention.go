@@ -12,11 +12,11 @@ func (s *source) confirmDelivery() {
 	}
 	now, endSequence := s.meeting.loop.now, s.onlyLog.GetNextSequence()
 	for _, slot := range s.subscribers {
-		rtcp := &slot.session.rtcp
-		if !rtcp.hasFeedback {
+		repair := &slot.session.repair
+		if !repair.hasFeedback {
 			return
 		}
-		if endSequence = min(endSequence, slot.cursor.FindUnconfirmedSequence(now, s.onlyLog, rtcp.nextReportedSequence, rtcp.lossTime)); endSequence == 0 {
+		if endSequence = min(endSequence, slot.cursor.FindUnconfirmedSequence(now, s.onlyLog, repair.nextReportedSequence, repair.lossTime)); endSequence == 0 {
 			return
 		}
 	}

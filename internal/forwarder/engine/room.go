@@ -45,18 +45,18 @@ func (m *meeting) applyRooms() {
 	for key, session := range m.listSessions() {
 		if entered := m.ensureRoom(key.MemberIndex); entered != session.viewing.room {
 			session.viewing.room.sessionCount--
-			session.enterRoom(entered)
+			session.viewing.enterRoom(entered)
 			session.viewing.admissionTime = m.loop.now
 		}
-		session.applySubscriptions()
+		session.viewing.applySubscriptions()
 	}
 	for _, source := range ordered.Entries(m.sources) {
 		source.recomputeDemand()
 	}
 }
 
-func (s *session) enterRoom(entered *room) {
-	s.viewing.room = entered
+func (v *viewing) enterRoom(entered *room) {
+	v.room = entered
 	entered.sessionCount++
 }
 

@@ -26,15 +26,12 @@ const (
 	maxPendingRetransmissionCount = 128
 )
 
-type rtcpState struct {
+// rtcpChannel authenticates and dispatches a client's RTCP packets, and builds the outgoing ones.
+type rtcpChannel struct {
+	session *session
 	senders []rtcpSender
 	// nextIndex is the SRTCP index of the next sent packet, shared by all SSRCs.
-	nextIndex uint32
-	// nextReportedSequence follows the last packet that transport-wide feedback has covered, if hasFeedback.
-	nextReportedSequence uint16
-	hasFeedback          bool
-	// lossTime is when feedback last omitted a packet or reported one as lost, or when a video packet was last requested.
-	lossTime   time.Duration
+	nextIndex  uint32
 	workBucket overload.Bucket
 }
 
@@ -52,8 +49,9 @@ type retransmission struct {
 // findRTCPSender returns the state of the sender of compound, or nil if compound must have no effect.
 // In an adopted session, a sender's replay window starts at its first packet that names one of the session's
 // SSRCs. The client has sent that packet, and all with a higher index, after the adoption began.
-func (s *session) findRTCPSender(compound []byte, index uint32) *rtcpSender {
-	r, ssrc := &s.rtcp, binary.BigEndian.Uint32(compound[4:])
+func (r *rtcpChannel) findRTCPSender(compound []byte, index uint32) *rtcpSender {
+	s := r.session
+	ssrc := binary.BigEndian.Uint32(compound[4:])
 	for senderIndex := range r.senders {
 		if r.senders[senderIndex].ssrc == ssrc {
 			return &r.senders[senderIndex]
@@ -64,9 +62,9 @@ func (s *session) findRTCPSender(compound []byte, index uint32) *rtcpSender {
 	}
 	sender := rtcpSender{ssrc: ssrc}
 	if s.config.Adopted != nil {
-		if !s.isReferencedBy(compound) {
+		if !r.isReferencedBy(compound) {
 			if slices.ContainsFunc(s.getUplinks(), func(u *uplink) bool { return u.ssrc == ssrc && !u.getLog().IsEmpty() }) {
-				s.scheduleReferenceTime()
+				s.publishing.scheduleReferenceTime()
 			}
 			return nil
 		}
@@ -76,12 +74,13 @@ func (s *session) findRTCPSender(compound []byte, index uint32) *rtcpSender {
 	return &r.senders[len(r.senders)-1]
 }
 
-func (s *session) handleRTCP(datagram []byte, origin netip.AddrPort) bool {
+func (r *rtcpChannel) handleRTCP(datagram []byte, origin netip.AddrPort) bool {
+	s := r.session
 	compound, index, err := s.receiveContext.OpenRTCP(datagram)
 	if err != nil {
 		return false
 	}
-	sender := s.findRTCPSender(compound, index)
+	sender := r.findRTCPSender(compound, index)
 	if sender == nil {
 		return false
 	}
@@ -96,7 +95,7 @@ func (s *session) handleRTCP(datagram []byte, origin netip.AddrPort) bool {
 	s.noteActivity()
 	for len(compound) > 0 {
 		packet, remainder, ok := rtcppacket.SplitCompound(compound)
-		if !ok || !s.allowRTCPPacket(packet) || !s.handleRTCPPacket(packet) {
+		if !ok || !r.allowRTCPPacket(packet) || !r.handleRTCPPacket(packet) {
 			return false
 		}
 		compound = remainder
@@ -105,20 +104,21 @@ func (s *session) handleRTCP(datagram []byte, origin netip.AddrPort) bool {
 }
 
 // isReferencedBy reports whether compound names an SSRC that the session sends.
-func (s *session) isReferencedBy(compound []byte) bool {
+func (r *rtcpChannel) isReferencedBy(compound []byte) bool {
 	for packet, remainder, ok := rtcppacket.SplitCompound(compound); ok; packet, remainder, ok = rtcppacket.SplitCompound(remainder) {
-		if ssrc, isFound := packet.FindRemoteSSRC(); isFound && ssrc>>16 == s.getSSRCBase()>>16 {
+		if ssrc, isFound := packet.FindRemoteSSRC(); isFound && ssrc>>16 == r.session.getSSRCBase()>>16 {
 			return true
 		}
 	}
 	return false
 }
 
-func (s *session) handleRTCPPacket(packet rtcppacket.Packet) bool {
+func (r *rtcpChannel) handleRTCPPacket(packet rtcppacket.Packet) bool {
+	s := r.session
 	switch packet.Kind {
 	case rtcppacket.KindTransportFeedback:
 		before := s.bandwidth.controller.GetCounters()
-		if !s.handleTransportFeedback(packet.Bytes) {
+		if !s.bandwidth.handleTransportFeedback(packet.Bytes) {
 			return false
 		}
 		// Only the last newCount statuses are of packets that were in flight.
@@ -126,17 +126,17 @@ func (s *session) handleRTCPPacket(packet rtcppacket.Packet) bool {
 		lostCount := after.LostPackets - before.LostPackets
 		newCount := int(lostCount + after.ReceivedPackets - before.ReceivedPackets)
 		if lostCount > 0 && s.batching.deferral > 0 {
-			s.redundancyEndTime = max(s.redundancyEndTime, s.loop.now+deferredRedundancyDuration)
+			s.repair.redundancyEndTime = max(s.repair.redundancyEndTime, s.loop.now+deferredRedundancyDuration)
 		}
 		if lostCount > 0 && !s.config.Parameters.SendsAudioNack && !s.omitsAudioFeedback {
-			s.repairReportedAudio(packet.Bytes, newCount)
+			s.repair.repairReportedAudio(packet.Bytes, newCount)
 		}
-		s.repairReportedVideo(packet.Bytes, newCount, lostCount > 0)
+		s.repair.repairReportedVideo(packet.Bytes, newCount, lostCount > 0)
 	case rtcppacket.KindNACK:
-		s.queueRetransmissions(packet)
-		s.handleAudioNACK(packet)
+		s.repair.queueRetransmissions(packet)
+		s.repair.handleAudioNACK(packet)
 	case rtcppacket.KindKeyframeRequest:
-		if slot := s.findVideoSlot(packet.MediaSSRC); slot != nil {
+		if slot := s.viewing.findVideoSlot(packet.MediaSSRC); slot != nil {
 			slot.handleKeyframeRequest(s.loop.now)
 		}
 	case rtcppacket.KindSenderReport:
@@ -149,12 +149,13 @@ func (s *session) handleRTCPPacket(packet rtcppacket.Packet) bool {
 	return true
 }
 
-func (s *session) queueRetransmissions(packet rtcppacket.Packet) {
-	slot := s.findVideoSlot(packet.MediaSSRC)
+func (r *downlinkRepair) queueRetransmissions(packet rtcppacket.Packet) {
+	s := r.session
+	slot := s.viewing.findVideoSlot(packet.MediaSSRC)
 	if slot == nil || s.rtxPayloadType == 0 {
 		return
 	}
-	s.rtcp.lossTime = s.loop.now
+	r.lossTime = s.loop.now
 	for sequence := range packet.IterateLostSequences {
 		if !s.queueRetransmission(retransmission{slot, sequence}) {
 			break
@@ -163,25 +164,27 @@ func (s *session) queueRetransmissions(packet rtcppacket.Packet) {
 }
 
 // queueRetransmission returns false if the queue is full.
-func (s *session) queueRetransmission(request retransmission) bool {
-	if len(s.retransmissions) == 0 && s.loop.governor.IsLate() {
+func (q *sendQueue) queueRetransmission(request retransmission) bool {
+	s := q.session
+	if len(q.retransmissions) == 0 && s.loop.governor.IsLate() {
 		s.loop.wheel.expediteSession(s)
 	}
 	s.scheduleService(s.loop.now)
-	if len(s.retransmissions) == maxPendingRetransmissionCount {
+	if len(q.retransmissions) == maxPendingRetransmissionCount {
 		return false
 	}
 	// A viewer repeats its request while the repair waits for the pacer.
-	if !slices.Contains(s.retransmissions, request) {
-		s.retransmissions = append(s.retransmissions, request)
+	if !slices.Contains(q.retransmissions, request) {
+		q.retransmissions = append(q.retransmissions, request)
 	}
 	return true
 }
 
 // appendRTCP appends the compound packet of this service, which may be empty.
 // Feedback that is due before the next service goes now and saves one.
-func (s *session) appendRTCP(compound []byte) []byte {
-	if s.rtcp.nextIndex > srtp.MaxRTCPIndex {
+func (r *rtcpChannel) appendRTCP(compound []byte) []byte {
+	s := r.session
+	if r.nextIndex > srtp.MaxRTCPIndex {
 		// A further packet would repeat a nonce. The next maintenance ends the session.
 		return compound
 	}
@@ -194,7 +197,7 @@ func (s *session) appendRTCP(compound []byte) []byte {
 	}
 	if now >= s.nextReportTime {
 		s.nextReportTime = now + senderReportInterval
-		s.repeatAnnouncement()
+		s.connection.repeatAnnouncement()
 		for index := 0; index < len(s.slots) && len(compound) < maxCompoundBytes; index++ {
 			compound = s.slots[index].appendSenderReport(compound)
 		}

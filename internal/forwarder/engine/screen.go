@@ -36,12 +36,12 @@ func (b *earlyKeyframeBudget) chargeRequest(now time.Duration, isCongested bool)
 
 // fitScreens gives the base layer of each screen a rate that fits availableKbps. It takes more than quietScreenKbps only
 // from enhancement layers. A screen that needs more is queued, so it arrives later instead of being suspended.
-func (s *session) fitScreens(tiles []allocation.Tile, availableKbps int) {
+func (b *bandwidth) fitScreens(tiles []allocation.Tile, availableKbps int) {
 	remainingKbps, laterKbps := int32(availableKbps), int32(0)
 	for index := range tiles {
 		laterKbps += tiles[index].Rates.CumulativeKbps[0]
 	}
-	for index, slot := range s.viewing.tileSlots {
+	for index, slot := range b.session.viewing.tileSlots {
 		rates := &tiles[index].Rates
 		laterKbps -= rates.CumulativeKbps[0]
 		if slot.source.isScreen && len(slot.source.streams) > 0 {
@@ -55,10 +55,11 @@ func (s *session) fitScreens(tiles []allocation.Tile, availableKbps int) {
 }
 
 // limitScreenBudget applies the transfer window while a screen is being sent. If that is full, it also returns the earliest time of the next burst.
-func (s *session) limitScreenBudget(now time.Duration, budgetBytes int) (limitedBytes int, earliestTime time.Duration) {
+func (q *sendQueue) limitScreenBudget(now time.Duration, budgetBytes int) (limitedBytes int, earliestTime time.Duration) {
+	s := q.session
 	windowBytes := s.viewing.screenWindow.GetSendBudget(now, &s.bandwidth.controller)
 	isSending := func(tile *slot) bool {
-		return tile.cursor.IsQueueing() && (tile.cursor.HasBacklog() || len(s.retransmissions) > 0)
+		return tile.cursor.IsQueueing() && (tile.cursor.HasBacklog() || len(q.retransmissions) > 0)
 	}
 	if windowBytes >= budgetBytes || !slices.ContainsFunc(s.viewing.tileSlots, isSending) {
 		return budgetBytes, 0

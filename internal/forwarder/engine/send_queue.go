@@ -31,6 +31,7 @@ type sendQueue struct {
 	nextSlotIndex uint8
 	// seekTime is when the slots last looked for a keyframe.
 	seekTime time.Duration
+	session  *session
 }
 
 func (q *sendQueue) listBoundSlots(yield func(*slot) bool) {

@@ -19,7 +19,7 @@ func (s *session) service(lateness time.Duration) {
 	now, controller := s.loop.now, &s.bandwidth.controller
 	isAllocationDue := now >= s.nextAllocationTime
 	if isAllocationDue {
-		s.allocateLayers()
+		s.bandwidth.allocateLayers()
 		s.detectBacklog(now, s.viewing.tileSlots)
 		// Cursors also pause and resume as time passes, with no new packet.
 		s.readySlots = s.boundSlots
@@ -70,7 +70,7 @@ func (s *session) service(lateness time.Duration) {
 		builder.sendProbe(controller.TakeProbeBytes(now))
 	}
 	if isAllocationDue {
-		s.requestKeyframes()
+		s.viewing.requestKeyframes()
 	}
 	if len(s.viewing.tileSlots) > 0 {
 		s.scheduleService(max(s.nextAllocationTime, now+2*s.batching.deferral) + tickDuration)

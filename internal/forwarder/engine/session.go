@@ -12,7 +12,8 @@ import (
 // silenceTimeout stops sending to a client that has sent nothing, as ICE consent expiry does (RFC 7675).
 const silenceTimeout = 30 * time.Second
 
-// session is one client transport. The fields that every service reads come first, so that they share cache lines.
+// session is one client transport: its lifecycle, its service, and one component for each other job. The components are
+// stored by value and point back to it. The fields that every service reads come first, so that they share cache lines.
 type session struct {
 	// serviceTick is the tick of the session's valid entry in the timer wheel, or zero.
 	serviceTick int64
@@ -33,8 +34,6 @@ type session struct {
 	nextReportTime     time.Duration
 	// feedbackTime is when RTCP for the publisher is due, or zero if there is none.
 	feedbackTime time.Duration
-	// redundancyEndTime is the time until which audio packets repeat earlier frames.
-	redundancyEndTime time.Duration
 
 	// sendContext is nil until the handshake completes.
 	sendContext *srtp.Context
@@ -52,15 +51,19 @@ type session struct {
 
 	receiveContext  *srtp.Context
 	lastReceiveTime time.Duration
-	rtcp            rtcpState
-	feedbackMonitor feedbackMonitor
+	rtcp            rtcpChannel
+	repair          downlinkRepair
 	// publishing is nil if the client sends no media.
 	publishing *publishing
 	viewing    viewing
+	succession succession
+	status     statusReporter
 
 	// A service reads only parts of the following fields. Embedded, those parts share one memory page with the above.
-	connection connection
-	config     SessionConfig
+	connection      connection
+	association     association
+	feedbackMonitor feedbackMonitor
+	config          SessionConfig
 	// contexts is the storage of sendContext and receiveContext.
 	contexts  struct{ send, receive srtp.Context }
 	bandwidth bandwidth
@@ -76,10 +79,11 @@ func (m *meeting) addSession(config SessionConfig) {
 		lastReceiveTime: m.loop.now,
 		isAdopted:       config.Adopted != nil,
 	}
+	s.linkComponents()
 	s.bandwidth.claim.Rank = m.computeSheddingRank(config.Key.MemberIndex)
-	s.enterRoom(m.ensureRoom(config.Key.MemberIndex))
-	s.startSuccession()
-	s.createSlots(int(parameters.VideoSlotCount), int(parameters.AudioSlotCount))
+	s.viewing.enterRoom(m.ensureRoom(config.Key.MemberIndex))
+	s.succession.startSuccession()
+	s.viewing.createSlots(int(parameters.VideoSlotCount), int(parameters.AudioSlotCount))
 	s.createUplinks(parameters.UplinkStreams)
 	m.sessions[config.Key] = s
 	m.loop.sessions.byFragment[config.Credentials.UsernameFragment] = s
@@ -92,12 +96,18 @@ func (m *meeting) addSession(config SessionConfig) {
 	}
 }
 
+func (s *session) linkComponents() {
+	s.connection.session, s.connection.consent.session, s.association.session, s.rtcp.session = s, s, s, s
+	s.viewing.session, s.succession.session, s.status.session, s.feedbackMonitor.session = s, s, s, s
+	s.sendQueue.session, s.batching.session, s.bandwidth.session, s.repair.session = s, s, s, s
+}
+
 func (s *session) isConnected() bool { return s.sendContext != nil && !s.isSilent && !s.isClosed }
 
 // isWatching reports whether the session's tiles count as demand. They do during
 // the handshake, so that relays and publishers are ready when it completes.
 func (s *session) isWatching() bool {
-	return s.isCommitted && !s.isSilent && !s.isClosed && !s.viewing.isHandedOver
+	return s.isCommitted && !s.isSilent && !s.isClosed && !s.succession.isHandedOver
 }
 
 func (s *session) commit() {
@@ -108,14 +118,14 @@ func (s *session) commit() {
 	for _, uplink := range s.getUplinks() {
 		uplink.stream.updateForwarding()
 	}
-	s.applySubscriptions()
+	s.viewing.applySubscriptions()
 }
 
 func (s *session) close() {
 	s.isClosed = true
-	s.applySubscriptions()
-	s.releaseConnection()
-	s.leaveProviderGroup()
+	s.viewing.applySubscriptions()
+	s.connection.releaseConnection()
+	s.bandwidth.leaveProviderGroup()
 	for _, uplink := range s.getUplinks() {
 		uplink.stream.uplink = nil
 		uplink.stream.updateForwarding()
@@ -140,7 +150,7 @@ func (s *session) checkSilence() {
 
 func (s *session) setSilent(isSilent bool) {
 	s.isSilent = isSilent
-	s.applySubscriptions()
+	s.viewing.applySubscriptions()
 	s.reportTransportState()
 }
 
@@ -148,7 +158,7 @@ func (s *session) canSend() bool { return s.isConnected() && !s.isConsentOverdue
 
 func (s *session) reportTransportState() {
 	s.meeting.state.EmitEvent(&clusterpb.Event{Kind: &clusterpb.Event_TransportState{
-		TransportState: &clusterpb.TransportState{Transport: s.config.Key.ConvertToProto(), Connected: s.isConnected(), Association: s.describeAssociation()},
+		TransportState: &clusterpb.TransportState{Transport: s.config.Key.ConvertToProto(), Connected: s.isConnected(), Association: s.association.describeAssociation()},
 	}})
 }
 
@@ -157,7 +167,7 @@ func (s *session) repeatEvents() {
 	if s.isConnected() {
 		s.reportTransportState()
 	}
-	s.viewing.status.isStale = true
+	s.status.isStale = true
 	for _, uplink := range s.getUplinks() {
 		uplink.demand.isReported = false
 		uplink.stream.source.startMaintenance()

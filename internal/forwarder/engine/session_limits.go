@@ -22,7 +22,7 @@ const (
 )
 
 // allowRTCPPacket charges packet by the sequence numbers that it names, of which a few bytes can name thousands.
-func (s *session) allowRTCPPacket(packet rtcppacket.Packet) bool {
+func (r *rtcpChannel) allowRTCPPacket(packet rtcppacket.Packet) bool {
 	sequenceCount := 0
 	switch packet.Kind {
 	case rtcppacket.KindTransportFeedback:
@@ -33,7 +33,7 @@ func (s *session) allowRTCPPacket(packet rtcppacket.Packet) bool {
 			sequenceCount++
 		}
 	}
-	return s.rtcp.workBucket.ChargeCost(s.loop.now, rtcpPacketCost+time.Duration(sequenceCount)*feedbackSequenceCost, bucketCapacity)
+	return r.workBucket.ChargeCost(r.session.loop.now, rtcpPacketCost+time.Duration(sequenceCount)*feedbackSequenceCost, bucketCapacity)
 }
 
 // allowPacket charges the log entries that the packet with sequence adds.

@@ -70,21 +70,22 @@ func (l *Loop) observeLateness(lateness time.Duration) {
 	}
 	for session := range l.listSessions {
 		if session.isConnected() {
-			session.shedLayers()
+			session.bandwidth.shedLayers()
 		}
 	}
 }
 
-func (s *session) shedLayers() {
-	defer s.containPanic()
-	s.allocateLayers()
-	s.requestKeyframes()
+func (b *bandwidth) shedLayers() {
+	defer b.session.containPanic()
+	b.allocateLayers()
+	b.session.viewing.requestKeyframes()
 }
 
 // limitTiles sets the MaxLayer of each tile to what the viewer requests, its source may send and the loop has time for.
-func (s *session) limitTiles(tiles []allocation.Tile) {
+func (b *bandwidth) limitTiles(tiles []allocation.Tile) {
+	s := b.session
 	subscriptions := s.loop.shedding[:len(tiles)]
-	s.bandwidth.hasExcess = s.bandwidth.claim.HasExcess()
+	b.hasExcess = b.claim.HasExcess()
 	for index, slot := range s.viewing.tileSlots {
 		source := slot.source
 		if slot.cursor.GetLayer() > int(source.permittedLayer) {
@@ -98,23 +99,23 @@ func (s *session) limitTiles(tiles []allocation.Tile) {
 		if s.loop.isDenied() || s.loop.isBaseOnly.Load() {
 			subscriptions[index].PermittedLayer = min(subscriptions[index].PermittedLayer, 0)
 		}
-		s.bandwidth.hasExcess = s.bandwidth.hasExcess || source.isBursting
+		b.hasExcess = b.hasExcess || source.isBursting
 	}
-	s.loop.governor.LimitTiles(&s.bandwidth.claim, tiles, subscriptions)
+	s.loop.governor.LimitTiles(&b.claim, tiles, subscriptions)
 }
 
 // claimTiles enters the result of the allocation that followed limitTiles in the loop's ledger.
-func (s *session) claimTiles(tiles []allocation.Tile, audioKbps, spareLinkKbps int) {
-	s.loop.governor.RecordTiles(&s.bandwidth.claim, tiles, s.loop.shedding[:len(tiles)], audioKbps, spareLinkKbps)
+func (b *bandwidth) claimTiles(tiles []allocation.Tile, audioKbps, spareLinkKbps int) {
+	b.session.loop.governor.RecordTiles(&b.claim, tiles, b.session.loop.shedding[:len(tiles)], audioKbps, spareLinkKbps)
 }
 
 // computeReservedBytes returns what the viewer's tiles have reserved for one round of a loop that is late by lateness.
-func (s *session) computeReservedBytes(lateness time.Duration) int {
+func (q *sendQueue) computeReservedBytes(lateness time.Duration) int {
 	reservedKbps := 0
-	for _, slot := range s.viewing.tileSlots {
+	for _, slot := range q.session.viewing.tileSlots {
 		reservedKbps += int(allocation.NominalRates.CumulativeKbps[slot.maxLayer])
 	}
-	return reservedKbps * int((max(lateness, 0) + s.loop.governor.GetCoalescingDelay()).Milliseconds()) / 8
+	return reservedKbps * int((max(lateness, 0) + q.session.loop.governor.GetCoalescingDelay()).Milliseconds()) / 8
 }
 
 // reportOverload asks for moves without the wait for the next maintenance and the next load report.
@@ -180,25 +181,27 @@ func (s *slot) needsBacklog(keyframe *packetlog.Packet) bool {
 }
 
 // deferThumbnails removes all video slots but the main tile's from readySlots if the loop is starved, and returns them.
-func (s *session) deferThumbnails(lateness time.Duration) (deferredSlots uint64) {
+func (q *sendQueue) deferThumbnails(lateness time.Duration) (deferredSlots uint64) {
+	s := q.session
 	if lateness > 0 && s.loop.isDenied() {
-		s.batchThumbnails()
+		q.batchThumbnails()
 	}
 	if s.mainSlot != nil && lateness > mainTileLateness && s.loop.isStarved() {
-		deferredSlots = s.readySlots & (1<<s.videoSlotCount - 1) &^ (1 << s.mainSlot.index)
-		s.readySlots &^= deferredSlots
+		deferredSlots = q.readySlots & (1<<q.videoSlotCount - 1) &^ (1 << s.mainSlot.index)
+		q.readySlots &^= deferredSlots
 	}
 	return deferredSlots
 }
 
 // collectLateBacklog adds the pictures that cursors are about to skip for a newer keyframe, the main tile's
 // first, and returns their IP size. They have waited for the loop and not for the link, which can carry them.
-func (s *session) collectLateBacklog(lateness time.Duration, budgetBytes int) (ipBytes int) {
+func (q *sendQueue) collectLateBacklog(lateness time.Duration, budgetBytes int) (ipBytes int) {
+	s := q.session
 	if lateness < minBacklogLateness || lateness > maxBacklogLateness {
 		return 0
 	}
 	// After a downshift, a repair of the earlier pictures would be refused.
-	ipBytes = s.collectRetransmissions(&s.loop.builder, budgetBytes)
+	ipBytes = q.collectRetransmissions(&s.loop.builder, budgetBytes)
 	isStarved := s.loop.isStarved()
 	for _, tile := range s.viewing.tileSlots {
 		newest := tile.source.findActiveStream()

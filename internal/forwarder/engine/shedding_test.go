@@ -93,10 +93,10 @@ func TestDownshiftThatTheLinkHasNotCausedSkipsNoTimelyPicture(t *testing.T) {
 	s.warmUp()
 	viewer, publisher := s.viewers[0], s.publishers[0]
 	viewer.session.mainSlot.maxLayer = 0
-	viewer.session.allocateLayers()
+	viewer.session.bandwidth.allocateLayers()
 	for index := range pictureCount * pictureTickCount {
 		if index == (pictureCount-1)*pictureTickCount {
-			viewer.session.requestKeyframes()
+			viewer.session.viewing.requestKeyframes()
 		}
 		s.tickCount++
 		s.loop.now = s.getTime()

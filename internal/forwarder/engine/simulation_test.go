@@ -174,9 +174,9 @@ func (s *simulation) addViewer(m *meeting, memberIndex uint32, tiles []*clusterp
 		},
 	})
 	session := m.sessions[key]
-	session.selectAddress(netip.AddrPortFrom(netip.IPv6Loopback(), uint16(len(s.viewers))))
-	session.finishHandshake(dtls.Result{}, nil)
-	session.setTiles(tiles)
+	session.connection.selectAddress(netip.AddrPortFrom(netip.IPv6Loopback(), uint16(len(s.viewers))))
+	session.association.finishHandshake(dtls.Result{}, nil)
+	session.viewing.setTiles(tiles)
 	session.commit()
 	s.viewers = append(s.viewers, &simulatedViewer{session: session})
 }

@@ -35,6 +35,7 @@ type slot struct {
 
 // viewing holds what a session asks for.
 type viewing struct {
+	session *session
 	// requestedTiles is the client's last list. It takes effect while the session isWatching.
 	requestedTiles []*clusterpb.Tile
 	// selectedCameraID is set by followSpeaker, and otherwise zero.
@@ -44,12 +45,10 @@ type viewing struct {
 	hasScreen    bool
 	screenWindow congestion.TransferWindow
 	positions    []sourcePosition
-	status       reportedStatus
 	// admissionTime is when the member's first transport was committed, or when it entered its room. Nothing earlier is
 	// replayed, except a screen's current picture. It starts as zero on later transports, whose successionTime or whose publishers' transports are newer.
 	admissionTime time.Duration
 	room          *room
-	succession
 }
 
 type sourcePosition struct {
@@ -58,7 +57,8 @@ type sourcePosition struct {
 	expiryTime time.Duration
 }
 
-func (s *session) createSlots(videoCount, audioCount int) {
+func (v *viewing) createSlots(videoCount, audioCount int) {
+	s := v.session
 	s.slots, s.videoSlotCount = make([]slot, videoCount+audioCount), videoCount
 	for index := range s.slots {
 		s.slots[index] = slot{session: s, index: uint8(index), ssrc: s.getSSRCBase() + signaling.GetVideoSlotSSRC(index)}
@@ -70,7 +70,8 @@ func (s *session) createSlots(videoCount, audioCount int) {
 	}
 }
 
-func (s *session) findVideoSlot(ssrc uint32) *slot {
+func (v *viewing) findVideoSlot(ssrc uint32) *slot {
+	s := v.session
 	for index := range s.videoSlotCount {
 		if s.slots[index].ssrc == ssrc {
 			return &s.slots[index]
@@ -79,22 +80,23 @@ func (s *session) findVideoSlot(ssrc uint32) *slot {
 	return nil
 }
 
-func (s *session) setTiles(tiles []*clusterpb.Tile) {
-	s.viewing.requestedTiles, s.viewing.selectedCameraID = tiles, 0
-	s.applySubscriptions()
+func (v *viewing) setTiles(tiles []*clusterpb.Tile) {
+	v.requestedTiles, v.selectedCameraID = tiles, 0
+	v.applySubscriptions()
 }
 
 // applySubscriptions binds the slots to the requested tiles and the loudest sources, or releases them all.
-func (s *session) applySubscriptions() {
+func (v *viewing) applySubscriptions() {
+	s := v.session
 	var tiles []*clusterpb.Tile
 	if s.isWatching() {
-		tiles = s.viewing.listTiles()
+		tiles = v.listTiles()
 	} else {
 		s.loop.governor.RemoveClaim(&s.bandwidth.claim)
 	}
 	if len(s.meeting.state.Rooms) > 0 {
 		tiles = slices.DeleteFunc(slices.Clone(tiles), func(tile *clusterpb.Tile) bool {
-			return s.meeting.ensureRoom(signaling.SourceID(tile.SourceId).GetMemberIndex()) != s.viewing.room
+			return s.meeting.ensureRoom(signaling.SourceID(tile.SourceId).GetMemberIndex()) != v.room
 		})
 	}
 	// Sources are released first, so that one that changes its slot resumes after its last position.
@@ -105,30 +107,31 @@ func (s *session) applySubscriptions() {
 			slot.releaseSource()
 		}
 	}
-	s.viewing.tileSlots, s.viewing.hasScreen, s.mainSlot = s.viewing.tileSlots[:0], false, nil
+	v.tileSlots, v.hasScreen, s.mainSlot = v.tileSlots[:0], false, nil
 	for _, tile := range tiles {
 		slot := &s.slots[tile.Slot]
 		if slot.source == nil {
 			slot.bindSource(s.meeting.ensureSource(tile.SourceId))
 		}
-		if slot.maxLayer, slot.kindBits = int8(tile.MaxLayer), 0; tile.SourceId == s.viewing.selectedCameraID {
+		if slot.maxLayer, slot.kindBits = int8(tile.MaxLayer), 0; tile.SourceId == v.selectedCameraID {
 			slot.kindBits = uint8(signaling.SourceSelectedCamera)
 		}
-		slot.cursor.SkipThrough(s.findPosition(tile.SourceId))
+		slot.cursor.SkipThrough(v.findPosition(tile.SourceId))
 		slot.source.raiseDemand(int(tile.MaxLayer) + 1)
-		s.viewing.tileSlots, s.viewing.hasScreen = append(s.viewing.tileSlots, slot), s.viewing.hasScreen || slot.source.isScreen
+		v.tileSlots, v.hasScreen = append(v.tileSlots, slot), v.hasScreen || slot.source.isScreen
 	}
-	s.assignAudioSlots()
+	v.assignAudioSlots()
 	s.nextAllocationTime = 0
 	s.scheduleService(s.loop.now)
 }
 
 // assignAudioSlots fills the audio slots with the loudest other members of the room. A source keeps its slot while it stays among them.
-func (s *session) assignAudioSlots() {
+func (v *viewing) assignAudioSlots() {
+	s := v.session
 	audioSlots := s.slots[s.videoSlotCount:]
 	selected := make([]uint32, 0, signaling.MaxAudioSlotCount)
-	isListening := s.isWatching() && !s.viewing.isHeld
-	for _, sourceID := range s.viewing.room.speakers.Loudest {
+	isListening := s.isWatching() && !s.succession.isHeld
+	for _, sourceID := range v.room.speakers.Loudest {
 		if isListening && len(selected) < len(audioSlots) && signaling.SourceID(sourceID).GetMemberIndex() != s.config.Key.MemberIndex {
 			selected = append(selected, sourceID)
 		}
@@ -153,7 +156,7 @@ func (s *session) assignAudioSlots() {
 func (s *slot) bindSource(source *source) {
 	s.source = source
 	s.session.boundSlots |= 1 << s.index
-	s.cursor.Detach(s.session.findPosition(source.id))
+	s.cursor.Detach(s.session.viewing.findPosition(source.id))
 	source.addSubscriber(s)
 	if source.audio && s.session.isConnected() {
 		// The newest packet is the onset of the speech. By the next service there may be several more.
@@ -162,15 +165,15 @@ func (s *slot) bindSource(source *source) {
 }
 
 func (s *slot) releaseSource() {
-	s.session.storePosition(s.source.id, s.cursor.GetPosition())
+	s.session.viewing.storePosition(s.source.id, s.cursor.GetPosition())
 	s.cursor.Detach(0)
 	s.source.removeSubscriber(s)
 	s.source = nil
 	s.session.boundSlots &^= 1 << s.index
 }
 
-func (s *session) findPosition(sourceID uint32) rtpheader.Position {
-	for _, remembered := range s.viewing.positions {
+func (v *viewing) findPosition(sourceID uint32) rtpheader.Position {
+	for _, remembered := range v.positions {
 		if remembered.sourceID == sourceID {
 			return remembered.position
 		}
@@ -178,15 +181,15 @@ func (s *session) findPosition(sourceID uint32) rtpheader.Position {
 	return 0
 }
 
-func (s *session) storePosition(sourceID uint32, position rtpheader.Position) {
+func (v *viewing) storePosition(sourceID uint32, position rtpheader.Position) {
 	const maxPositionCount = 8 * signaling.MaxVideoSlotCount
-	now := s.loop.now
-	latest := sourcePosition{sourceID, max(position, s.findPosition(sourceID)), now + positionLifetime}
-	positions := slices.DeleteFunc(s.viewing.positions, func(p sourcePosition) bool { return p.sourceID == sourceID || p.expiryTime <= now })
+	now := v.session.loop.now
+	latest := sourcePosition{sourceID, max(position, v.findPosition(sourceID)), now + positionLifetime}
+	positions := slices.DeleteFunc(v.positions, func(p sourcePosition) bool { return p.sourceID == sourceID || p.expiryTime <= now })
 	if len(positions) == maxPositionCount {
 		positions = slices.Delete(positions, 0, 1)
 	}
-	s.viewing.positions = append(positions, latest)
+	v.positions = append(positions, latest)
 }
 
 // isOnOnlyLog is true in the steady state, in which a service need not load the source's streams from memory.
@@ -213,11 +216,12 @@ func (s *slot) seekNewestStream(now time.Duration) {
 }
 
 // requestKeyframes repeats the keyframe request of every tile that needs one.
-func (s *session) requestKeyframes() {
-	if s.viewing.isHeld || s.bandwidth.controller.IsDraining(s.loop.now) {
+func (v *viewing) requestKeyframes() {
+	s := v.session
+	if s.succession.isHeld || s.bandwidth.controller.IsDraining(s.loop.now) {
 		return
 	}
-	for _, slot := range s.viewing.tileSlots {
+	for _, slot := range v.tileSlots {
 		layerCount := int(slot.source.rates.TopLayer) + 1
 		if slot.isOnOnlyLog() && !slot.source.isScreen && slot.cursor.GetKeyframePriority(slot.source.onlyLog, layerCount) == keyframe.PriorityNone {
 			continue

@@ -12,17 +12,16 @@ import (
 // no owner, the forwarder selects the speaker's camera for each tile with FollowsSpeaker.
 
 // followSpeaker keeps the last selection if the speaker is the viewer or has no camera. The next subscription ends it.
-func (s *session) followSpeaker() {
-	viewing := &s.viewing
-	memberIndex := signaling.SourceID(viewing.room.speakers.Dominant).GetMemberIndex()
-	camera := s.meeting.sources[uint32(signaling.MakeSourceID(memberIndex, signaling.SourceCamera))]
-	tileIndex := slices.IndexFunc(viewing.requestedTiles, (*clusterpb.Tile).GetFollowsSpeaker)
-	if tileIndex < 0 || memberIndex == s.config.Key.MemberIndex || camera == nil || len(camera.streams) == 0 {
+func (v *viewing) followSpeaker() {
+	memberIndex := signaling.SourceID(v.room.speakers.Dominant).GetMemberIndex()
+	camera := v.session.meeting.sources[uint32(signaling.MakeSourceID(memberIndex, signaling.SourceCamera))]
+	tileIndex := slices.IndexFunc(v.requestedTiles, (*clusterpb.Tile).GetFollowsSpeaker)
+	if tileIndex < 0 || memberIndex == v.session.config.Key.MemberIndex || camera == nil || len(camera.streams) == 0 {
 		return
 	}
-	if shownID := cmp.Or(viewing.selectedCameraID, viewing.requestedTiles[tileIndex].SourceId); shownID != camera.id {
-		viewing.selectedCameraID = camera.id
-		s.applySubscriptions()
+	if shownID := cmp.Or(v.selectedCameraID, v.requestedTiles[tileIndex].SourceId); shownID != camera.id {
+		v.selectedCameraID = camera.id
+		v.applySubscriptions()
 	}
 }
 

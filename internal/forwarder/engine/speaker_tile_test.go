@@ -22,7 +22,7 @@ func TestTileFollowsTheSpeakerOnlyWithoutAnOwner(t *testing.T) {
 	viewer := m.addViewer(1, 0)
 	session := viewer.getSession()
 	tiles := []*clusterpb.Tile{{Slot: 1, SourceId: cameras[0].id, FollowsSpeaker: true}, {Slot: 0, SourceId: cameras[1].id}}
-	session.setTiles(tiles)
+	session.viewing.setTiles(tiles)
 	var sourceIDs [2]uint32
 	viewer.dropsPacket = func(header rtpheader.Header) bool {
 		for index := range sourceIDs {
@@ -46,6 +46,6 @@ func TestTileFollowsTheSpeakerOnlyWithoutAnOwner(t *testing.T) {
 	require.Equal(t, [2]uint32{getSelectedID(1), cameras[0].id}, letSpeak(1, false))
 	require.Equal(t, [2]uint32{getSelectedID(0), cameras[1].id}, letSpeak(0, false))
 	require.Equal(t, [2]uint32{getSelectedID(0), cameras[1].id}, letSpeak(2, true), "the client has not resumed yet")
-	session.setTiles(tiles)
+	session.viewing.setTiles(tiles)
 	require.Equal(t, [2]uint32{cameras[0].id, cameras[1].id}, letSpeak(2, true))
 }

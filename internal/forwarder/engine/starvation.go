@@ -152,10 +152,11 @@ func (l *Loop) countLateLoops() (count float64) {
 }
 
 // batchThumbnails removes the video slots but the main tile's from readySlots while they can wait. Their next packets return them.
-func (s *session) batchThumbnails() {
+func (q *sendQueue) batchThumbnails() {
+	s := q.session
 	for _, tile := range s.viewing.tileSlots {
 		if tile != s.mainSlot && tile.cursor.HasBacklog() && tile.cursor.MeasureBacklog(s.loop.now) < thumbnailBatchDelay {
-			s.readySlots &^= 1 << tile.index
+			q.readySlots &^= 1 << tile.index
 		}
 	}
 }
@@ -183,7 +184,8 @@ func (s *stream) limitRelayedLayers(peer Peer, layerCount uint8) uint8 {
 
 // flushMainTile sends the pictures that a denied loop still owes a viewer before its hand-over, because the successor
 // can start only at a later keyframe. The loop has time for the base layer, and for the old layers of the few speakers.
-func (s *session) flushMainTile() {
+func (q *sendQueue) flushMainTile() {
+	s := q.session
 	tile, now, builder := s.mainSlot, s.loop.now, &s.loop.builder
 	if !s.loop.isDenied() || !s.isConnected() || tile == nil || tile.cursor.GetLog() == nil {
 		return

@@ -21,8 +21,9 @@ const (
 	statusHeadroom = 2
 )
 
-// reportedStatus is what the gateway knows of a viewer.
-type reportedStatus struct {
+// statusReporter sends a viewer's status to the gateway, and holds what it last reported.
+type statusReporter struct {
+	session            *session
 	suspendedSourceIDs []uint32
 	reducedSourceIDs   []uint32
 	estimateKbps       int
@@ -48,7 +49,8 @@ func (s *slot) getTileStatus() tileStatus {
 }
 
 // reportStatus runs after each allocation, and emits a ViewerStatus if one is due.
-func (s *session) reportStatus(estimateKbps, allocatedKbps int) {
+func (r *statusReporter) reportStatus(estimateKbps, allocatedKbps int) {
+	s := r.session
 	suspended, reduced, layerSum := make([]uint32, 0, 8), make([]uint32, 0, 2), 0
 	for _, slot := range s.viewing.tileSlots {
 		layerSum += slot.cursor.GetTargetLayer() + 1
@@ -58,44 +60,43 @@ func (s *session) reportStatus(estimateKbps, allocatedKbps int) {
 			reduced = append(reduced, slot.source.id)
 		}
 	}
-	last, roundTripTime := &s.viewing.status, s.bandwidth.controller.GetPathRoundTripTime()
-	hasChanged := layerSum != last.layerSum || (roundTripTime-last.roundTripTime).Abs() > statusRoundTripStep ||
-		float64(max(estimateKbps, last.estimateKbps)) > statusEstimateRatio*float64(min(estimateKbps, last.estimateKbps))
+	roundTripTime := s.bandwidth.controller.GetPathRoundTripTime()
+	hasChanged := layerSum != r.layerSum || (roundTripTime-r.roundTripTime).Abs() > statusRoundTripStep ||
+		float64(max(estimateKbps, r.estimateKbps)) > statusEstimateRatio*float64(min(estimateKbps, r.estimateKbps))
 	// The next transport starts from the reported estimate, so a fall that costs layers, or soon may, is urgent.
-	hasFallen := s.bandwidth.controller.IsRecovering(s.loop.now) && float64(estimateKbps) < statusFallRatio*float64(last.estimateKbps) ||
-		estimateKbps < statusHeadroom*allocatedKbps && statusEstimateRatio*float64(estimateKbps) < float64(last.estimateKbps)
-	isUrgent := last.isStale || last.reportTime == 0 || hasFallen || !slices.Equal(suspended, last.suspendedSourceIDs) || !slices.Equal(reduced, last.reducedSourceIDs)
-	if !isUrgent && (!hasChanged || s.loop.now-last.reportTime < statusInterval) {
+	hasFallen := s.bandwidth.controller.IsRecovering(s.loop.now) && float64(estimateKbps) < statusFallRatio*float64(r.estimateKbps) ||
+		estimateKbps < statusHeadroom*allocatedKbps && statusEstimateRatio*float64(estimateKbps) < float64(r.estimateKbps)
+	isUrgent := r.isStale || r.reportTime == 0 || hasFallen || !slices.Equal(suspended, r.suspendedSourceIDs) || !slices.Equal(reduced, r.reducedSourceIDs)
+	if !isUrgent && (!hasChanged || s.loop.now-r.reportTime < statusInterval) {
 		return
 	}
-	*last = reportedStatus{append([]uint32(nil), suspended...), append([]uint32(nil), reduced...), estimateKbps, layerSum, roundTripTime, s.loop.now, false, true, last.tiles, last.tileReportTime}
+	*r = statusReporter{s, append([]uint32(nil), suspended...), append([]uint32(nil), reduced...), estimateKbps, layerSum, roundTripTime, s.loop.now, false, true, r.tiles, r.tileReportTime}
 	if isUrgent {
-		s.emitStatus()
+		r.emitStatus()
 	}
 }
 
 // reportTileChange runs at each maintenance, because a session without media has no allocation.
 // It repeats the last estimate, so that the gateway has nothing to tell the client.
-func (s *session) reportTileChange() {
-	last := &s.viewing.status
+func (r *statusReporter) reportTileChange() {
 	isReported := func(slot *slot, tile tileStatus) bool { return slot.getTileStatus() == tile }
-	if last.isPending || last.reportTime != 0 && s.loop.now-last.tileReportTime >= statusInterval && !slices.EqualFunc(s.viewing.tileSlots, last.tiles, isReported) {
-		s.emitStatus()
+	if r.isPending || r.reportTime != 0 && r.session.loop.now-r.tileReportTime >= statusInterval && !slices.EqualFunc(r.session.viewing.tileSlots, r.tiles, isReported) {
+		r.emitStatus()
 	}
 }
 
-func (s *session) emitStatus() {
-	last := &s.viewing.status
-	last.tiles, last.tileReportTime, last.isPending = last.tiles[:0], s.loop.now, false
+func (r *statusReporter) emitStatus() {
+	s := r.session
+	r.tiles, r.tileReportTime, r.isPending = r.tiles[:0], s.loop.now, false
 	status := &clusterpb.ViewerStatus{
 		Transport:          s.config.Key.ConvertToProto(),
-		EstimateKbps:       uint32(last.estimateKbps),
-		RoundTripMs:        uint32(last.roundTripTime.Milliseconds()),
-		SuspendedSourceIds: last.suspendedSourceIDs,
-		ReducedSourceIds:   last.reducedSourceIDs,
+		EstimateKbps:       uint32(r.estimateKbps),
+		RoundTripMs:        uint32(r.roundTripTime.Milliseconds()),
+		SuspendedSourceIds: r.suspendedSourceIDs,
+		ReducedSourceIds:   r.reducedSourceIDs,
 	}
 	for _, slot := range s.viewing.tileSlots {
-		last.tiles = append(last.tiles, slot.getTileStatus())
+		r.tiles = append(r.tiles, slot.getTileStatus())
 		if layer := slot.cursor.GetTargetLayer(); layer != packetlog.NoLayer {
 			status.Tiles = append(status.Tiles, &clusterpb.Tile{Slot: uint32(slot.index), SourceId: slot.source.id, MaxLayer: uint32(layer)})
 		}

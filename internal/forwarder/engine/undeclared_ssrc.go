@@ -49,6 +49,6 @@ func (c *undeclaredCamera) bindSSRC(window *srtp.ReplayWindow, ssrc uint32) {
 	case &u.mediaWindow:
 		// A keyframe request may have waited for the SSRC.
 		u.ssrc = ssrc
-		u.session.scheduleFeedback(u.session.loop.now)
+		u.session.publishing.scheduleFeedback(u.session.loop.now)
 	}
 }

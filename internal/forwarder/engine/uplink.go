@@ -33,6 +33,7 @@ const (
 
 // publishing is the receiving side of a session.
 type publishing struct {
+	session *session
 	// uplinks has one entry for each of sourceCount sources, then the upper encodings of simulcast.
 	uplinks      []*uplink
 	sourceCount  int
@@ -77,7 +78,7 @@ func (s *session) createUplinks(streams []*clusterpb.UplinkStream) {
 	if len(streams) == 0 {
 		return
 	}
-	s.publishing = &publishing{sourceCount: len(streams), payloadTypes: newUplinkPayloadTypes(&s.config)}
+	s.publishing = &publishing{session: s, sourceCount: len(streams), payloadTypes: newUplinkPayloadTypes(&s.config)}
 	s.publishing.uplinks = s.publishing.uplinkPointers[:0]
 	for index, description := range streams {
 		sourceID := signaling.MakeSourceID(s.config.Key.MemberIndex, signaling.SourceKind(description.Kind))
@@ -123,18 +124,19 @@ func (p *publishing) findUplink(ssrc uint32) (*uplink, *srtp.ReplayWindow) {
 	return nil, nil
 }
 
-func (s *session) handleRTP(datagram []byte, arrivalTime time.Duration) bool {
+func (p *publishing) handleRTP(datagram []byte, arrivalTime time.Duration) bool {
+	s := p.session
 	var header rtpheader.Header
-	if s.publishing == nil || header.Parse(datagram, s.extensionIDs) != nil {
+	if header.Parse(datagram, s.extensionIDs) != nil {
 		return false
 	}
-	uplink, window := s.publishing.findUplink(header.SSRC)
-	camera := s.publishing.undeclaredCamera
+	uplink, window := p.findUplink(header.SSRC)
+	camera := p.undeclaredCamera
 	if camera != nil && window == nil {
 		uplink, window = camera.uplink, camera.findWindow(header.PayloadType)
 	}
 	// The probes on SSRC 0 have no negotiated payload type, so they count only for the first session with the keys.
-	isAddressedToSession := s.publishing.payloadTypes.containsType(header.PayloadType) || header.SSRC == 0 && !s.isAdopted
+	isAddressedToSession := p.payloadTypes.containsType(header.PayloadType) || header.SSRC == 0 && !s.isAdopted
 	if window == nil || !isAddressedToSession {
 		return false
 	}
@@ -152,14 +154,14 @@ func (s *session) handleRTP(datagram []byte, arrivalTime time.Duration) bool {
 		camera.bindSSRC(window, header.SSRC)
 	}
 	if isFirstPacket && s.isAdopted {
-		s.scheduleReferenceTime()
+		p.scheduleReferenceTime()
 	}
 	if header.HasTransportSequence {
-		s.publishing.recorder.RecordPacket(arrivalTime, header.TransportSequence)
-		if s.publishing.recorder.IsFull() {
-			s.scheduleFeedback(s.loop.now)
+		p.recorder.RecordPacket(arrivalTime, header.TransportSequence)
+		if p.recorder.IsFull() {
+			p.scheduleFeedback(s.loop.now)
 		}
-		s.scheduleFeedback(s.loop.now + s.computeFeedbackInterval())
+		p.scheduleFeedback(s.loop.now + p.computeFeedbackInterval())
 	}
 	payload, err := header.ExtractPayload(plaintext)
 	return err == nil && (uplink == nil || uplink.ingestPayload(&header, payload, arrivalTime))
@@ -226,25 +228,26 @@ func (u *uplink) handleSenderReport(mapping rtcppacket.ClockMapping) {
 		mapping.Timestamp += u.merger.GetTimestampOffset()
 	}
 	u.stream.clockMapping = mapping
-	u.session.scheduleFeedback(now + u.session.computeFeedbackInterval())
+	u.session.publishing.scheduleFeedback(now + u.session.publishing.computeFeedbackInterval())
 }
 
 // computeFeedbackInterval returns how long reports to the publisher may wait. They share the messages of a deferred service.
-func (s *session) computeFeedbackInterval() time.Duration {
-	return max(twcc.FeedbackInterval, s.batching.deferral+s.loop.governor.GetCoalescingDelay())
+func (p *publishing) computeFeedbackInterval() time.Duration {
+	return max(twcc.FeedbackInterval, p.session.batching.deferral+p.session.loop.governor.GetCoalescingDelay())
 }
 
 // scheduleFeedback makes RTCP for the publisher due at feedbackTime, unless it is due earlier.
-func (s *session) scheduleFeedback(feedbackTime time.Duration) {
+func (p *publishing) scheduleFeedback(feedbackTime time.Duration) {
+	s := p.session
 	if s.feedbackTime == 0 || feedbackTime < s.feedbackTime {
 		s.feedbackTime = feedbackTime
 		s.scheduleService(feedbackTime)
 	}
 }
 
-func (s *session) scheduleReferenceTime() {
-	s.publishing.needsReferenceTime = true
-	s.scheduleFeedback(s.loop.now + twcc.FeedbackInterval)
+func (p *publishing) scheduleReferenceTime() {
+	p.needsReferenceTime = true
+	p.scheduleFeedback(p.session.loop.now + twcc.FeedbackInterval)
 }
 
 // sendRequests sends the stream's due repair and keyframe requests to the publisher, and reports whether repairs remain.
@@ -277,7 +280,7 @@ func (u *uplink) sendRequests() (hasPendingRepairs bool) {
 func (p *publishing) appendFeedback(compound []byte, loop *Loop) []byte {
 	compound = p.recorder.AppendFeedback(compound, forwarderSSRC, p.uplinks[0].ssrc)
 	if p.needsReferenceTime {
-		compound = rtcppacket.AppendReferenceTime(compound, p.uplinks[0].session.getSSRCBase()+forwarderSSRC, loop.now)
+		compound = rtcppacket.AppendReferenceTime(compound, p.session.getSSRCBase()+forwarderSSRC, loop.now)
 		p.needsReferenceTime = false
 	}
 	for _, upper := range p.uplinks[p.sourceCount:] {

@@ -101,7 +101,7 @@ func TestReplayedRTCPDoesNotMoveAdoptedTransport(t *testing.T) {
 			return viewer.cipher.SealRTCP(rtcppacket.AppendPictureLoss(nil, wireFeedbackSSRC, ssrcBase+signaling.GetVideoSlotSSRC(0)), index)
 		}
 		if isCheckedAddress {
-			s.registerAddress(otherAddress)
+			s.connection.registerAddress(otherAddress)
 		}
 		s.loop.handleDatagram(sealFeedback(0, 1), s.address, m.now)
 		s.loop.handleDatagram(sealFeedback(0, 2), otherAddress, m.now)
@@ -148,8 +148,8 @@ func TestSuccessorIgnoresAudioRepairsForRunningPredecessor(t *testing.T) {
 			m.advanceTime(time.Second)
 			client.connectTo(1)
 			sessions, successor := client.sessions, client.getSession()
-			client.sessions, successor.viewing.isHeld = sessions[:1], true
-			m.scheduleTask(testCase.handOverDelay, func() { successor.takeOver(&clusterpb.TakeOver{MaxReplayAgeMs: 1000}) })
+			client.sessions, successor.succession.isHeld = sessions[:1], true
+			m.scheduleTask(testCase.handOverDelay, func() { successor.succession.takeOver(&clusterpb.TakeOver{MaxReplayAgeMs: 1000}) })
 			m.advanceTime(roundTripTime)
 			client.sessions, microphone.isPaused = sessions, true
 			client.sendRTCP(rtcppacket.AppendPictureLoss(nil, wireFeedbackSSRC, 0))

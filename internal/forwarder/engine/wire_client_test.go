@@ -117,7 +117,7 @@ func (c *wireClient) connectTo(loopIndex int) {
 	owner.addSession(config)
 	s := owner.sessions[key]
 	c.sessions = append(c.sessions, s)
-	s.selectAddress(getWireAddress(c.index))
+	s.connection.selectAddress(getWireAddress(c.index))
 	s.connection.isChecked = true
 	s.commit()
 	if c.isCheckBeforeRoutes {
@@ -126,9 +126,9 @@ func (c *wireClient) connectTo(loopIndex int) {
 		c.meeting.syncRoutes()
 	}
 	if config.Adopted != nil {
-		s.completeAdoption()
+		s.association.completeAdoption()
 	} else {
-		s.finishHandshake(dtls.Result{}, nil)
+		s.association.finishHandshake(dtls.Result{}, nil)
 	}
 }
 
@@ -138,7 +138,7 @@ func (c *wireClient) subscribeTo(maxLayer uint32, sources ...*wireSource) {
 	for index, source := range sources {
 		tiles, maxLayer = append(tiles, &clusterpb.Tile{Slot: uint32(index), SourceId: source.id, MaxLayer: maxLayer}), 0
 	}
-	c.getSession().setTiles(tiles)
+	c.getSession().viewing.setTiles(tiles)
 }
 
 func (c *wireClient) sendDatagram(datagram []byte, delay time.Duration) {
