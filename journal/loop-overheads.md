@@ -128,4 +128,4 @@ Each frame still ends with a datagram of its own size, so padding stays at 9 to 
 
 **Denser state.** Waiting for prefetches takes 3.5 to 3.9% of the samples, and no other function of ours has over 1% but the copy and AES-GCM. A split of `session` into hot and cold arrays could save only a part of that.
 
-**Less memory for meetings of 2.** Each member's log holds 2 s of 1,200 kbps, which is 330 KB of the 550. A viewer can request the last 1.4 s of it, so a lossless rule would save 90 KB. A full core then has 400 MB, and memory limits nothing.
+**Less memory for meetings of 2.** Each member's log holds 2 s of 1,200 kbps, which is 330 KB of the 550. A viewer can request the last 1.4 s of it, so a lossless rule would save 90 KB. That guess ignored the feedback, which [halves the heap](log-retention.md).

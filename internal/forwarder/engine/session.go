@@ -79,7 +79,7 @@ func (m *meeting) addSession(config SessionConfig) {
 		lastReceiveTime: m.loop.now,
 		isAdopted:       config.Adopted != nil,
 	}
-	s.linkComponents()
+	s.initializeComponents()
 	s.bandwidth.claim.Rank = m.computeSheddingRank(config.Key.MemberIndex)
 	s.viewing.enterRoom(m.ensureRoom(config.Key.MemberIndex))
 	s.succession.startSuccession()
@@ -96,10 +96,11 @@ func (m *meeting) addSession(config SessionConfig) {
 	}
 }
 
-func (s *session) linkComponents() {
+func (s *session) initializeComponents() {
+	s.sendQueue = sendQueue{session: s}
 	s.connection.session, s.connection.consent.session, s.association.session, s.rtcp.session = s, s, s, s
 	s.viewing.session, s.succession.session, s.status.session, s.feedbackMonitor.session = s, s, s, s
-	s.sendQueue.session, s.batching.session, s.bandwidth.session, s.repair.session = s, s, s, s
+	s.batching.session, s.bandwidth.session, s.repair.session = s, s, s
 }
 
 func (s *session) isConnected() bool { return s.sendContext != nil && !s.isSilent && !s.isClosed }
