@@ -60,7 +60,7 @@ Simulation, the steps case unless stated, seed 1.
 
 ## The tail of downshifts
 
-Real processes had one downshift in 1,000 above 2 s, and the test bed one in 20,000. The test bed has no speaker changes, page changes, RTCP, publisher loss or re-homing. `internal/loadtest/virtualrun` therefore runs the production loop, client, generator and scorer in virtual time. Its first runs had the real rate: 2 of 1,685. Downshifts above 1.4 s were then traced and their causes removed. At commit a69fcb3, unused seeds had none above 1.7 s in 12,265, without faults. With faults, long queues or token buckets, [some remain](../docs/bandwidth.md#scenarios-in-virtual-time).
+Real processes had one downshift in 1,000 above 2 s, and the test bed one in 20,000. The test bed has no speaker changes, page changes, RTCP, publisher loss or re-homing. `internal/loadtest/virtualrun` therefore runs the production loop, client, generator and scorer in virtual time. Its first runs had the real rate: 2 of 1,685. Downshifts above 1.4 s were then traced and their causes removed. At commit a69fcb3, unused seeds had none above 1.7 s in 12,265, without faults. With faults, long queues or token buckets, [some remain](../docs/bandwidth.md#limits).
 
 Each row removes one change. Unless stated, the case is 5,572 drops to between 200 and 1,000 kbps on mobile and cable links, where all changes together left 8 above 1.4 s and 92.8% of upshifts within 2 s. Counts this small are noisy.
 

@@ -118,3 +118,16 @@ With the [answer before the snapshot](join-cost.md#the-answer-before-the-snapsho
 In run 2 the gateways used 25.5 cores and 35 KB per participant, the store 5.5 cores and 1.4 KB per participant and member, and the forwarders 5.1 cores. One gateway's commits took 161 ms of a mean join of 170 ms. The bottleneck is etcd's one apply goroutine, which was 85% busy on the leader: 38% of that evaluates guards and 34% writes keys. Next ideas: fewer guards and keys per commit, a longer group interval under load, or a second store for rosters.
 
 [Later runs](join-cost.md) reached 147 ms at p99.
+
+## Summary of the runs
+
+These are from AMD EPYC virtual machines with 2 to 8 vCPUs, connected by user-space tunnels, with 20 to 60 ms between zones in the first two rows.
+
+| Scenario | Machines | Result |
+|---|---|---|
+| `join-storm.yaml` | 126 | Passes: 182,106 joins, first frame 1,048 ms at p99 |
+| `separate-machines/full-scale.yaml` | 131 | Best of three runs: 185,125 joins, no violation or refusal, first frame 1,106 ms at p99 outside the leader's loss, overflow in 31.5 s, 22,698 participants re-homed in 2.8 s at p99. It fails on smooth viewers (98.5%), on the latency of all joins and on split meetings |
+| `separate-machines/machine-faults.yaml` | 14 | Passes with power loss, one-way partitions, clock jumps, slow disks and a replaced machine |
+| `durable-joins.yaml` | 32 | Admits 10,000 joins per second, but fails on latency: 147 ms at p99 |
+
+`join-storm.yaml` and `durable-joins.yaml` need more than 32 cores at full size.

@@ -35,3 +35,23 @@ The simulator's changes leave every virtual-time metric of the full storm and of
 During an assembly, `sendToStripes` takes 23%, load reports 13% and `sendToTeachers`, which scans all clients, 7%. Each toggle still sends the whole list of publishers to each forwarder. Flow mode has an empty list, so it does not show that cost.
 
 No local change gives the factor of 20 that the full days need. The next idea is one thread per zone, with the 10 ms latency to the leader as lookahead.
+
+## Recorded runs of the simulator
+
+Simulations on AMD EPYC VMs.
+
+A seed of `random-overload` takes about 35 s. Two faults, or one in a fleet of two forwarders, exceed the failover reserve.
+
+| 500 seeds from 9300000 | Passed | Violations |
+|---|---|---|
+| 287 within the reserve | 286 | One [false report](bugs/unsubscribed-tile-counts-as-freeze.md) of check 9 |
+| 213 beyond it | 133 | Members who fit no survivor freeze, with their viewers, and so do viewers of a throttled forwarder. In 11, a forwarder with CPU time left refuses re-homing |
+
+With `--stall 50ms`, 55 s of a school hour at `--scale 0.45 --cpu-factor 8` have 10 base-layer freezes in 3 of seeds 1 to 12. Nearly all follow stalls of 290 to 330 ms.
+
+| Flow mode, on an oversubscribed VM | Time | Result |
+|---|---|---|
+| `school-day-hundredth.yaml` | 4.5 minutes of CPU, 420 MB | No violation. Fails: one of 25,010 joins takes 5.3 s, and 83% stay in their origin zone |
+| `closure-day.yaml` | 20 minutes, 17 GB | Passes: 1 million present, joins 87 ms at p99 |
+
+`school-day.yaml` extrapolates to [7 hours](simulator-speed.md), and has not run to its end.

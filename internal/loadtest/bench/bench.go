@@ -1,5 +1,3 @@
-// Package bench runs a scenario from start to end: it starts a local cluster and the generator's
-// worker processes, injects the faults, records the history, stops everything and scores the run.
 package bench
 
 import (

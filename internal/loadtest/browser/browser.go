@@ -1,7 +1,3 @@
-// Package browser adds real Chromium participants to a run, as guests of the plan's meetings.
-//
-// Synthetic pictures have no image, so the browsers form groups of one publisher and its viewers.
-// Each is a Chromium process with the page of web/bench and a copy of a planned member's link.
 package browser
 
 import (

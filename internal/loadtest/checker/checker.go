@@ -1,7 +1,3 @@
-// Package checker finds violations of the service's promises in the history of a load test.
-//
-// It judges what the clients and the store's log recorded, and shares no selection or ordering
-// logic with the servers. docs/scenarios.md lists the checks.
 package checker
 
 import (

@@ -1,11 +1,3 @@
-// Package generator runs the synthetic participants of a scenario plan against a cluster.
-//
-// A Generator is one process's share of the plan. It runs event loops, each of which owns its
-// sessions, their sockets, a timer wheel and a history file. A session is a client.Engine whose
-// media and signaling pass through an emulated access link.
-//
-// A loop handles every timer and packet at its scheduled time, in the order of those times, so a
-// loop that runs slightly late does not distort the emulation. The history records how late it ran.
 package generator
 
 import (

@@ -1,13 +1,3 @@
-// Package scenario parses load test scenarios and derives their deterministic plans.
-//
-// A Scenario is the validated content of a YAML file. A Plan lists everything that the clients
-// do in one run of it. The generator executes the plan, and the checker rebuilds the same plan
-// from the seed and the scale to judge the run. All times are offsets from the start of the run.
-//
-// The `key` tag of a field names its YAML key and its constraints: required, positive, share
-// (at most 1), inline (the fields of an embedded struct) and named (a mapping whose keys become
-// the Name of each slice element). No number may be negative. The key suffix _s or _ms is the
-// unit of a duration.
 package scenario
 
 import (

@@ -1,8 +1,3 @@
-// Package score decides which participant-sessions were smooth and computes the metrics of a run.
-//
-// It reads the clients' records and the plan, and shares no logic with the servers: it derives the
-// tiles that each viewer is due, the reference allocation and the exclusions from the schedule.
-// docs/scenarios.md states the definitions.
 package score
 
 import (

@@ -1,9 +1,3 @@
-// Package simulator runs a scenario on a whole cluster in virtual time. A seed determines the run.
-//
-// The global leader, the gateways' meetings and the forwarders are the production code. The
-// store, failure detection, the routing of joins and the forwarders' CPU are models.
-// RunPackets adds the load generator's clients and the promise checker. RunFlows has
-// members without media in their place, and reaches the size of a school day.
 package simulator
 
 import (
