@@ -63,3 +63,5 @@ Real processes on four shared cores, with about 150 viewers on the failed forwar
 | 513 | 571, 638 | 339, 450 | 571, 672 | 530, 659 |
 
 The closed port gains about 0.23 s. The single message gains nothing measurable at this load. **The loss of a machine still costs a whole lease.**
+
+On an idle 32-vCPU VM, a passing school hour at scale 6.0 (seed 930104) then had 461 ms at p99. Runs at 6.5, with 20% refused, and at 9 on `veth` had 715 and 779 ms.
