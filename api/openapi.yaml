@@ -6,6 +6,9 @@ info:
     Every gateway serves this API for the whole cluster. docs/api.md has examples.
     The scope of an operation is its tag. A token with the scope read may also call every GET.
     The scope fleet permits the operations below /v1/webhook/ only together with read or meetings.
+    A token's meeting prefix that ends with one of -_.:@+= covers every ID that starts with it.
+    A body may have 64 KiB, that of a moderation 256 KiB and that of a bulk request 1 MiB. A gateway serves
+    128 requests at once, and one caller gets four fifths of those that the others leave.
 security:
   - apiToken: []
 paths:
@@ -121,7 +124,7 @@ paths:
       operationId: moderateMeeting
       tags: [meetings]
       parameters: [{$ref: "#/components/parameters/RunningLessonID"}]
-      summary: Apply a teacher's action to a running meeting. The response follows the commit.
+      summary: Apply a teacher's action to a running meeting, also on a teacher. The response follows the commit. Before the meeting runs it is 404; use a schedule's policy then.
       requestBody:
         required: true
         content:
@@ -563,7 +566,7 @@ paths:
     delete:
       operationId: deleteSchedule
       tags: [meetings]
-      summary: Remove all schedules of a meeting, or one.
+      summary: Remove all schedules of a meeting, or one. A deletion of many thousands can end with 503, and continues when it is repeated.
       parameters: [{name: start_time, in: query, schema: {type: string, format: date-time}, description: "Remove only the schedule with this start. It is refused while that lesson has members."}]
       responses: &emptyResponses
         "200":
@@ -584,7 +587,7 @@ paths:
     patch:
       operationId: updateSchedule
       tags: [meetings]
-      summary: Move or partly change a lesson. A new start_time without an end_time keeps the duration.
+      summary: Move or partly change a lesson. null resets a field. A new start_time without an end_time keeps the duration.
       requestBody:
         required: true
         content:

@@ -81,3 +81,39 @@ Target: 10,000 per second with p99 under 100 ms. `BenchmarkDurableJoins` on 16 v
 The latency target is missed on this machine. `GOGC=300` saves 6% of the CPU for 70% more memory per member and is not the default. The guess that the burst of new meetings makes the tail was wrong, as the last row shows. etcd's single apply thread was 64% busy, and 42% of that was the three comparisons of each commit. [One guard per group](store-group-commit.md#one-guard-per-group) followed.
 
 With TLS the rate does not fit one machine: a join costs about 2.5 ms in the gateways and as much in the generator, with a flat profile.
+
+## Recorded runs
+
+`scenarios/durable-joins.yaml`, one run on 32 AMD EPYC virtual machines with 5 to 8 vCPUs, connected by user-space tunnels with a round trip of 3 ms, admitted 180,676 sessions at 10,000 per second with no violation. The acknowledgement took 67 ms at p50 and **147 ms at p99, which misses the bound of 100 ms**. That includes the TCP, TLS and WebSocket handshakes.
+
+| Role | Cores | CPU per join | Memory per participant |
+|---|---|---|---|
+| 15 gateways | 32.7 | 3.3 ms, with its deltas and heartbeats | 36 KB |
+| 3 global controllers with the store | 4.9, of which the leader 2.5 | 0.5 ms | 0.9 to 1.1 KB in each |
+| 36 forwarders, without media | 4.1 | 0.4 ms | 0.9 KB |
+
+The tunnels and the kernel used about 24 more cores on those machines. The store's single apply goroutine was 33% to 48% busy. Memory is the growth during the joins: a gateway starts with a resident heap of 32 MB and a global controller with 64 MB, and both may grow to three times their live data. `GOMEMLIMIT` caps that.
+
+The other figures are from real processes on one 32-vCPU AMD EPYC VM with AVX-512, shared with other work.
+
+`go test ./internal/gateway -run '^$' -bench DurableJoins -benchtime 1x -joins.gateways 5` sends the same joins without the clients' TLS and WebSockets. On 20 vCPUs with no added delay, p50 was 14 to 21 ms and p99 47 to 106 ms in three runs, of which two had twice the initial heap.
+
+| New TLS joins/s offered to a gateway on one core, for 10 s | Admitted/s | Refusal at p99 | Attempts without an answer in 5 s |
+|---|---|---|---|
+| 720, which just congests it | All | | 0 |
+| 3,630, and their retries | 620 | 698 ms | 0 |
+
+| Other figure | Value |
+|---|---|
+| Last member resumed after its gateway or owner was killed, paused, cut off (one run, 51 to 75 members each) | 1.9 s, 2.3 s, 2.1 s |
+| 2,500 members join one meeting in 30 s over home links: first frame at p99 | 948 ms |
+| Most roster bytes of one of 3,000 members (simulated); without `compact_students` | 88,000; 203,000 |
+| Last acknowledgement after 3,000 members raise a hand at once (`-bench RaisedHands`, 8 vCPUs, three runs); for clients without `compact_hands` | 0.18 to 0.34 s; 0.58 to 1.17 s |
+| Gateway CPU per member in the 3 s around a re-homing of 5,813 with new connections | 0.47 ms |
+
+`go test ./internal/gateway -run '^$' -bench API -benchtime 50x`, on 4 vCPUs, in ms per call with its TLS handshake:
+
+| Members | Token | Status, lists, provider groups | Set or delete a schedule or drain | Meeting | Participant | `mute_all` | Attendance | Audit |
+|---|---|---|---|---|---|---|---|---|
+| 30 | 4 | 4 to 6 | 6 to 9 | 12 | 13 | 14 | 13 | 15 |
+| 3,000 | 4 | 3 to 6 | 8 to 10 | 26 | 14 | 16 | 32 to 40 | 30 |

@@ -46,3 +46,12 @@ The machine's other load differed between the runs. The old mechanism had taken 
 The cost has moved to a replica's start, so a replica reports readiness only once it has its index. One that is elected before that still delays the term. Memory is the next thing to reduce: the index holds decoded protobuf messages, and the leader has a second copy of those that it wrote in its term. Their share of the resident memory was not profiled.
 
 With 1.2 million lessons, `BenchmarkWeekOfSchedules` takes 8 µs to resolve a lesson and build its assignment's list, and 20 ms for each second's scan of 30,000 due lessons.
+
+## Recorded runs of BenchmarkTimetable
+
+| Lessons stored | Their import | Read or change one | List a school's 1,000 | Leader's failover | Leader's memory | A controller's restart |
+|---|---|---|---|---|---|---|
+| 120,000 | 8 s | 5 to 17 ms | 13 ms | 0.5 to 0.9 s | Up to 0.5 GB | Up to 1.5 s |
+| 1.2 million | 69 s | 4 to 9 ms | 10 ms | 0.5 to 1.0 s | Up to 4 GB | Up to 18 s |
+
+These are one run each of `BenchmarkTimetable` in `internal/gateway`, with all real processes on 4 cores of a shared AMD EPYC VM. Tokens took 3 to 5 ms for 30 participants, and about 60 ms for 3,000. A command adds 15 to 110 ms.

@@ -5,6 +5,12 @@ package signaling
 //
 // A client must ignore it unless that transport is its newest. It thereby sends connectivity checks to
 // at most one forwarder per TransportID, on which the uniqueness of the downlink's nonces rests.
+// If no check arrives within 2 s, the gateway sends Rehome. The successor ignores a sender's RTCP until a DLRR block
+// or feedback has named one of the new SSRCs.
+//
+// A browser sets a new local offer, and then the old answer with the new SSRCs, payload types, credentials and
+// candidates. It keeps the fingerprint, and raises the candidates' priority each time. Firefox needs iceRestart in that
+// offer. Chromium replaces its encoders unless every answer has a=extmap-allow-mixed.
 type Adopt struct {
 	TransportID uint16 `json:"transport_id"`
 	// Forwarder is the successor's incarnation.
@@ -14,6 +20,7 @@ type Adopt struct {
 	Candidates  []Candidate `json:"candidates"`
 	// PayloadTypes maps each payload type of the uplink in the first answer to the one that the successor accepts.
 	// No two transports with the same keys share one, so no forwarder accepts a packet that was sent to another.
+	// They last for 19 adoptions; the next move is a Rehome.
 	PayloadTypes map[uint32]uint32 `json:"payload_types,omitempty"`
 	// Planned means that the previous forwarder still receives. The client publishes to it until the successor answers a check.
 	Planned bool `json:"planned,omitempty"`

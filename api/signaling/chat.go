@@ -4,6 +4,7 @@ package signaling
 const MaxChatBytes = 1000
 
 // Chat sends a text to the members of the sender's room. The store keeps it until the lesson ends.
+// It is acknowledged after it has been stored and sent.
 type Chat struct {
 	Text string `json:"text"`
 	// To makes the message private, for the member with this participant ID. It or the sender must be a teacher.
@@ -16,7 +17,8 @@ type Chat struct {
 
 // ChatMessage is a relayed Chat.
 type ChatMessage struct {
-	// ID is unique within the lesson. A replay after a restore of the store can deliver it twice.
+	// ID is unique within the lesson. A replay after a restore of the store can deliver it twice, and a client drops the repetition.
+	// It is MEMBER_INDEX.REQUEST_ID, so a later session can find an unacknowledged Chat in the replay.
 	ID            string `json:"id"`
 	ParticipantID string `json:"participant_id"`
 	Name          string `json:"name,omitempty"`

@@ -4,6 +4,12 @@ import "time"
 
 // The timeouts and retry intervals of the Go client and the browser client.
 // Both run the traces in testdata/traces (journal/client-policy.md).
+//
+// If a forwarder of the gateway's zone has stopped, a client asks for a heartbeat, and leaves that zone after
+// ZoneLossHeartbeatMargin. If its own transport is silent too, it first tries a gateway outside that forwarder's zone,
+// and names the forwarder in Join.SilentForwarder, or in a ReportSilence that does not wait for the answer. The meeting
+// then leaves a lost zone seconds earlier. During a failover a gateway holds a resume for up to 2.5 s. If it then
+// refuses, the client skips the owner's zone once.
 const (
 	// FirstMessageTimeout limits the wait for a connection's first message, and each handshake whose end the client can see.
 	// It doubles with every second failed connection, so that clients do not amplify a gateway's overload.

@@ -65,7 +65,7 @@ type Error struct {
 	// OtherZone, on an error that ends the connection, says that the client should reconnect to a gateway of another zone.
 	OtherZone bool `json:"other_zone,omitempty"`
 	// LastRequest comes with the end of a session that the meeting remembers. No Leave, Change or
-	// Moderate with a higher RequestID was applied, or will be.
+	// Moderate with a higher RequestID was applied, or will be. Without it, an unanswered request has an unknown outcome.
 	LastRequest *AppliedRequest `json:"last_request,omitempty"`
 }
 

@@ -6,6 +6,9 @@ import "time"
 
 const (
 	// Path is the WebSocket endpoint below a gateway's base URL.
+	// A page that unloads without an open WebSocket can POST a beacon to it: a JSON array of at most 16 KiB, holding a Join
+	// with Resume and no Offer, and then a Change. It counts as a connection of the session. The response has status 200
+	// and the body {}, or an Error.
 	Path = "/v1/signal"
 	// Subprotocol names the version of this protocol in the WebSocket handshake.
 	Subprotocol = "galemeet.v1"
@@ -55,7 +58,8 @@ type ClientMessage struct {
 	// Heartbeat asks the client's gateway for a heartbeat, and shows the owner that the client runs. See RecorderTimeout.
 	Heartbeat *Empty `json:"heartbeat,omitempty"`
 
-	// LobbyVersion accompanies ActionAdmitAll. It is the last Lobby.Version before the first attempt, or zero.
+	// LobbyVersion accompanies ActionAdmitAll. It is the last Lobby.Version before the first attempt, also in a retry.
+	// Zero stands for the lobby at the attempt's arrival.
 	LobbyVersion uint64 `json:"lobby_version,omitempty"`
 }
 
@@ -112,7 +116,8 @@ type Empty struct{}
 type Join struct {
 	Token string `json:"token"`
 	// SessionID is random, and constant from the first join attempt until the member leaves.
-	// A new session of the same participant replaces the old one. See RenewSessionID.
+	// A new session of the same participant replaces the old one and keeps its raised hand, unless it
+	// comes from an older connection. It has 1 to MaxSessionIDBytes bytes. See RenewSessionID.
 	SessionID string `json:"session_id"`
 	// ConnectionSequence increases with each WebSocket of the session. The gateway
 	// ignores requests from a lower one.
@@ -120,7 +125,8 @@ type Join struct {
 	// Resume is set once the session was acknowledged. It never adds a member.
 	Resume bool `json:"resume,omitempty"`
 	// RosterVersion is the version that a resuming client holds. It may spare a snapshot.
-	// With LessonID, it is the last version that the expired session received.
+	// With LessonID, it is the last version that the expired session received. If it is zero then, the
+	// version of the participant's last applied request counts.
 	RosterVersion uint64 `json:"roster_version,omitempty"`
 	// Transports lists the transports that a resuming client still uses.
 	Transports []TransportReference `json:"transports,omitempty"`
@@ -140,14 +146,15 @@ type Join struct {
 	CompactHands bool `json:"compact_hands,omitempty"`
 	// CompactStudents permits StudentColumns in snapshots and deltas.
 	CompactStudents bool `json:"compact_students,omitempty"`
-	// ChatPosition asks for the lesson's chat messages after it. The zero position precedes all.
+	// ChatPosition asks for the lesson's chat messages after it. The zero position precedes all, and nil replays none.
 	ChatPosition *ChatPosition `json:"chat_position,omitempty"`
 	// LessonID is Joined.LessonID, for a client that resumes, or replaces an expired session on its own. Such a rejoin is
 	// refused with CodeMeetingEnded if that lesson was ended for all, and with CodeRemoved or CodeSessionReplaced
 	// if the participant was removed or joined after RosterVersion. A source that a teacher has stopped since stays off.
 	LessonID int64 `json:"lesson_id,omitempty"`
 	// RequestedLessonID selects a scheduled lesson, unless the token names one. It is Timetable.Lesson.ID
-	// for a repeated join, and the ID of another lesson of the Timetable to change to that one.
+	// for a repeated join, and the ID of another lesson of the Timetable to change to that one in a new session.
+	// Without either, the join enters the open lesson.
 	RequestedLessonID int64 `json:"requested_lesson_id,omitempty"`
 }
 
@@ -165,7 +172,7 @@ type Joined struct {
 	OwnerGateway string `json:"owner_gateway"`
 	// GatewayURLs has base URLs of other gateways, for reconnection.
 	GatewayURLs []string `json:"gateway_urls,omitempty"`
-	// GatewayZones has the zone of each of GatewayURLs.
+	// GatewayZones has the zone of each of GatewayURLs. The first is the owner's.
 	GatewayZones []string `json:"gateway_zones,omitempty"`
 	// CanRecord says that the cluster has a storage for recordings.
 	CanRecord bool `json:"can_record,omitempty"`
@@ -177,7 +184,9 @@ type Joined struct {
 	Forwarder uint64 `json:"forwarder,omitempty"`
 }
 
-// Waiting says that a Join is in the lobby.
+// Waiting says that a Join is in the lobby, at most until its token expires. The lobby is stored: a participant departs
+// with Leave, or after gateway.member_timeout without a connection. A Join that is repeated with its SessionID after
+// ActionRemove or ActionEnd gets CodeRemoved or CodeMeetingEnded.
 type Waiting struct {
 	// GatewayURLs and GatewayZones are as in Joined.
 	GatewayURLs  []string `json:"gateway_urls,omitempty"`
@@ -204,7 +213,7 @@ type Acknowledgement struct {
 }
 
 // Assignment lists the forwarders that may deliver the meeting's media. A client
-// accepts nothing from another forwarder once it has this message.
+// accepts nothing from another forwarder once it has this message, and ignores a lower Epoch than an earlier one.
 type Assignment struct {
 	Epoch      uint64      `json:"epoch"`
 	Zone       string      `json:"zone"`
@@ -245,7 +254,9 @@ type TransportReference struct {
 	Forwarder   uint64 `json:"forwarder"`
 }
 
-// Rehome tells a client to replace a transport by sending a new Offer.
+// Rehome tells a client to replace a transport by sending a new Offer. It applies to the newest transport if TransportID
+// is that one's, is higher, or is 0, which means that the gateway knows none. A client ignores any other, and one that
+// arrives while an Offer is unanswered.
 type Rehome struct {
 	TransportID uint16 `json:"transport_id"`
 	// Planned means that the old transport still works. The client keeps it until
@@ -271,6 +282,7 @@ type Tile struct {
 	SourceID SourceID `json:"source_id"`
 	MaxLayer uint8    `json:"max_layer"`
 	// FollowsSpeaker lets the forwarder put the dominant speaker's camera into this slot while it has no gateway.
+	// See SourceSelectedCamera. If that camera had a slot, the two exchange their sources. The next Subscribe ends this.
 	FollowsSpeaker bool `json:"follows_speaker,omitempty"`
 }
 
@@ -283,7 +295,7 @@ type Speaker struct {
 	PreviousID string `json:"previous_id,omitempty"`
 }
 
-// ViewerStatus describes the viewer's downlink.
+// ViewerStatus describes the viewer's downlink. Like LayerDemand, it holds until the next one, also after an Adopt.
 type ViewerStatus struct {
 	TransportID  uint16 `json:"transport_id"`
 	EstimateKbps uint32 `json:"estimate_kbps"`

@@ -23,6 +23,7 @@ type Settings struct {
 	// AutomaticCaptions asks each member who speaks to send its utterances as Caption.Audio.
 	AutomaticCaptions bool `json:"automatic_captions,omitempty"`
 	// TeacherAbsence applies when the last teacher leaves the roster. Empty is AbsenceContinue.
+	// If the HTTP API or a schedule changes it after that, it applies at once.
 	TeacherAbsence AbsencePolicy `json:"teacher_absence,omitempty"`
 	// Recording is no part of a LessonPolicy, which has Record.
 	Recording Recording `json:"recording,omitzero"`
@@ -80,7 +81,9 @@ func (m *Member) CanShareScreen(settings Settings) bool {
 // Action is the verb of a Moderate request.
 type Action string
 
-// Actions on the participant with Moderate.ParticipantID. Only the HTTP API can act on a teacher.
+// Actions on the participant with Moderate.ParticipantID. Only the HTTP API can act on a teacher,
+// except with ActionLowerHand and the spotlight. A teacher's ban or mute of somebody who has not joined yet, and its
+// removal, do not apply to a teacher's token. Those of the HTTP API and of a schedule do.
 const (
 	// ActionAdmit lets a participant pass the lobby and the lock.
 	ActionAdmit Action = "admit"
@@ -108,7 +111,8 @@ const (
 
 // Actions on the whole meeting.
 const (
-	// ActionAdmitAll admits the participants whom the lobby had at ClientMessage.LobbyVersion.
+	// ActionAdmitAll admits the participants whom the lobby had at ClientMessage.LobbyVersion, connected or not,
+	// unless they were removed since.
 	ActionAdmitAll Action = "admit_all"
 	// ActionMuteAll sets Settings.MuteAll, revokes PermissionSpeak and turns off what is no longer permitted.
 	ActionMuteAll Action = "mute_all"
@@ -169,7 +173,8 @@ type Bans struct {
 	Participants []LobbyParticipant `json:"participants,omitempty"`
 }
 
-// Enforcement is pending from before the acknowledgement of a Moderate until every forwarder has confirmed its effect.
+// Enforcement is pending from before the acknowledgement of a Moderate until every forwarder has confirmed its effect
+// or has been replaced. After a change of the owner gateway it is pending until they have confirmed the roster.
 type Enforcement struct {
 	Pending bool `json:"pending,omitempty"`
 }

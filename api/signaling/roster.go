@@ -41,7 +41,12 @@ type MemberState struct {
 }
 
 // RosterSnapshot is the whole roster at one version, except for a preview, which has version 0.
-// A preview has the receiver and the members that a first layout needs. A snapshot follows it.
+// A first join of a meeting of over 50 members gets a preview, so that the Answer does not wait for the snapshot, which
+// follows. It has the settings and at most 33 members: the receiver, the speakers, then screens, the spotlight,
+// teachers, cameras and microphones.
+//
+// The bits of a version from bit 40 on are the cluster generation, which a restore raises. The next snapshot can then
+// lack acknowledged changes. If it shows a source on that the member has stopped, the client sends that Change anew.
 type RosterSnapshot struct {
 	Version uint64   `json:"version"`
 	Members []Member `json:"members"`
@@ -52,7 +57,8 @@ type RosterSnapshot struct {
 }
 
 // RosterDelta turns the roster at FromVersion into the roster at Version. It may span
-// several commits. A client that holds another version than FromVersion sends Resync.
+// several commits. A client that holds another version than FromVersion sends Resync. It may be empty.
+// A join or leave that changes no tile may be delayed by up to one heartbeat interval.
 type RosterDelta struct {
 	FromVersion uint64 `json:"from_version"`
 	Version     uint64 `json:"version"`

@@ -10,6 +10,8 @@ const renewalSeparator = "+"
 
 // RenewSessionID returns the ID with which a client continues after giving up a join whose
 // outcome stays unknown. Once the roster has seen it, that join can no longer be applied.
+// The IDs are OLD_ID+1, then OLD_ID+2, each with a new request ID. A meeting forgets its sessions when it ends, at least
+// UncertainJoinLifetime after its last member has gone.
 func RenewSessionID(sessionID string) string {
 	base, count := splitSessionID(sessionID)
 	return base + renewalSeparator + strconv.FormatUint(count+1, 10)

@@ -1,6 +1,3 @@
-// Package gateway is the role that clients connect to. It authenticates them, finds the
-// gateway that owns their meeting and relays their messages there. For the meetings that
-// it owns, it writes the roster and commands the forwarders (package meeting).
 package gateway
 
 import (

@@ -17,14 +17,14 @@
  */
 
 /**
- * Adopt tells a client that another forwarder continues its transport with the ID TransportID-1, under the same SRTP keys and without a DTLS handshake. A client must ignore it unless that transport is its newest. It thereby sends connectivity checks to at most one forwarder per TransportID, on which the uniqueness of the downlink's nonces rests.
+ * Adopt tells a client that another forwarder continues its transport with the ID TransportID-1, under the same SRTP keys and without a DTLS handshake. A client must ignore it unless that transport is its newest. It thereby sends connectivity checks to at most one forwarder per TransportID, on which the uniqueness of the downlink's nonces rests. If no check arrives within 2 s, the gateway sends Rehome. The successor ignores a sender's RTCP until a DLRR block or feedback has named one of the new SSRCs. A browser sets a new local offer, and then the old answer with the new SSRCs, payload types, credentials and candidates. It keeps the fingerprint, and raises the candidates' priority each time. Firefox needs iceRestart in that offer. Chromium replaces its encoders unless every answer has a=extmap-allow-mixed.
  * @typedef {object} Adopt
  * @property {number} transport_id
  * @property {number} forwarder Forwarder is the successor's incarnation.
  * @property {string} ice_ufrag
  * @property {string} ice_password
  * @property {Candidate[]} candidates
- * @property {Record<string, number>} [payload_types] PayloadTypes maps each payload type of the uplink in the first answer to the one that the successor accepts. No two transports with the same keys share one, so no forwarder accepts a packet that was sent to another.
+ * @property {Record<string, number>} [payload_types] PayloadTypes maps each payload type of the uplink in the first answer to the one that the successor accepts. No two transports with the same keys share one, so no forwarder accepts a packet that was sent to another. They last for 19 adoptions; the next move is a Rehome.
  * @property {boolean} [planned] Planned means that the previous forwarder still receives. The client publishes to it until the successor answers a check.
  */
 
@@ -44,7 +44,7 @@
  */
 
 /**
- * Assignment lists the forwarders that may deliver the meeting's media. A client accepts nothing from another forwarder once it has this message.
+ * Assignment lists the forwarders that may deliver the meeting's media. A client accepts nothing from another forwarder once it has this message, and ignores a lower Epoch than an earlier one.
  * @typedef {object} Assignment
  * @property {number} epoch
  * @property {string} zone
@@ -102,7 +102,7 @@
  */
 
 /**
- * Chat sends a text to the members of the sender's room. The store keeps it until the lesson ends.
+ * Chat sends a text to the members of the sender's room. The store keeps it until the lesson ends. It is acknowledged after it has been stored and sent.
  * @typedef {object} Chat
  * @property {string} text
  * @property {string} [to] To makes the message private, for the member with this participant ID. It or the sender must be a teacher.
@@ -113,7 +113,7 @@
 /**
  * ChatMessage is a relayed Chat.
  * @typedef {object} ChatMessage
- * @property {string} id ID is unique within the lesson. A replay after a restore of the store can deliver it twice.
+ * @property {string} id ID is unique within the lesson. A replay after a restore of the store can deliver it twice, and a client drops the repetition. It is MEMBER_INDEX.REQUEST_ID, so a later session can find an unacknowledged Chat in the replay.
  * @property {string} participant_id
  * @property {string} [name]
  * @property {string} text
@@ -148,7 +148,7 @@
  * @property {TransportReference} [report_silence] ReportSilence says that a connected transport receives nothing.
  * @property {QualityReport} [quality] Quality describes the recent media, for the history.
  * @property {Empty} [heartbeat] Heartbeat asks the client's gateway for a heartbeat, and shows the owner that the client runs. See RecorderTimeout.
- * @property {number} [lobby_version] LobbyVersion accompanies ActionAdmitAll. It is the last Lobby.Version before the first attempt, or zero.
+ * @property {number} [lobby_version] LobbyVersion accompanies ActionAdmitAll. It is the last Lobby.Version before the first attempt, also in a retry. Zero stands for the lobby at the attempt's arrival.
  */
 
 /**
@@ -157,7 +157,7 @@
  */
 
 /**
- * Enforcement is pending from before the acknowledgement of a Moderate until every forwarder has confirmed its effect.
+ * Enforcement is pending from before the acknowledgement of a Moderate until every forwarder has confirmed its effect or has been replaced. After a change of the owner gateway it is pending until they have confirmed the roster.
  * @typedef {object} Enforcement
  * @property {boolean} [pending]
  */
@@ -170,7 +170,7 @@
  * @property {number} [retry_after_ms] RetryAfterMs includes jitter. It is zero if a retry cannot succeed.
  * @property {boolean} [same_gateway] SameGateway, on an error that ends the connection, says that only the meeting's owner has changed. The client reconnects to this gateway, because the next may be the failed one.
  * @property {boolean} [other_zone] OtherZone, on an error that ends the connection, says that the client should reconnect to a gateway of another zone.
- * @property {AppliedRequest} [last_request] LastRequest comes with the end of a session that the meeting remembers. No Leave, Change or Moderate with a higher RequestID was applied, or will be.
+ * @property {AppliedRequest} [last_request] LastRequest comes with the end of a session that the meeting remembers. No Leave, Change or Moderate with a higher RequestID was applied, or will be. Without it, an unanswered request has an unknown outcome.
  */
 
 /**
@@ -190,10 +190,10 @@
  * Join is the first message of every connection. It adds the member, or resumes the session if the roster already has it.
  * @typedef {object} Join
  * @property {string} token
- * @property {string} session_id SessionID is random, and constant from the first join attempt until the member leaves. A new session of the same participant replaces the old one. See RenewSessionID.
+ * @property {string} session_id SessionID is random, and constant from the first join attempt until the member leaves. A new session of the same participant replaces the old one and keeps its raised hand, unless it comes from an older connection. It has 1 to MaxSessionIDBytes bytes. See RenewSessionID.
  * @property {number} connection_sequence ConnectionSequence increases with each WebSocket of the session. The gateway ignores requests from a lower one.
  * @property {boolean} [resume] Resume is set once the session was acknowledged. It never adds a member.
- * @property {number} [roster_version] RosterVersion is the version that a resuming client holds. It may spare a snapshot. With LessonID, it is the last version that the expired session received.
+ * @property {number} [roster_version] RosterVersion is the version that a resuming client holds. It may spare a snapshot. With LessonID, it is the last version that the expired session received. If it is zero then, the version of the participant's last applied request counts.
  * @property {TransportReference[]} [transports] Transports lists the transports that a resuming client still uses.
  * @property {number} [silent_forwarder] SilentForwarder is the forwarder of one of Transports that has stopped answering. It stands for a report_silence.
  * @property {Speaker} [speaker] Speaker is the last one that a resuming client has received. A new owner has no other record of it.
@@ -203,9 +203,9 @@
  * @property {Subscribe} [subscribe] Subscribe restores the tiles of a resuming client.
  * @property {boolean} [compact_hands] CompactHands permits RosterDelta.Hands, whose entries have an eighth of the size of those in Updated.
  * @property {boolean} [compact_students] CompactStudents permits StudentColumns in snapshots and deltas.
- * @property {ChatPosition} [chat_position] ChatPosition asks for the lesson's chat messages after it. The zero position precedes all.
+ * @property {ChatPosition} [chat_position] ChatPosition asks for the lesson's chat messages after it. The zero position precedes all, and nil replays none.
  * @property {number} [lesson_id] LessonID is Joined.LessonID, for a client that resumes, or replaces an expired session on its own. Such a rejoin is refused with CodeMeetingEnded if that lesson was ended for all, and with CodeRemoved or CodeSessionReplaced if the participant was removed or joined after RosterVersion. A source that a teacher has stopped since stays off.
- * @property {number} [requested_lesson_id] RequestedLessonID selects a scheduled lesson, unless the token names one. It is Timetable.Lesson.ID for a repeated join, and the ID of another lesson of the Timetable to change to that one.
+ * @property {number} [requested_lesson_id] RequestedLessonID selects a scheduled lesson, unless the token names one. It is Timetable.Lesson.ID for a repeated join, and the ID of another lesson of the Timetable to change to that one in a new session. Without either, the join enters the open lesson.
  */
 
 /**
@@ -218,7 +218,7 @@
  * @property {string} gateway Gateway and OwnerGateway are the names of the connected gateway and of the roster's writer.
  * @property {string} owner_gateway
  * @property {string[]} [gateway_urls] GatewayURLs has base URLs of other gateways, for reconnection.
- * @property {string[]} [gateway_zones] GatewayZones has the zone of each of GatewayURLs.
+ * @property {string[]} [gateway_zones] GatewayZones has the zone of each of GatewayURLs. The first is the owner's.
  * @property {boolean} [can_record] CanRecord says that the cluster has a storage for recordings.
  * @property {boolean} [can_transcribe] CanTranscribe says that the cluster has a speech-to-text server.
  * @property {TURN} [turn] TURN is absent in a cluster without TURN servers. Each Joined renews it.
@@ -252,7 +252,7 @@
  * @property {boolean} [cameras_disabled] CamerasDisabled and ScreensDisabled restrict those sources to teachers.
  * @property {boolean} [screens_disabled]
  * @property {boolean} [automatic_captions] AutomaticCaptions asks each member who speaks to send its utterances as Caption.Audio.
- * @property {AbsencePolicy} [teacher_absence] TeacherAbsence applies when the last teacher leaves the roster. Empty is AbsenceContinue.
+ * @property {AbsencePolicy} [teacher_absence] TeacherAbsence applies when the last teacher leaves the roster. Empty is AbsenceContinue. If the HTTP API or a schedule changes it after that, it applies at once.
  * @property {Recording} [recording] Recording is no part of a LessonPolicy, which has Record.
  * @property {string[]} [banned_ids]
  * @property {boolean} [open_without_teacher] OpenWithoutTeacher lets students and viewers join while no teacher is present.
@@ -424,7 +424,7 @@
  */
 
 /**
- * Rehome tells a client to replace a transport by sending a new Offer.
+ * Rehome tells a client to replace a transport by sending a new Offer. It applies to the newest transport if TransportID is that one's, is higher, or is 0, which means that the gateway knows none. A client ignores any other, and one that arrives while an Offer is unanswered.
  * @typedef {object} Rehome
  * @property {number} transport_id
  * @property {boolean} [planned] Planned means that the old transport still works. The client keeps it until each tile has a keyframe on the new one, then sends CloseTransport.
@@ -459,7 +459,7 @@
  */
 
 /**
- * RosterDelta turns the roster at FromVersion into the roster at Version. It may span several commits. A client that holds another version than FromVersion sends Resync.
+ * RosterDelta turns the roster at FromVersion into the roster at Version. It may span several commits. A client that holds another version than FromVersion sends Resync. It may be empty. A join or leave that changes no tile may be delayed by up to one heartbeat interval.
  * @typedef {object} RosterDelta
  * @property {number} from_version
  * @property {number} version
@@ -472,7 +472,7 @@
  */
 
 /**
- * RosterSnapshot is the whole roster at one version, except for a preview, which has version 0. A preview has the receiver and the members that a first layout needs. A snapshot follows it.
+ * RosterSnapshot is the whole roster at one version, except for a preview, which has version 0. A first join of a meeting of over 50 members gets a preview, so that the Answer does not wait for the snapshot, which follows. It has the settings and at most 33 members: the receiver, the speakers, then screens, the spotlight, teachers, cameras and microphones. The bits of a version from bit 40 on are the cluster generation, which a restore raises. The next snapshot can then lack acknowledged changes. If it shows a source on that the member has stopped, the client sends that Change anew.
  * @typedef {object} RosterSnapshot
  * @property {number} version
  * @property {Member[]} members
@@ -522,7 +522,7 @@
  * @property {boolean} [cameras_disabled] CamerasDisabled and ScreensDisabled restrict those sources to teachers.
  * @property {boolean} [screens_disabled]
  * @property {boolean} [automatic_captions] AutomaticCaptions asks each member who speaks to send its utterances as Caption.Audio.
- * @property {AbsencePolicy} [teacher_absence] TeacherAbsence applies when the last teacher leaves the roster. Empty is AbsenceContinue.
+ * @property {AbsencePolicy} [teacher_absence] TeacherAbsence applies when the last teacher leaves the roster. Empty is AbsenceContinue. If the HTTP API or a schedule changes it after that, it applies at once.
  * @property {Recording} [recording] Recording is no part of a LessonPolicy, which has Record.
  */
 
@@ -573,7 +573,7 @@
  * @property {number} slot
  * @property {SourceID} source_id
  * @property {number} max_layer
- * @property {boolean} [follows_speaker] FollowsSpeaker lets the forwarder put the dominant speaker's camera into this slot while it has no gateway.
+ * @property {boolean} [follows_speaker] FollowsSpeaker lets the forwarder put the dominant speaker's camera into this slot while it has no gateway. See SourceSelectedCamera. If that camera had a slot, the two exchange their sources. The next Subscribe ends this.
  */
 
 /**
@@ -602,7 +602,7 @@
  */
 
 /**
- * ViewerStatus describes the viewer's downlink.
+ * ViewerStatus describes the viewer's downlink. Like LayerDemand, it holds until the next one, also after an Adopt.
  * @typedef {object} ViewerStatus
  * @property {number} transport_id
  * @property {number} estimate_kbps
@@ -620,7 +620,7 @@
  */
 
 /**
- * Waiting says that a Join is in the lobby.
+ * Waiting says that a Join is in the lobby, at most until its token expires. The lobby is stored: a participant departs with Leave, or after gateway.member_timeout without a connection. A Join that is repeated with its SessionID after ActionRemove or ActionEnd gets CodeRemoved or CodeMeetingEnded.
  * @typedef {object} Waiting
  * @property {string[]} [gateway_urls] GatewayURLs and GatewayZones are as in Joined.
  * @property {string[]} [gateway_zones]
