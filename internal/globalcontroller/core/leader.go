@@ -1,10 +1,3 @@
-// Package core makes the global leader's decisions, without I/O.
-//
-// A [Leader] lasts for one term. Its caller passes in requests, reports and the
-// time, calls [Leader.TakeEffects] after each of them, commits every [Write] under
-// the leader epoch and reports the commit. No change is visible to a gateway before
-// that. If a write to the global group fails or times out, the caller discards the Leader and
-// starts a new term, whose leader epoch invalidates all writes in flight. For a shard, see [Leader.SuspendShard].
 package core
 
 import (

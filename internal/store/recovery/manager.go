@@ -14,6 +14,10 @@
 // Each member decides alone, keeps its Raft ID, verifies the copy and installs it with a
 // rename. A start never changes the set of voters, so a crash at any point is harmless.
 // A copy is a checkpoint and the log after it (see package checkpoint). A corrupt database counts as a lost disk.
+// A running member that cannot send its copy counts as absent if the others suffice. If the disk has room, the
+// replaced data stays in the subdirectory "previous" until the member serves.
+//
+// Members that have never had a store create one within 30 s of `galemeet bootstrap`, if all of them answer.
 //
 // Replaying that log must depend on the keys alone. The store's clients therefore use no etcd leases
 // or alarms, and read no earlier revision in a transaction that writes.
