@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pion/logging"
+	"github.com/pion/stun/v4"
 	pionturn "github.com/pion/turn/v5"
 
 	"github.com/galewood-learning/galemeet/internal/turn"
@@ -79,7 +80,8 @@ func serveConnection(s *server, stream net.Conn) {
 // findKey accepts expired credentials only to continue their allocation.
 func (c *connection) findKey(request *pionturn.RequestAttributes) (userID string, key []byte, isValid bool) {
 	userID, expiry := turn.ParseUsername(request.Username)
-	if time.Now().After(expiry) && (c.allocatedUsername == "" || request.Username != c.allocatedUsername) {
+	continuesAllocation := request.Method != stun.MethodAllocate && c.allocatedUsername != "" && request.Username == c.allocatedUsername
+	if time.Now().After(expiry) && !continuesAllocation {
 		c.server.metrics.refusedCredentials.Inc()
 		return "", nil, false
 	}

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/pion/stun/v4"
 	pionturn "github.com/pion/turn/v5"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -138,6 +139,8 @@ func TestExpiredCredentialsOnlyContinueTheirAllocation(t *testing.T) {
 		_, _, isValid := c.findKey(&pionturn.RequestAttributes{Username: username})
 		require.Equal(t, isExpected, isValid, username)
 	}
+	_, _, isValid := c.findKey(&pionturn.RequestAttributes{Username: "1000:emma", Method: stun.MethodAllocate})
+	require.False(t, isValid, "a further allocation on the same connection")
 }
 
 func TestLimitAllocationsAndReleaseThemWithTheirConnections(t *testing.T) {
