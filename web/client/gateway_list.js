@@ -9,6 +9,12 @@ const normalizeURL = (gatewayURL) => new URL(gatewayURL).origin;
  */
 const rotateURLs = (urls, firstIndex) => [...urls.slice(firstIndex), ...urls.slice(0, firstIndex)];
 
+/** @param {string[]} gatewayURLs */
+export function validateGatewayURLs(gatewayURLs) {
+  if (Array.isArray(gatewayURLs) && gatewayURLs.every((url) => /^\s*(http|ws)s?:\/\//i.test(url))) return;
+  throw new TypeError(`gatewayURLs is ${JSON.stringify(gatewayURLs)}; expected an array such as ["https://meet.example.org"]`);
+}
+
 /** Chooses the gateway of each connection. */
 export class GatewayList {
   #configuredURLs;

@@ -8,13 +8,14 @@
 import { buildCaption, CaptionReceiver } from './captions.js';
 import { ChatReceiver } from './chat.js';
 import { GatewayConnection } from './connection.js';
+import { validateGatewayURLs } from './gateway_list.js';
 import { probeGateway } from './gateway_probe.js';
 import { ContactTimer } from './contact_timer.js';
 import { MediaConnection } from './media.js';
 import { Publications } from './publications.js';
 import { getGeneration, Roster } from './roster.js';
 import { SignalingError } from './signaling_error.js';
-import { getSourceID, SOURCE_KINDS } from './sources.js';
+import { getSourceID, SOURCE_KINDS, validateSource, validateTileRequests } from './sources.js';
 import { IS_FIREFOX } from './transport.js';
 import { OWN_SOURCE_ID } from './voice_activity.js';
 
@@ -140,6 +141,7 @@ export class MeetingSession extends SessionEventTarget {
   constructor(options) {
     super();
     if (!globalThis.MediaStream) throw new Error('MeetingSession needs the WebRTC of a browser, but MediaStream is undefined');
+    validateGatewayURLs(options.gatewayURLs);
     const { suspended } = options;
     this.#options = { ...options, slotLayers: options.slotLayers ?? DEFAULT_SLOT_LAYERS };
     this.#connection = this.#createConnection(options);
@@ -311,6 +313,7 @@ export class MeetingSession extends SessionEventTarget {
    * @returns {Promise<void>} Rejected with a SignalingError if the member may not publish it.
    */
   async publish(kind, track, { isNewChoice } = {}) {
+    validateSource(kind, track);
     if (this.state === 'idle') {
       this.#publications.tracks.set(kind, track);
       return this.#media.setLocalTrack(kind, track);
@@ -383,6 +386,7 @@ export class MeetingSession extends SessionEventTarget {
    * @param {TileRequest[]} requests
    */
   setTiles(requests) {
+    validateTileRequests(requests);
     this.#tileRequests = requests;
     this.#media.setTiles(requests);
   }

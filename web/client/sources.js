@@ -39,6 +39,24 @@ export function getSourceKind(sourceID) {
 }
 
 /**
+ * @param {SourceKind} kind
+ * @param {MediaStreamTrack | null} track
+ */
+export function validateSource(kind, track) {
+  if (!SOURCE_KINDS.includes(kind)) throw new TypeError(`kind is ${kind}; expected one of ${SOURCE_KINDS.join(', ')}`);
+  const trackKind = kind === 'microphone' ? 'audio' : 'video';
+  if (track !== null && track?.kind !== trackKind) throw new TypeError(`track is ${track?.kind ?? track}; expected null or a MediaStreamTrack of kind ${trackKind}`);
+}
+
+/** @param {TileRequest[]} requests A gateway ends the session at a subscription that it cannot decode. */
+export function validateTileRequests(requests) {
+  for (const { sourceID, maxLayer } of requests) {
+    if (sourceID !== sourceID >>> 0) throw new TypeError(`sourceID is the ${typeof sourceID} ${sourceID}; expected a result of getSourceID`);
+    if (![0, 1, 2].includes(maxLayer)) throw new TypeError(`maxLayer is ${JSON.stringify(maxLayer)}; expected 0, 1 or 2`);
+  }
+}
+
+/**
  * Maps requests to slots. A source keeps its slot, because changing it costs a keyframe.
  * @param {TileRequest[]} requests Duplicates, and requests beyond slotCount, are dropped.
  * @param {import('./messages.js').Tile[]} previousTiles

@@ -52,6 +52,23 @@ test('each call of a MeetingSession ends with a true outcome', async (context) =
     }), 'resolved');
   });
 
+  await context.test('invalid arguments, which change nothing', async () => {
+    await joinAsTeacher('arguments');
+    const { messages, state, self } = await page.evaluate(async () => {
+      const [session, track] = [fixture.sessions.teacher, fixture.createCamera(160, 90, 1)];
+      const calls = [
+        ...[['video', track], ['camera', undefined], ['microphone', track], ['camera', new MediaStream([track])]].map((parameters) => () => session.publish(...parameters)),
+        ...[{ sourceID: '5', maxLayer: 2 }, { sourceID: 5, maxLayer: 720 }, { sourceID: 5 }].map((tile) => () => session.setTiles([tile])),
+        ...[['meet.invalid'], ['meet.invalid:443'], location.origin].map((gatewayURLs) => () => new session.constructor({ gatewayURLs, token: '' })),
+      ];
+      const messages = await Promise.all(calls.map(async (call) => call()).map((outcome) => outcome.catch((error) => error.message)));
+      await session.setHand(true);
+      return { messages, state: session.state, self: session.self };
+    });
+    assert.deepEqual([state, self.camera, self.microphone], ['joined', undefined, undefined]);
+    assert.deepEqual(messages.map((message) => message.match(/^(\S+) .*; expected /)?.[1]), ['kind', 'track', 'track', 'track', 'sourceID', 'maxLayer', 'maxLayer', 'gatewayURLs', 'gatewayURLs', 'gatewayURLs']);
+  });
+
   await context.test('a chat text beyond the message limit, and the next one', async () => {
     await joinAsTeacher('oversized');
     const sendTexts = () => Promise.all([300_000, 5].map((byteCount) => fixture.getOutcome(fixture.sessions.teacher.sendChat('x'.repeat(byteCount)))));
