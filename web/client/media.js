@@ -350,7 +350,9 @@ export class MediaConnection {
     this.#observeQuality(transport, statistics);
     if (JSON.stringify(this.getQuality()) !== previousQuality) queueMicrotask(this.#listener.onChange);
     if (monitor.isInterrupted()) this.#listener.sendWhileResuming({ report_silence: transport.getReference() });
-    if (action === 'replace' || (this.#isIdleAndLost(transport) && canReplace)) this.#replaceTransport(false);
+    // Firefox is disconnected for 5 s after one lost check.
+    const isLost = (!IS_FIREFOX && monitor.observeDisconnection(transport.peerConnection.connectionState)) || this.#isIdleAndLost(transport);
+    if (action === 'replace' || (isLost && canReplace)) this.#replaceTransport(false);
     else if (action === 'recovered') this.#listener.onPathRecovered();
     else if (action === 'report') this.#listener.send({ report_silence: transport.getReference() });
     else if (action === 'restart') this.#findPath(transport).catch(() => this.#abandonTransport(transport));

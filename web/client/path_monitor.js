@@ -16,6 +16,8 @@ export class PathMonitor {
   #silentPollCount = 0;
   /** Consecutive polls with media, before those. */
   #flowPollCount = 0;
+  /** Consecutive polls in the connection state `disconnected`. */
+  #disconnectedPollCount = 0;
   #pollTimeMs = 0;
   /** @type {Map<string, {bytesReceived?: number, responsesReceived?: number}>} */
   #previousPairs = new Map();
@@ -40,9 +42,19 @@ export class PathMonitor {
     return hasChanged;
   }
 
+  /**
+   * If only the uplink is lost, the forwarder's requests for feedback keep the path from being silent, and the browser fails after 30 s.
+   * @param {RTCPeerConnectionState} connectionState
+   * @returns {boolean} True if the browser's checks have stayed unanswered.
+   */
+  observeDisconnection(connectionState) {
+    this.#disconnectedPollCount = connectionState === 'disconnected' ? this.#disconnectedPollCount + 1 : 0;
+    return this.#disconnectedPollCount >= FAILURE_POLL_COUNT;
+  }
+
   /** Starts again, for a new path. */
   reset() {
-    this.#silentPollCount = this.#flowPollCount = 0;
+    this.#silentPollCount = this.#flowPollCount = this.#disconnectedPollCount = 0;
   }
 
   /** @returns {boolean} True if media has flowed, and has then stopped. */

@@ -50,3 +50,11 @@ test('each change of address that the sender reports count is noticed once', () 
   const polls = [[0, 0], [1, 0], [1, 0], [1, 1], [30, 30], [60, 60], [0, 60], [0, 0]];
   assert.deepEqual(polls.map(observeCounts), [false, true, false, false, true, true, true, false]);
 });
+
+test('a disconnection counts after 22 consecutive polls, although datagrams arrive', () => {
+  const monitor = new PathMonitor();
+  const states = [...Array(21).fill('disconnected'), 'connected', ...Array(22).fill('disconnected')];
+  assert.equal(states.findIndex((state) => monitor.observeDisconnection(state)), states.length - 1);
+  monitor.reset();
+  assert.equal(monitor.observeDisconnection('disconnected'), false);
+});
