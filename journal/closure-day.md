@@ -61,4 +61,6 @@ Real processes on the idle VM, one run each:
 | As before | 35.7 s | 50,668 | 109 | 164,172 |
 | With priority | 21 ms | 72,353 | 0 | 99 |
 
+**The scenario does not pass.** The second run precedes the change of the DTLS queue. It is invalid too, and its 99 violations are missed deadlines. The machine was saturated: the leader logged 88 fences, where one zone was killed.
+
 The first run's violations are 125,645 joins without an answer in 5 s (each retry counts), 30,144 outdated rosters, 8,257 late chat messages and 125 evictions. One member was removed while its client, over a minute late, still counted as connected. None is a lost or wrong write.

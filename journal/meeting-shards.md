@@ -74,6 +74,8 @@ A first attempt kept four clusters running on those VMs and reused their stores.
 
 **The target of 100 ms is missed.** The servers used 19 to 21 cores beside the generator, half of them in gateways. The store alone took this rate at a p99 of 42 to 54 ms in four of the six runs above, so the shared CPUs are the likely limit. Next: the same load with gateways on separate machines, and a shorter interval between a gateway's groups, now that the leader merges them.
 
+Later, on an idle VM, with stacks grown once and the watches' fixes, one run had a p50 of 18 ms and a p99 of 122 ms, and its changes 92 ms without a failure. With one gateway per zone and two shards, the p99 was 172 ms. **Both runs carried only 8,500 to 8,800 joins per second**: placement refused the rest, because a forwarder with one loop now takes about 2,450 such members. The benchmark needs `-joins.forwarders 28`. The slowest second of the first run was the one in which most meetings start, at 168 ms.
+
 ## Start of a term
 
 Every replica now decodes and sorts assignments as they arrive, and a term sizes its maps once. `BenchmarkTermStart`, with 115,000 meetings on four overloaded vCPUs, fell from 1.47, 1.57 and 1.74 s to 0.74, 0.76 and 0.83 s in alternating runs. In a profile, decoding had been 31% of the time, sorting 7%, and the growth of all maps 13%.
