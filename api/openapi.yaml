@@ -281,7 +281,7 @@ paths:
     get:
       operationId: exportAttendance
       tags: [meetings]
-      summary: The attendance as CSV with a byte order mark, safe to open in a spreadsheet.
+      summary: The attendance as CSV with a byte order mark, safe to open in a spreadsheet. A cell that one would evaluate gets an apostrophe.
       responses:
         "200":
           description: "Columns: participant_id, name, role, joined_at, left_at, duration_s, end_reason, lesson_id."
@@ -460,7 +460,7 @@ paths:
       summary: Name the likely causes of a lesson's impaired media, with the timeline of each session.
       responses:
         "200":
-          description: Both lists start with the worst item, and have at most 100. docs/quality.md defines the kinds and metrics.
+          description: Both lists start with the worst item, and have at most 100. docs/quality.md defines the kinds, and api/signaling/quality.go the metrics.
           content:
             application/json:
               schema:
@@ -816,7 +816,12 @@ components:
   schemas:
     ID: {type: string, pattern: "^[A-Za-z0-9][-A-Za-z0-9_.:@+=]{0,127}$"}
     Role: {enum: [teacher, student, viewer], default: student}
-    EndReason: {enum: [left, expired, replaced, removed, banned, meeting_ended, unknown]}
+    EndReason:
+      enum: [left, expired, replaced, removed, banned, meeting_ended, unknown]
+      description:
+        Absent while the member is present. left_at is the time of the change. For expired it is one member timeout
+        after the client was last heard; a takeover or a store outage restarts that timeout. unknown means that a
+        restore has lost the session's end, and left_at is then the lesson's last known join or leave.
     LessonID: {type: integer, description: "It identifies a lesson among those of its meeting. It is about the first start in Unix milliseconds, and a move keeps it."}
     TokenOptions:
       type: object

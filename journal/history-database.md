@@ -83,3 +83,13 @@ A first benchmark did not finish: a store client in the member's process counts 
 The first rule set an event aside after two failures of its own. A receiver that answered 500 to everything then lost its backlog to the list of rejected events, which an existing test found. The sender now first needs a later event to be accepted.
 
 With a read and a confirmation per request, a storm's last event came 55 s late. One read and confirmation per second gave 9 s, although the overloaded generator took 111 s for the storm of 90 s. Parallel requests would serve a slow receiver, but receivers were promised one request at a time.
+
+## Recorded runs
+
+PostgreSQL 15 without a standby, one store member and the generator shared an AMD EPYC VM: 32 busy vCPUs with the whole database in the page cache for the first row (three runs), and 4 overloaded vCPUs for the others. Each command is `go test PACKAGE -run '^$' -bench NAME -benchtime 1x -timeout 1h`.
+
+| Benchmark | Result |
+|---|---|
+| `./internal/gateway/httpapi`, `History`, `-history.sessions 50000000`, `GOGC=400` | A session takes about 325 bytes. At p99, a lesson's attendance takes 35 to 44 ms, a student's 19 to 32 ms, and a page by school or date up to 850 ms. Ingestion runs at 29,000 to 29,800 events/s, and at 24,600 to 27,800 from a backlog |
+| `./internal/events/webhook`, `Webhook` | A receiver that answers in 50 ms gets 3,000 events/s, and the last of a storm's 360,000 after 9 s. A slower one gets about 200 events per request |
+| `./internal/events/ingest`, `Store`, `-outage.bells 1` | During an outage, 180,000 sessions add 89 MB to the store and 2.3 s to its restart. Afterwards it has its empty size again, and restarts in 0.5 s |

@@ -30,3 +30,14 @@ A write needs the participant's attendance row, so a summary in a gateway's memo
 ## The teacher's download
 
 A token's expiry alone is no rule, because a session outlives its token, and a token without a lesson covers a whole term. The download therefore requires the teacher's own session in that lesson. It is refused, instead of annotated, if the database has lost events of that time: a spreadsheet hides a note.
+
+## Recorded runs
+
+Real processes on 4 vCPUs of a busy AMD EPYC VM.
+
+| Cost | Result | Method |
+|---|---|---|
+| Gateway CPU of a report | 138 µs, beside 98 µs per second of an idle member: 1.2% more, or 7% while impaired | `BenchmarkQualityReports`: 3,000 WebSockets without TLS, 3 alternations, without the database writes |
+| Storage of a session | 580 bytes with indexes, or 2.9 GB for 5 million | `BenchmarkSummaries`: 100,000 generated sessions of 45 minutes in PostgreSQL, each written once |
+| Writes of one gateway | 4,900 to 25,000 rows/s | The same, 3 runs |
+| Reading and diagnosing a lesson | 2 to 6 ms with 25 members, 0.2 to 0.6 s with 5,000 | The same |

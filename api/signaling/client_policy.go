@@ -5,6 +5,10 @@ import "time"
 // The timeouts and retry intervals of the Go client and the browser client.
 // Both run the traces in testdata/traces (journal/client-policy.md).
 //
+// They differ where a browser hides a handshake. The Go client allows 2 s for each, races a stalled one with a second
+// WebSocket, and retries a newcomer's that fails within 1 s after at most 0.8 s, unless the cause is overload. The
+// browser allows 5.5 s for all, sends an HTTP probe instead, and retries after 0.4 to 2 s.
+//
 // If a forwarder of the gateway's zone has stopped, a client asks for a heartbeat, and leaves that zone after
 // ZoneLossHeartbeatMargin. If its own transport is silent too, it first tries a gateway outside that forwarder's zone,
 // and names the forwarder in Join.SilentForwarder, or in a ReportSilence that does not wait for the answer. The meeting

@@ -11,7 +11,9 @@ const (
 	MaxQualityPeriodCount = 32
 )
 
-// QualityReport has the periods since the client's previous report, in order.
+// QualityReport has the periods since the client's previous report, in order. It has no answer. A client also
+// reports 20 s after its join and before it leaves. Browsers sample every 5 s, and the Go client reports only the round
+// trip and its downlink. The owner merges a session's reports into at most 48 periods and 16 server changes.
 type QualityReport struct {
 	Periods []QualityPeriod `json:"periods"`
 }
@@ -26,7 +28,7 @@ type QualityPeriod struct {
 type QualityMetrics struct {
 	DurationMs uint32 `json:"duration_ms"`
 	// WatchedIndex is the Member.Index of the camera that froze longest, or else of the largest received one.
-	// FreezeMs and FreezeCount concern that camera.
+	// FreezeMs and FreezeCount concern that camera's times of 400 ms or more without a frame.
 	WatchedIndex uint32 `json:"watched_index,omitempty"`
 	FreezeMs     uint32 `json:"freeze_ms,omitempty"`
 	FreezeCount  uint32 `json:"freeze_count,omitempty"`
@@ -34,7 +36,7 @@ type QualityMetrics struct {
 	ReceivedHeight uint32 `json:"received_height,omitempty"`
 	SentHeight     uint32 `json:"sent_height,omitempty"`
 	RoundTripMs    uint32 `json:"round_trip_ms,omitempty"`
-	// A loss is counted before its repair.
+	// A loss is counted before its repair. A browser measures its downlink only while it receives video.
 	DownlinkLossPermille uint32 `json:"downlink_loss_permille,omitempty"`
 	UplinkLossPermille   uint32 `json:"uplink_loss_permille,omitempty"`
 	// A deficit is the share of the media's rate that exceeds the link's estimated capacity.

@@ -368,13 +368,13 @@
  * QualityMetrics describes a client's media during DurationMs. A metric that the client does not measure is zero.
  * @typedef {object} QualityMetrics
  * @property {number} duration_ms
- * @property {number} [watched_index] WatchedIndex is the Member.Index of the camera that froze longest, or else of the largest received one. FreezeMs and FreezeCount concern that camera.
+ * @property {number} [watched_index] WatchedIndex is the Member.Index of the camera that froze longest, or else of the largest received one. FreezeMs and FreezeCount concern that camera's times of 400 ms or more without a frame.
  * @property {number} [freeze_ms]
  * @property {number} [freeze_count]
  * @property {number} [received_height] ReceivedHeight and SentHeight are those of the highest camera layers, in pixels.
  * @property {number} [sent_height]
  * @property {number} [round_trip_ms]
- * @property {number} [downlink_loss_permille] A loss is counted before its repair.
+ * @property {number} [downlink_loss_permille] A loss is counted before its repair. A browser measures its downlink only while it receives video.
  * @property {number} [uplink_loss_permille]
  * @property {number} [downlink_deficit_permille] A deficit is the share of the media's rate that exceeds the link's estimated capacity.
  * @property {number} [uplink_deficit_permille]
@@ -386,13 +386,13 @@
  * @typedef {object} QualityPeriod
  * @property {number} age_ms
  * @property {number} duration_ms
- * @property {number} [watched_index] WatchedIndex is the Member.Index of the camera that froze longest, or else of the largest received one. FreezeMs and FreezeCount concern that camera.
+ * @property {number} [watched_index] WatchedIndex is the Member.Index of the camera that froze longest, or else of the largest received one. FreezeMs and FreezeCount concern that camera's times of 400 ms or more without a frame.
  * @property {number} [freeze_ms]
  * @property {number} [freeze_count]
  * @property {number} [received_height] ReceivedHeight and SentHeight are those of the highest camera layers, in pixels.
  * @property {number} [sent_height]
  * @property {number} [round_trip_ms]
- * @property {number} [downlink_loss_permille] A loss is counted before its repair.
+ * @property {number} [downlink_loss_permille] A loss is counted before its repair. A browser measures its downlink only while it receives video.
  * @property {number} [uplink_loss_permille]
  * @property {number} [downlink_deficit_permille] A deficit is the share of the media's rate that exceeds the link's estimated capacity.
  * @property {number} [uplink_deficit_permille]
@@ -400,7 +400,7 @@
  */
 
 /**
- * QualityReport has the periods since the client's previous report, in order.
+ * QualityReport has the periods since the client's previous report, in order. It has no answer. A client also reports 20 s after its join and before it leaves. Browsers sample every 5 s, and the Go client reports only the round trip and its downlink. The owner merges a session's reports into at most 48 periods and 16 server changes.
  * @typedef {object} QualityReport
  * @property {QualityPeriod[]} periods
  */

@@ -1,4 +1,4 @@
-// Summarizes a session's media for the lesson's history. docs/quality.md defines the metrics.
+// Summarizes a session's media for the lesson's history. api/signaling/quality.go defines the metrics.
 
 /** @import { LinkSample } from './quality.js' */
 

@@ -1,4 +1,3 @@
-// Package webhook posts the events of the history database to a receiver, at least once and one request at a time.
 package webhook
 
 import (
