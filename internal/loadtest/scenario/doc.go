@@ -13,11 +13,11 @@
 //
 // docs/scenarios.md lists the keys of each type.
 //
-//   - A link change takes participant_share and a target: provider:NAME, link_class:NAME or host:GROUP. Only the last
+//   - The target of a link change is provider:NAME, link_class:NAME or host:GROUP. Only the last
 //     one applies to a host. Where changes overlap, the later one in the file wins.
 //   - An event takes at_s, group (default all), duration_s and spread_s.
 //   - A rack is the zone's rack_size forwarders with the most viewers. The target of add_shard is the next shard:N.
-//   - random_steps takes the keys of step. Its first step comes at a uniform time between start_s and end_s, lasts
+//   - The first step of random_steps comes at a uniform time between start_s and end_s, lasts
 //     hold_s, and recurs after each restore_hold_s until end_s.
 //   - direction is downlink or uplink for tcp_cross_traffic, and both, inbound or outbound for a partition.
 //   - With open_rooms, each room's first member speaks. It excludes chat, screens and promotions. share_screen needs
