@@ -6,8 +6,12 @@ import (
 	"github.com/galewood-learning/galemeet/internal/ordered"
 )
 
-// unboundedUtilization admits any load that base costs permit. The forwarders decide that on their own counters.
-const unboundedUtilization = 1000
+const (
+	// unboundedUtilization admits any load that base costs permit. The forwarders decide that on their own counters.
+	unboundedUtilization = 1000
+	// selectiveUtilization does the same, except on a forwarder for which isAvoided is true.
+	selectiveUtilization = unboundedUtilization - 1
+)
 
 // AbandonShares allots the load of a meeting's shares elsewhere, as after the loss of their
 // forwarders, which must be unavailable. The shares stay, as leaving ones.

@@ -41,7 +41,8 @@ func (f *Fleet) LeaveUnreachedForwarder(now time.Duration, meeting *Meeting, inc
 		return false
 	}
 	state.isAvoided = true
-	isMoved := f.moveShare(share, MoveReasonFailedPath, 1)
+	// These members have no media, so they may use the reserves as in a failover.
+	isMoved := f.moveShare(share, MoveReasonFailedPath, 1) || f.moveShare(share, MoveReasonFailedPath, selectiveUtilization)
 	state.isAvoided = false
 	return isMoved
 }

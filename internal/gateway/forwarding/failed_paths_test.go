@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/lease"
 )
 
@@ -30,6 +32,21 @@ func TestSilenceLastsUntilTheReplacementTransportsConnect(t *testing.T) {
 	require.Equal(t, []uint64{1}, f.tickWithoutAnswers(2*timeoutReportLifetime).TimedOutForwarders)
 	f.reportConnected(1, viewerIndex, 2, true)
 	require.Empty(t, f.tickWithoutAnswers(timeoutCheckInterval).TimedOutForwarders)
+}
+
+// Its clients still get the packets that solicit feedback, so they report no timeout.
+func TestForwarderThatReceivesFromNoClientIsReported(t *testing.T) {
+	knownbug.ExpectFailure(t, "forwarder-without-ingress", "no report after 9 s", func(t *testing.T) {
+		f := newMoveFixture(true)
+		var reported []uint64
+		for range 9 {
+			for _, index := range []uint32{speakerIndex, viewerIndex} {
+				f.HandleEvent(f.now, 1, &clusterpb.Event{Kind: &clusterpb.Event_FeedbackTimeout{FeedbackTimeout: &clusterpb.TransportKey{MemberIndex: index, TransportId: 1}}})
+			}
+			reported = append(reported, f.tickWithoutAnswers(time.Second).TimedOutForwarders...)
+		}
+		require.Contains(t, reported, uint64(1), "no report after 9 s")
+	})
 }
 
 func TestUnconfirmedEnforcementIsReported(t *testing.T) {

@@ -1,0 +1,11 @@
+# full-fleet-stays-unreached
+
+**Found by** a model tester, on real processes with six forwarders of 40 Mbps and the packets between one forwarder and all clients dropped.
+
+**How it showed.** Small meetings moved. The classes of 28 and 30 had no media for the whole fault, 14 to 24 s, in three faults.
+
+**Cause.** The move off an unreached forwarder needed room for the meeting's present load. A failover may also use the reserves, so a crash of that forwarder would have been served.
+
+**Fix.** That move uses the reserves too, and still tries each forwarder once.
+
+**Test.** `TestMeetingsLeaveUnreachedForwarderOfFullFleet`.
