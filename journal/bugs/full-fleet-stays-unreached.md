@@ -9,3 +9,8 @@
 **Fix.** That move uses the reserves too, and still tries each forwarder once.
 
 **Test.** `TestMeetingsLeaveUnreachedForwarderOfFullFleet`.
+
+**Open.** In one more run of three faults on that overloaded fleet, every meeting that was on the forwarder moved, most after 8.5 s. Two cases took longer, and neither has a test:
+
+- A class with many rejoins waited 16 s. By reading, newcomers who never connect count against the majority of timed-out transports.
+- A healthy class was consolidated onto the forwarder 1 s after another had left it, and had no media until the fault ended.
