@@ -24,9 +24,9 @@ Simulation with packets, scale 2, with all arrivals within 21 s and no fault. Ce
 | Request the keyframe with the subscription, two round trips earlier | 474, 476 | 1,190, 1,269 | 1,113, 1,066 | No |
 | Also request the speaker's at the commit | 464, 468 | 1,167, 1,234 | 1,113, 1,093 | No |
 | At most layer 1 until the link is measured | 458, 462 | 1,132, 1,262 | 1,024, 1,068 | No |
-| **Base layers until the link is measured** | 434, 438 | 1,113, 1,198 | 957, 997 | As a patch |
+| **Base layers until the link is measured** | 434, 438 | 1,113, 1,198 | 957, 997 | No |
 | That, and the request with the subscription | 419, 426 | 1,111, 1,113 | 965, 1,017 | No |
-| **Base layers, and an urgent first upshift** | 440, 445 | 1,106, 1,210 | 981, 991 | As a patch |
+| **Base layers, and an urgent first upshift** | 440, 445 | 1,106, 1,210 | 981, 991 | No |
 | That, and probes before the first media | 454, 456 | 1,140, 1,192 | 1,034, 983 | No |
 | That, and DTLS False Start instead of the probes | 435, 429 | 1,102, 1,156 | 963, 990 | No |
 
@@ -38,8 +38,25 @@ In the test case `three-large-meetings`, the smooth share over 16 seeds fell fro
 
 I had expected most from the round trips. But in a storm, other newcomers already cause a keyframe every 500 ms, so an earlier request rarely gives an earlier keyframe. False Start (RFC 7918) sends media directly behind the forwarder's Finished and gains 5 to 15 ms. It was never run against a browser; `first-frame-false-start.patch` has it.
 
-## What remains
+## With the simplified congestion controller
 
-**The start at the base layer is not merged**; `first-frame-base-layer.patch` has it. With it, the test case `steep-decline-below-base-layers` breaks check 10 on its default seed: 21 downshifts take about 2,020 ms, 20 s into the run. That case fails on 3 of 12 seeds with the patch and on 2 of 12 (4 and 5) without it, so the late downshift needs a fix first.
+The start at the base layer was first held back because it broke check 10 in `steep-decline-below-base-layers`. That case now passes 8 of 8 seeds with it, and 7 without. So it ran again, with two variants.
+
+"School" is `school-hour.yaml` at scale 1 for 30 s, with all arrivals within 24 s and no fault. Each row is the mean difference from the unchanged code over 6 paired seeds, with its standard error. The unchanged code has a p50 of 482 ms, a p99 of 1,260 to 1,320 ms and 99.7 to 99.8% of smooth sessions.
+
+| Until the link is measured | Seeds | p50, ms | p99, ms | Smooth, percentage points |
+|---|---|---|---|---|
+| Base layers, and an urgent first upshift | 11 to 16 | -43 ± 2 | -100 ± 12 | **-0.15 ± 0.02** |
+| Base layers | 11 to 16 | -53 ± 2 | -79 ± 9 | -0.09 ± 0.09 |
+| At most layer 1 | 11 to 16 | -33 ± 2 | -86 ± 13 | -0.04 ± 0.06 |
+| The same, on seeds that did not select it | 21 to 26 | -31 ± 2 | -106 ± 26 | -0.03 ± 0.06 |
+
+With the first row, mobile links had 11 instead of 3 sessions with too many freezes of the main tile. On `home-population.yaml`, the first row gains 20 ± 24 ms at p99, and the last 40 ± 17 ms with -0.2 ± 0.2 points of smooth sessions. On a link of 600 to 900 kbps, the limit at layer 1 lowers the p99 from about 1,200 to 780 ms.
+
+**No variant is merged.** The first lowers the smooth share, and fails `three-large-meetings` on 5 of 16 seeds instead of 1. The limit at layer 1 is the best trade-off, but fails that case on 7 of 16, among them the default seed (96.7% smooth, against a bound of 97%). It passes every other existing simulator test. School seed 25 also had one violation of check 9 with it, a suspension of 300 ms on a mobile link, which was not diagnosed. `first-frame-startup-layer.patch` has that variant, and 424c41b4 has the patch of the first.
+
+In `three-large-meetings`, the additional failures of the first variant were nearly all for a low enhancement ratio. I had guessed a late upshift, but on a failing seed 87 of 88 viewers had the top layer within 1.3 s of their admission. The cause is open. The next step is to compare the keyframes just before the collapse, when the last newcomers' first scored pictures are captured.
+
+## What remains
 
 **The target is missed.** The first group is as large as the tail, so it decides the p99. A faster repetition in the Go client would meet the target, and was not made: TCP loses no acknowledgement, so no browser would gain. For mobile links, the next idea is a join within the WebSocket upgrade, which saves a round trip and two of the segments whose loss costs 300 ms.

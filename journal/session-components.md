@@ -17,3 +17,9 @@ All but `publishing` are stored by value, in the order in which a service needs 
 | Hot and cold arrays | At most a part of the 3.7% that [waits for prefetches](loop-overheads.md#not-built) |
 
 A pointer in a cold component can add a cache miss: each RTCP packet called two address methods, which would have loaded it. `followOrigin` therefore tests the session's own fields first.
+
+## Result
+
+Two simulations printed identical metrics, shifts and freezes before and after: a school of 504 sessions with a killed forwarder, address changes and 12 times the CPU cost, and 30 small meetings on the links of `home-population.yaml`.
+
+`BenchmarkLoop` ran in six alternating pairs on one core of a busy, shared VM. The median ratio of the pairs was 0.92 for `class` (0.80 to 1.09) and 0.99 for `gallery` (0.96 to 1.26). That noise would hide a change of a few percent.
