@@ -53,6 +53,9 @@ func (c *Controller) GetLimits(now time.Duration) allocation.Limits {
 	}
 	if limit := c.backoff.limit; limit > 0 {
 		keep, raise = min(keep, limit), min(raise, limit*raiseShare)
+		if baseLimit := max(limit, rateFromKbps(oneTileKbps)); c.backoff.limitsBaseLayers {
+			baseKeep, baseRaise = min(baseKeep, baseLimit), min(baseRaise, baseLimit)
+		}
 	}
 	return allocation.Limits{
 		KeepKbps: baseKeep.toKbps(), RaiseKbps: baseRaise.toKbps(), EnhancementKeepKbps: keep.toKbps(), EnhancementRaiseKbps: raise.toKbps(),

@@ -55,6 +55,9 @@ func (c *Controller) reactToLoss(now time.Duration, r report) {
 		return
 	}
 	l.score, l.ignoreUntil = 0, now
+	if b := &c.backoff; b.isMediaQueue && b.limit < c.allocatedRate {
+		b.limitsBaseLayers = true
+	}
 	// On a link of this size, or without other viewers, a download that starts is the likeliest cause. Its share may suffice.
 	isDownloadLikely := suspectRatio*c.allocatedRate > c.capacity.estimate || c.shared.HasSeparateQueue
 	if isDownloadLikely && c.delay.queueDelay > standingQueueDelay && now-c.contention.lossTime > 2*stateDuration {
