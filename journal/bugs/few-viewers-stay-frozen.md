@@ -40,3 +40,18 @@
 | A cut at any loss in a common queue | A longer route with 3% loss costs 7% of the enhancement layers |
 
 **Test.** `TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers`. The open part: `short-queue`.
+
+## A link below the base layers
+
+Every earlier test had one tile per viewer. With several, three real browsers behind one `tbf` of 1,200 kbps decoded almost nothing. The backoff limited only enhancement layers, and 6215bb73 had deleted the ceiling, the only limit of base layers at a queue that others fill. The backoff now limits them too, once loss has lasted below its limit.
+
+Frozen share of main tiles in the simulator, seeds 1 to 5, with a 200 ms queue that falls to the given rate after 10 of 40 s:
+
+| Members, kbps each | With the ceiling | Without it | Now |
+|---|---|---|---|
+| 4, 300 | 31 to 43% | 53 to 56% | Up to 1.4% |
+| 4, 400 | 2 to 9% | 50 to 54% | 0 |
+| 6, 400 | 18 to 53% | 65 to 67% | Up to 0.2% |
+| 6, 660 | 2 to 6% | 63 to 65% | Up to 1.2% |
+
+The link is then only 51 to 84% used, and in the last row thumbnails that fit are suspended for 2 to 10% of the time. A queue of 30 ms still drops a third of the bytes; the likely cause is that it is too short to count as shared. `TestFewViewersKeepMainTilesOnLinkBelowTheirBaseLayers` has both queues.

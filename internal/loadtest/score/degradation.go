@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/galewood-learning/galemeet/internal/budget"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 )
@@ -30,7 +29,8 @@ func (v *viewer) isDegradedInOrder(source *viewer, freeze Freeze) bool {
 	})
 }
 
-// exceedsFailoverReserve reports whether the faults until at have hit more forwarders than the default reserve covers.
+// exceedsFailoverReserve reports whether the faults until at have hit more forwarders than the default reserve covers:
+// one in a fleet of at least three.
 func (s *Scorer) exceedsFailoverReserve(at time.Duration) bool {
 	forwarderNames, faultedNames := map[string]bool{}, map[string]bool{}
 	for _, node := range s.Run.Nodes {
@@ -45,5 +45,5 @@ func (s *Scorer) exceedsFailoverReserve(at time.Duration) bool {
 			}
 		}
 	}
-	return len(faultedNames) > 1 || budget.ComputeBaseReserve(1, len(forwarderNames), 1, int64(len(forwarderNames))) == 0
+	return len(faultedNames) > 1 || len(forwarderNames) < 3
 }

@@ -114,15 +114,22 @@ func TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers(t *testing.T) {
 
 func TestFewViewersKeepMainTilesOnLinkBelowTheirBaseLayers(t *testing.T) {
 	t.Parallel()
-	for _, size := range []int{4, 6} {
-		text := strings.NewReplacer("publisher_share: 0.001", "publisher_share: 1", "speaker_only", "speaker_with_strip", "duration_s: 60", "duration_s: 40").Replace(
+	buildScenario := func(size, queueMs int) string {
+		return strings.NewReplacer("publisher_share: 0.001", "publisher_share: 1", "speaker_only", "speaker_with_strip", "duration_s: 60", "duration_s: 40").Replace(
 			buildBackoffScenario(1, size, "downlink_kbps: 50000, rtt_ms: 20, queue_ms: 100",
-				"{type: shared_capacity_curve, target: 'provider:home', kbps_per_active_member: [[10, 20000], [10.1, 400]]}", "max_main_freeze_share: 0.02"))
+				"{type: shared_capacity_curve, target: 'provider:home', kbps_per_active_member: [[10, 20000], [10.1, 400]]}", "max_main_freeze_share: 0.02")) +
+			fmt.Sprintf("provider_groups: [{name: home, share: 1, shared_queue_ms: %d}]\n", queueMs)
+	}
+	for _, size := range []int{4, 6} {
 		for offset := range uint64(4) {
-			options := simulator.Options{Seed: *seed + offset, Scenario: parseScenario(t, text+"name: siblings\nprovider_groups: [{name: home, share: 1, shared_queue_ms: 200}]\n")}
+			options := simulator.Options{Seed: *seed + offset, Scenario: parseScenario(t, "name: few-viewers\n"+buildScenario(size, 200))}
 			result := runPackets(t, options, t.TempDir())
 			requireCorrectDelivery(t, result)
 			require.Less(t, result.Metrics["main_freeze_share"], 0.02, "%d members, seed %d", size, options.Seed)
 		}
 	}
+	runRegressionCases(t, []regressionCase{{
+		name: "shallow-queue", scenario: buildScenario(5, 30),
+		seedCount: knownBugSeedCount, knownBug: "few-viewers-stay-frozen", failurePattern: `main_freeze_share .* FAIL`,
+	}})
 }
