@@ -58,3 +58,5 @@ The log already makes a write durable, and a start rebuilds the database from it
 |---|---|---|---|
 | Before | 17 | 15.6 s | Fails |
 | After | 0 | 4.1 s | Passes |
+
+Two more valid runs on four cores, with seeds 44 and 4402, passed with slowest joins of 3.3 and 3.5 s. One on a 32-vCPU VM whose host withheld 231 vCPU-seconds was invalid, and had 2.2% of its joins late. In another, `bench` did not end after the scenario: its FUSE server kept running after the unmount, perhaps because another mount namespace had a copy of the mount.

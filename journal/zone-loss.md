@@ -119,4 +119,6 @@ Scale 0.25 on four shared cores, one run per cell, as p50 and longest. The secon
 | 434, both invalid | 1.37, 1.75 s | 1.38, 2.25 s |
 | 435 | 1.94, 2.78 s | 1.34, 2.42 s |
 
+On the idle VM, seed 4301 then had 1.34 s at p50, 1.82 s at p99 and at most 2.31 s. Seeds 4302 and 4303 were invalid there, with 1.95 and 2.08 s at p99.
+
 Which zone has the leader varies between runs, so the rows are not strict pairs. What remains is 0.75 s until a client notices, and about nine round trips: the keys are lost with the owner, so each member needs a WebSocket, an offer and a handshake. The longest freezes have a lost TCP segment in those. Next: put the offer into the resume.
