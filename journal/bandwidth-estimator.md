@@ -178,3 +178,29 @@ The testbed had its own viewers and source, with no engine. Its cases now run in
 | 5.6 Long TCP flow on 2 Mbit/s | 626 | 23% |
 | 5.7 Short TCP flows on 2 Mbit/s | 901 | 0 |
 | 5.8 Pause and resume | 1,302, 733 and 814 | up to 7% |
+
+## Recorded runs
+
+Unless marked as simulated, these are real processes of commit 476af7e or earlier. The provider's collapse ran on a VM with 8 vCPUs.
+
+| `provider-collapse.yaml --scale 0.15` | Smooth | Late downshifts | Utilization | Drops | Throughput variation | Recovery |
+|---|---|---|---|---|---|---|
+| With groups, seed 201 | 100% | 0 | 0.88 | 0 | 0.030 | 3.6 s |
+| The same on this version, simulated, seed 3001 | 100% | 0 | 0.89 | 0 | 0.030 | 4.9 s |
+| `--no-provider-groups`, seed 201 | 12% | All 1,482 | 0.68 | 10.6% | 0.110 | None |
+| The same on this version, simulated, seed 3001 | 19% | All 1,567 | 0.57 | 21.8% | 0.100 | None |
+
+| Seconds frozen in 45 s, Chromium 156, three runs | Released version | With copies | Repeated packets |
+|---|---|---|---|
+| Round trip of 600 ms, no loss | 0 | 0 | 0 |
+| 600 ms, 0.5% loss | 13.5 to 19.0 | 0 | 50% |
+| 150 ms, 4% loss in bursts of 4 | 12.1 to 18.7 | 0 to 0.5 | 53% |
+
+These are from `GALEMEET_TEST_ROUNDS=3 make test-network` (`lossy_link.test.js`), on 8 cores of a shared AMD EPYC VM.
+
+```
+go test ./internal/loadtest/simulator -v -run 'Layers|Impairments|Outages|RFC8867|SharedLink' -seed 21
+go test ./internal/loadtest/simulator -v -run ScenarioFile -scenario $PWD/scenarios/link-steps.yaml -seed 7
+```
+
+The second lists one run's slow shifts and freezes. The first runs steps, deep queues, token buckets, loss, jitter, outages, downloads, provider collapses and the cases of RFC 8867, section 5, in the [simulator](../docs/simulator.md), and prints their figures. Flows that share a bottleneck and are too few for a provider group do not converge to equal rates, and are frozen for under 1% of the time on average in these tests. Five viewers whose base layers and audio need 77% of a shared link are frozen for 0.1% of the time with a queue of 250 ms. With 100 ms it is 2%, and 17% in the worst of 24 runs.

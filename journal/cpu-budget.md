@@ -77,3 +77,12 @@ In two simulated seeds in which one of two forwarders dies, a base capacity of 0
 Placement could have carried all four dimensions. Instead a forwarder reports each meeting's share of its scarcest limit, scaled to kbps. The sum of those maxima is at least the true maximum, so placement errs on the safe side, and its search stays scalar. The forwarder's own check is exact.
 
 The base reserve needs the size of the fleet, which forwarders do not know, and joins do not pass the leader. It travels in each assignment. Epochs are store revisions, so the newest assignment of any meeting has the newest reserve.
+
+## The resulting costs
+
+| Cost per second | CPU time on the reference core, base / full | Egress in kbps, base / full |
+|---|---|---|
+| Viewer with `slot_layers` `[2]` | 0.30 / 0.61 ms | 232 / 1,372 |
+| Each further slot at layer 0 | 0.06 ms | 170 |
+| Transport that can publish | 0.08 ms, in the full part only while a source is on. The first two of a meeting add 0.38 ms | |
+| Relay, as measured | 1.25 ms per Mbit/s | Its rate |

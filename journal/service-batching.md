@@ -124,3 +124,14 @@ Next ideas, with estimated gains: 6% of the school's viewers count as unstable o
 ## Media over TCP
 
 The bridge read and wrote each datagram by itself. It now receives a segmented message whole and writes it once. `BenchmarkDownlink` on one core, with the loop's and the client's system calls, three alternating runs: 13 datagrams take 26, 26 and 33 µs instead of 140, 133 and 140. An authenticated connection has 64 KB more buffer.
+
+## The resulting policy
+
+| Utilization | Pictures per service | Longest wait: main tile, other packets | Padding |
+|---|---|---|---|
+| Under 20% | 1 | 0, 12 ms | None |
+| 45% | 1 | 0, 40 ms | About 6% |
+| 60 to 88% | 2 | 33, 73 ms | 11%, rising to `max_padding_share` |
+| From 96% | 3 | 67, 107 ms | `max_padding_share` |
+
+A link gets only as many pictures at once as it carries in 33 ms, and padding takes at most half of its spare capacity. A congested link gets neither. For 2 minutes after that or after overflowing a shallow queue, and with high jitter, it gets single pictures and 7% of padding. First pictures and repairs never wait. After any loss, audio that waits is protected by [RED](../docs/media.md#audio), and a client without RED is served at every picture.

@@ -70,3 +70,17 @@ The Go client checked after 200 ms of silence and reported after 300 ms more. It
 Both CPU rows overloaded the generator's two cores, by 7 s with new connections, so those include repeated handshake flights. Against a clean handshake of about 1.4 ms and the gateway's 0.5 ms, adoption costs 0.3 times as much, not 0.2. `first_frame` mode has no metric for the first picture after a fault.
 
 In virtual time, `school-hour.yaml --scale 3.6` on four seeds has a fault freeze p99 of 548 to 722 ms, against 1,682 to 1,854 ms.
+
+## Recorded runs
+
+| Longest gap of a 720p picture in 20 faults, ms | Chromium 156: median, longest | Firefox ESR |
+|---|---|---|
+| Forwarder killed | 450, 533 | 504, 571 |
+| The same behind NAT | 450, 533 | 490, 564 |
+| The same over TCP | 500, 583 | 537, 610 |
+| Forwarder drained | 100, 133 | 100, 118 |
+| NAT bindings lost, and their ports blocked (8 faults) | 792, 1,183 | 648, 1,233 |
+
+These are from `unshare --map-root-user --net node web/tools/measure_rehoming.js --fault kill --path udp` and its other options, with a Chromium publisher and no added delay, on a shared 32-vCPU AMD EPYC VM. Every kill and drain kept 720p and the connection. So did 40 kills with a Firefox publisher, with gaps of 350 to 609 ms. [Changes of address](browser-client.md#changes-of-network) have their own figures.
+
+A move off a forwarder that has just lost half of its CPU freezes main tiles for 233 to 300 ms at p99 in four runs of `hot-forwarder-multicore.yaml`, and for 133 and 500 ms in two of `hot-forwarder.yaml`, on 32 idle AMD EPYC vCPUs.

@@ -1,11 +1,3 @@
-// Package failover decides, on the global leader, when a node is fenced and
-// when its meetings can safely be reassigned.
-//
-// [Machine] is the state machine, without I/O. It turns the zone controllers'
-// suspicions into a fence, has the fence committed, collects the voters'
-// confirmations and waits until their last grants have expired. It keeps no
-// durable state of its own: a new leader resumes from the fenced records in the
-// store. [Driver] connects it to the store and the zone controllers.
 package failover
 
 import (

@@ -1,15 +1,3 @@
-// Package lease implements the node, zone and witness leases as state machines
-// without I/O, and their authenticated datagram format.
-//
-// A forwarder or gateway holds a node lease from its zone's controllers. A zone
-// controller holds a zone lease from the controllers of all home zones, and
-// grants no node lease that outlasts it. Voters keep no disk state: they learn
-// fences from a [View] of the store. While its controllers do not answer, a
-// forwarder holds a lease from a committee of other forwarders, the witnesses.
-//
-// Safety assumes only that the rates of any two clocks differ by at most
-// [MaxClockDrift]. Every method takes the caller's own monotonic time, and no
-// two machines ever compare timestamps.
 package lease
 
 import (

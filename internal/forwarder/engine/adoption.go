@@ -11,7 +11,7 @@ import (
 
 // An adopted session encrypts with a key that other forwarders hold too. Its nonces are its own because
 // (1) every SSRC that it seals starts with its transport ID, and (2) it has no key installed before an
-// authenticated connectivity check. docs/guarantees.md has the whole argument.
+// authenticated connectivity check. The package comment has the whole argument.
 //
 // It has no replay window of its predecessors either. It accepts only RTP with its own payload types
 // (uplinkPayloadTypes), and only RTCP from the first packet on that names one of its SSRCs (findRTCPSender).

@@ -1,10 +1,3 @@
-// Package engine is the forwarder's data plane: one event loop per core.
-//
-// A Loop owns a UDP socket, the client transports on it, and its own copy of
-// each packet log that those clients watch. Loops share no media state. A source
-// reaches another loop through the relay protocol, in memory within a process
-// and encrypted between forwarders. The exported methods of a Loop are safe from
-// any goroutine: they queue work that the loop runs, in order, between two sends.
 package engine
 
 import (

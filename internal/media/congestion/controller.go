@@ -1,15 +1,3 @@
-// Package congestion estimates the capacity of one transport's path from transport-wide feedback,
-// and paces what the transport sends. It has no I/O and does not allocate after construction.
-// All sizes and rates are at the IP level.
-//
-// A sender serves a transport in four steps:
-//
-//  1. It sends media while SendBudget is positive, and audio regardless of it. Packets that leave
-//     together get the same time in OnPacketSent; their spacing on arrival measures the capacity.
-//  2. It appends TakeProbeBytes bytes of padding or duplicate RTX packets to the same burst.
-//  3. If media remains, it serves the transport again at NextSendTime.
-//  4. After OnFeedback, and at least every UpdateInterval, it allocates layers within Limits and
-//     reports the result with SetRates.
 package congestion
 
 import (
