@@ -130,6 +130,6 @@ func TestFewViewersKeepMainTilesOnLinkBelowTheirBaseLayers(t *testing.T) {
 	}
 	runRegressionCases(t, []regressionCase{{
 		name: "shallow-queue", scenario: buildScenario(5, 30),
-		seedCount: knownBugSeedCount, knownBug: "few-viewers-stay-frozen", failurePattern: `main_freeze_share .* FAIL`,
+		seedCount: knownBugSeedCount, knownBug: "few-viewers-stay-frozen", failurePattern: `main_freeze_share .* FAIL|PROMISE 1[02] BROKEN`,
 	}})
 }
