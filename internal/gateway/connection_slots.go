@@ -13,6 +13,15 @@ import (
 // joinedField occurs in a server message only as its joined field, because JSON escapes the quotes in strings.
 var joinedField = []byte(`"joined":{`)
 
+// overloadedField likewise occurs only in a refusal for overload.
+var overloadedField = []byte(`"code":"` + signaling.CodeOverloaded + `"`)
+
+// clientConnection is implemented by socket.Socket.
+type clientConnection interface {
+	meeting.Connection
+	SetWaiting(isWaiting bool)
+}
+
 var errEvictedDuringJoin = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "this gateway has reached its connection limit; the join may have been applied"}
 
 // connectionSlots enforces the connection limit, and prefers members to newcomers. A connection beyond the limit
@@ -28,9 +37,9 @@ type connectionSlots struct {
 	unjoined, excess, resuming list.List
 }
 
-// slotHolder is a client's connection, which notices the acknowledgement of its join.
+// slotHolder is a client's connection, which notices the answers to its join.
 type slotHolder struct {
-	meeting.Connection
+	clientConnection
 	slots *connectionSlots
 	// closeWithError closes the connection without blocking.
 	closeWithError          func(*signaling.Error)
@@ -43,10 +52,10 @@ type slotHolder struct {
 }
 
 // addConnection registers connection until the result's releaseSlot.
-func (s *connectionSlots) addConnection(connection meeting.Connection, closeWithError func(*signaling.Error)) (holder *slotHolder, hasSlot bool) {
+func (s *connectionSlots) addConnection(connection clientConnection, closeWithError func(*signaling.Error)) (holder *slotHolder, hasSlot bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	holder = &slotHolder{Connection: connection, slots: s, closeWithError: closeWithError}
+	holder = &slotHolder{clientConnection: connection, slots: s, closeWithError: closeWithError}
 	if !holder.takeFreeSlot() {
 		if holder.moveToQueue(&s.excess); s.excess.Len()+s.resuming.Len() > s.limits.getMaxExcessCount() {
 			evictFirstHolder(&s.excess)
@@ -104,11 +113,16 @@ func (h *slotHolder) releaseSlot() {
 
 // Send implements meeting.Connection.
 func (h *slotHolder) Send(payload []byte) {
-	if !h.isJoined.Load() && bytes.Contains(payload, joinedField) {
+	switch {
+	case h.isJoined.Load():
+	case bytes.Contains(payload, joinedField):
 		h.isJoined.Store(true)
+		h.SetWaiting(false)
 		h.completeJoin()
+	case bytes.Contains(payload, overloadedField):
+		h.SetWaiting(true)
 	}
-	h.Connection.Send(payload)
+	h.clientConnection.Send(payload)
 }
 
 // The remaining functions require slots.mutex.

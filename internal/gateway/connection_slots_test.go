@@ -9,9 +9,13 @@ import (
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 )
 
-type discardingConnection struct{ meeting.Connection }
+type discardingConnection struct {
+	meeting.Connection
+	isWaiting bool
+}
 
-func (discardingConnection) Send([]byte) {}
+func (*discardingConnection) Send([]byte)                 {}
+func (c *discardingConnection) SetWaiting(isWaiting bool) { c.isWaiting = isWaiting }
 
 // slotFixture has one slot, which a connection in the lobby holds, and room for four excess connections.
 type slotFixture struct {
@@ -26,8 +30,20 @@ func newSlotFixture() *slotFixture {
 }
 
 func (f *slotFixture) openConnection(name string) *slotHolder {
-	holder, _ := f.addConnection(discardingConnection{}, func(*signaling.Error) { f.evictedNames = append(f.evictedNames, name) })
+	holder, _ := f.addConnection(&discardingConnection{}, func(*signaling.Error) { f.evictedNames = append(f.evictedNames, name) })
 	return holder
+}
+
+func TestConnectionWaitsOnlyBetweenRefusalForOverloadAndAcknowledgement(t *testing.T) {
+	connection, refusal := &discardingConnection{}, meeting.EncodeError(1, meeting.ErrTooManyJoins)
+	holder, _ := newSlotFixture().addConnection(connection, func(*signaling.Error) {})
+	holder.Send(meeting.EncodeError(1, errNoOwner))
+	require.False(t, connection.isWaiting)
+	holder.Send(refusal)
+	require.True(t, connection.isWaiting)
+	holder.Send(joinedField)
+	holder.Send(refusal)
+	require.False(t, connection.isWaiting, "a member keeps the normal heartbeat interval")
 }
 
 func TestOnlyAnAcknowledgedResumeEvictsAConnection(t *testing.T) {
@@ -71,7 +87,7 @@ func TestEvictionDuringJoinHasUnknownOutcome(t *testing.T) {
 	for hasSentJoin, expected := range map[bool]signaling.ErrorCode{false: signaling.CodeOverloaded, true: signaling.CodeOutcomeUnknown} {
 		f := &slotFixture{connectionSlots: connectionSlots{limits: connectionLimits{maxConnectionCount: 1, maxQueueLength: 16}}}
 		var actual signaling.ErrorCode
-		newcomer, _ := f.addConnection(discardingConnection{}, func(refusal *signaling.Error) { actual = refusal.Code })
+		newcomer, _ := f.addConnection(&discardingConnection{}, func(refusal *signaling.Error) { actual = refusal.Code })
 		if hasSentJoin {
 			require.True(t, newcomer.acquireSlot(false))
 		}

@@ -34,6 +34,7 @@ type relay struct {
 	openTime time.Duration
 	// idleTimer closes a connection that no meeting has taken.
 	idleTimer *time.Timer
+	joins     meeting.JoinCache
 
 	mutex sync.Mutex
 	// upstream is nil until a meeting takes the connection.
@@ -138,7 +139,7 @@ func (r *relay) routeJoin(ctx context.Context, payload []byte) {
 	defer r.containPanic()
 	stack.Grow()
 	var upstream proxy.Upstream
-	join, requestID, refusal := r.endpoint.router.parseJoin(ctx, payload)
+	join, requestID, refusal := r.endpoint.router.parseCachedJoin(ctx, payload, &r.joins)
 	if refusal == nil && !r.slot.acquireSlot(join.message.Join.Resume) {
 		if join.message.Join.Resume {
 			r.endpoint.refusals.recordRefusal(clock.ReadBootTime())
@@ -161,6 +162,7 @@ func (r *relay) routeJoin(ctx context.Context, payload []byte) {
 		upstream.Detach()
 	case refusal == nil:
 		r.upstream = upstream
+		r.joins.Clear()
 		for _, held := range heldPayloads {
 			upstream.Deliver(held)
 		}
@@ -170,7 +172,7 @@ func (r *relay) routeJoin(ctx context.Context, payload []byte) {
 	case !r.client.IsClosed():
 		// The refusal also answers the held repeats, which have the same request ID.
 		r.endpoint.metrics.ObserveRefusal(refusal.Code)
-		r.client.Send(meeting.EncodeError(requestID, refusal))
+		r.slot.Send(meeting.EncodeError(requestID, refusal))
 		r.idleTimer.Reset(meeting.UnjoinedTimeout)
 	}
 }

@@ -81,7 +81,12 @@ type joinRequest struct {
 
 // parseJoin returns the request's ID also with an error.
 func (r *router) parseJoin(ctx context.Context, payload []byte) (*joinRequest, uint64, *signaling.Error) {
-	message, refusal := meeting.ParseMessageContext(ctx, payload)
+	return r.parseCachedJoin(ctx, payload, &meeting.JoinCache{})
+}
+
+// parseCachedJoin is parseJoin for a connection that may retry. It verifies the token of each attempt.
+func (r *router) parseCachedJoin(ctx context.Context, payload []byte, joins *meeting.JoinCache) (*joinRequest, uint64, *signaling.Error) {
+	message, refusal := joins.ParseMessage(ctx, payload)
 	if refusal != nil {
 		return nil, message.RequestID, refusal
 	}

@@ -2,6 +2,7 @@ package meeting
 
 import (
 	"cmp"
+	"context"
 	"iter"
 	"sync/atomic"
 	"time"
@@ -44,6 +45,7 @@ type Client struct {
 	origin roster.Origin
 	// isShed means that a message was dropped, so no later one may be handled.
 	isShed atomic.Bool
+	joins  JoinCache
 
 	// The remaining fields belong to the meeting's tasks.
 
@@ -63,7 +65,9 @@ type Client struct {
 	hasJoined bool
 	// hasWaited is set once a join has got signaling.Waiting.
 	hasWaited bool
-	isClosed  bool
+	// wasRefusedForCapacity is set once the global leader has refused a join.
+	wasRefusedForCapacity bool
+	isClosed              bool
 	// sentVersion is the roster version that the client has after the queued messages.
 	sentVersion             uint64
 	encoding                rosterEncoding
@@ -119,7 +123,7 @@ func (c *Client) Deliver(payload []byte) {
 		return
 	}
 	message, err := &Message{}, ErrReconnect
-	m.services.OnPanic.RunTask(func() { message, err = ParseMessage(payload) })
+	m.services.OnPanic.RunTask(func() { message, err = c.joins.ParseMessage(context.Background(), payload) })
 	m.queueTask(func() {
 		switch {
 		case c.isClosed:

@@ -121,6 +121,7 @@ func (m *Meeting) endSession(change roster.RecordChange, expelled map[*Client]*s
 		expelled[client] = err
 	}
 	m.removeSession(s)
+	m.clearCapacityRefusal()
 }
 
 func (m *Meeting) deliverOutcomes(outcomes []roster.Outcome) {

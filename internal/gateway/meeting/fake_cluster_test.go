@@ -57,6 +57,8 @@ type fakeCluster struct {
 	dropsCommitResults bool
 	// spareForwarder is what ExtendAssignment adds. If it is zero, the call is refused.
 	spareForwarder                 uint64
+	retryAfterMs                   uint32
+	admitCount                     int
 	extensionCount, endCount       int
 	silentForwarder                uint64
 	failedPaths                    []lease.Path
@@ -199,7 +201,7 @@ func (c *fakeCluster) ExtendAssignment(context.Context, *clusterpb.ExtendAssignm
 	defer c.mutex.Unlock()
 	c.extensionCount++
 	if c.spareForwarder == 0 {
-		return &clusterpb.AssignmentResponse{Result: &clusterpb.AssignmentResponse_Refusal{Refusal: &clusterpb.Refusal{Code: string(signaling.CodeOverloaded)}}}, nil
+		return &clusterpb.AssignmentResponse{Result: &clusterpb.AssignmentResponse_Refusal{Refusal: &clusterpb.Refusal{Code: string(signaling.CodeOverloaded), RetryAfterMs: c.retryAfterMs}}}, nil
 	}
 	assignment := c.commitAssignment(false, append(slices.Clone(c.assignment.Forwarders), assignForwarder(c.spareForwarder)))
 	c.spareForwarder = 0
@@ -304,6 +306,7 @@ func (f *fakeForwarder) applyCommand(command *clusterpb.Command) *clusterpb.Even
 	case *clusterpb.Command_SyncMeeting:
 		return f.applySync(kind.SyncMeeting)
 	case *clusterpb.Command_Admit:
+		f.cluster.admitCount++
 		if len(f.transports) >= f.capacity {
 			return &clusterpb.Event{Kind: &clusterpb.Event_Refusal{Refusal: &clusterpb.Refusal{Code: string(signaling.CodeOverloaded)}}}
 		}

@@ -144,6 +144,9 @@ func (m *Meeting) prepareSession(s *session) bool {
 		}
 	}
 	m.removeWaitingJoin(s)
+	if err == nil && s.index == 0 && !description.IsLobbyOnly {
+		err = m.findCapacityRefusal(s.client)
+	}
 	if err == nil && !s.isCounted {
 		if s.isCounted = m.services.Observer.BeginJoin(m.roster.GetMemberCount() > 0); !s.isCounted {
 			err = ErrTooManyJoins
@@ -250,6 +253,7 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 	}
 	client.join, client.isJoined, client.hasJoined = nil, true, true
 	delete(m.unjoined, client)
+	client.joins.Clear()
 	client.send(m.broadcast.addFirstRoster(client, reply))
 	m.chat.replay(client, join.ChatPosition)
 	m.media.Connect(s.index)

@@ -26,6 +26,7 @@ func (m *Meeting) applyAssignment(assignment *clusterpb.Assignment) {
 		m.recordForwarderChanges(assignment)
 	}
 	m.setAssignment(assignment)
+	m.clearCapacityRefusal()
 	if m.media != nil {
 		m.announceAssignment()
 		m.forwarders.updateChannels(m.assignment)

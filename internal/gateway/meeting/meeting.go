@@ -66,14 +66,15 @@ type Meeting struct {
 	// attachCount numbers the clients.
 	attachCount uint64
 	// newestClients has each participant's most recently opened connection.
-	newestClients map[string]*Client
-	sessions      sessionTable
-	lobby         lobbyState
-	timetable     timetableState
-	ending        endingState
-	limiter       identityLimiter
-	recorder      recorderState
-	captions      captionState
+	newestClients   map[string]*Client
+	sessions        sessionTable
+	lobby           lobbyState
+	timetable       timetableState
+	ending          endingState
+	limiter         identityLimiter
+	recorder        recorderState
+	captions        captionState
+	capacityRefusal capacityRefusal
 	// isEnforcing is what the teachers were last told.
 	isEnforcing bool
 }

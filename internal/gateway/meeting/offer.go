@@ -62,8 +62,10 @@ func (m *Meeting) finishAdmission(result forwarding.AdmissionResult) {
 	case client == nil:
 	case client.join != nil && getTransportID(client.join.Join.Offer) == result.TransportID:
 		if result.Err != nil {
+			m.recordCapacityRefusal(client, result.Err)
 			m.refuseJoin(client, result.Err)
 		} else {
+			m.clearCapacityRefusal()
 			m.advanceJoin(client.session)
 		}
 	case client.offer != nil && client.offer.Offer.TransportID == result.TransportID:

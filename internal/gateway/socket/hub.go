@@ -22,7 +22,7 @@ const (
 	// firstHeartbeatDelay is short, because a client repeats an unanswered join when it gets a heartbeat.
 	firstHeartbeatDelay = 525 * time.Millisecond
 	// congestedHeartbeatInterval gives two thirds of the heartbeats' processor time to joins. It
-	// applies until congestionHoldTime after the last congestion.
+	// applies until congestionHoldTime after the last congestion, and to each waiting socket.
 	congestedHeartbeatInterval = 3 * time.Second
 	congestionHoldTime         = 5 * time.Second
 	// pingInterval is also the ping's timeout, so a vanished client is noticed within twice this time.
@@ -128,10 +128,14 @@ func (h *Hub) serviceSockets(now time.Duration) {
 		h.recoveryTime.Store(int64(now + congestionHoldTime))
 	}
 	// The phase spreads the announcements of the normal interval, and so the later heartbeats.
-	interval, phase := h.GetHeartbeatInterval(), int(now/sweepInterval)%sweepsPerHeartbeat
+	hubInterval, phase := h.GetHeartbeatInterval(), int(now/sweepInterval)%sweepsPerHeartbeat
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, s := range h.sockets {
+		interval := hubInterval
+		if s.isWaiting.Load() {
+			interval = congestedHeartbeatInterval
+		}
 		if now-time.Duration(s.lastSendTime.Load()) > s.heartbeatDelay || s.announcedInterval > interval && s.index%sweepsPerHeartbeat == phase {
 			s.sendHeartbeat(interval)
 		}

@@ -38,6 +38,8 @@ type Socket struct {
 
 	queuedBytes atomic.Int64
 	isClosed    atomic.Bool
+	// isWaiting is set by SetWaiting.
+	isWaiting atomic.Bool
 	// progressCount counts the client's signaling.ProgressReport messages.
 	progressCount atomic.Uint32
 	// lastSendTime is a time.Duration of the hub's clock, in the resolution of its sweeps.
@@ -73,6 +75,9 @@ func (s *Socket) Read() ([]byte, error) {
 
 // SendHeartbeat queues a heartbeat before it is due.
 func (s *Socket) SendHeartbeat() { s.Send(heartbeatPayload) }
+
+// SetWaiting selects the long heartbeat interval, for a client that only waits to retry its join.
+func (s *Socket) SetWaiting(isWaiting bool) { s.isWaiting.Store(isWaiting) }
 
 // Send queues one text message. The caller must not modify payload afterwards.
 func (s *Socket) Send(payload []byte) {

@@ -76,6 +76,20 @@ func TestCongestedHubAnnouncesLongerHeartbeatIntervalAndItsEnd(t *testing.T) {
 	}
 }
 
+func TestWaitingSocketGetsLongerHeartbeatIntervalUntilItsWaitEnds(t *testing.T) {
+	const waitEndTime = 5 * time.Second
+	hub := newIdleHub()
+	s, client := connectClient(t, hub)
+	for now := time.Duration(0); now <= waitEndTime+signaling.HeartbeatInterval/2; now += sweepInterval {
+		s.SetWaiting(now < waitEndTime)
+		hub.serviceSockets(now)
+	}
+	s.Send([]byte("last"))
+	for _, expected := range []string{`{"heartbeat_interval_ms":3000}`, "{}", `{"heartbeat_interval_ms":1000}`, "last"} {
+		require.Equal(t, expected, readText(t, client))
+	}
+}
+
 type writeCounter struct {
 	net.Conn
 	writeCount int
