@@ -21,9 +21,8 @@ import (
 )
 
 var (
-	refusalClientCount    = flag.Int("refusals.clients", 3000, "clients of BenchmarkRefusedJoins")
-	refusalStartsMeetings = flag.Bool("refusals.running", true, "whether the meetings of BenchmarkRefusedJoins start before the overload")
-	refusalOfferPath      = flag.String("refusals.offer", "negotiation/testdata/firefox-153.sdp", "SDP offer of BenchmarkRefusedJoins")
+	refusalClientCount = flag.Int("refusals.clients", 3000, "clients of BenchmarkRefusedJoins")
+	refusalOfferPath   = flag.String("refusals.offer", "negotiation/testdata/firefox-153.sdp", "SDP offer of BenchmarkRefusedJoins")
 )
 
 // BenchmarkRefusedJoins measures the CPU time of a full cluster whose refused clients retry as told, and then
@@ -45,7 +44,7 @@ func BenchmarkRefusedJoins(b *testing.B) {
 	require.NoError(b, err)
 	sdp, err := os.ReadFile(*refusalOfferPath)
 	require.NoError(b, err)
-	var memberCount, refusalCount, meetingRefusalCount, closedCount atomic.Int64
+	var memberCount, refusalCount, closedCount atomic.Int64
 	gatewayURLs, retryEndTime := c.GetGatewayURLs(""), time.Now().Add(warmupDuration+retryDuration)
 	runClient := func(join *signaling.Join) {
 		defer closedCount.Add(1)
@@ -73,7 +72,6 @@ func BenchmarkRefusedJoins(b *testing.B) {
 				memberCount.Add(1)
 			default:
 				refusalCount.Add(1)
-				meetingRefusalCount.Add(int64(bytes.Count(payload, []byte("new meeting"))))
 				time.AfterFunc(time.Duration(message.Error.RetryAfterMs)*time.Millisecond, sendJoin)
 			}
 		}
@@ -85,14 +83,13 @@ func BenchmarkRefusedJoins(b *testing.B) {
 		require.NoError(b, err)
 		join, delay := &signaling.Join{Token: token, SessionID: "session", ConnectionSequence: 1}, rand.N(startDuration)
 		// A first member without video starts its meeting before the forwarders are full.
-		if index%classSize != 0 || !*refusalStartsMeetings {
+		if index%classSize != 0 {
 			join.SlotLayers, delay = []uint32{2, 0, 0, 0, 0}, startDuration+rand.N(arrivalDuration)
 		}
 		time.AfterFunc(delay, func() { runClient(join) })
 	}
 	time.Sleep(warmupDuration)
 	refusalCount.Store(0)
-	meetingRefusalCount.Store(0)
 	retryStart := sumUsage(c.Cluster)
 	time.Sleep(time.Until(retryEndTime))
 	retryEnd, refusalRate := sumUsage(c.Cluster), float64(refusalCount.Load())/retryDuration.Seconds()
@@ -107,5 +104,4 @@ func BenchmarkRefusedJoins(b *testing.B) {
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(memberCount.Load()), "members")
 	b.ReportMetric(refusalRate, "refusals/s")
-	b.ReportMetric(float64(meetingRefusalCount.Load())/retryDuration.Seconds(), "refused-meetings/s")
 }
