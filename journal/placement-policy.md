@@ -86,3 +86,31 @@ The run on separate machines split 6.8% of the small meetings and moved 1,532. T
 | 0.6 | 0% | 1.2% | 0.8% |
 
 It trades refusals in an overload for refusals in a fleet that has capacity, so k stays 0. Requiring a whole free class instead of 70% gave 1.3%. `herding.yaml` has a peak / mean of 1.12 on average and 1.21 at p99, and splits 2% of its small meetings at p99. Of 1,000 seeds, two refuse a session and one exceeds 1.25.
+
+## Recorded runs
+
+`galemeet bench SCENARIO --seed N`, real processes on AMD EPYC VMs. The 32-vCPU VM was quiet. The 8-vCPU VMs share their hosts, and run a copy with one core per forwarder where the table says "reduced".
+
+| Scenario | VM | New seeds that pass | Figures |
+|---|---|---|---|
+| `period-change.yaml` | 8 | 4 of 4 | No refusal, at least 99.8% smooth |
+| `small-meeting-burst.yaml` | 8 | 4 of 4 | No refusal, first frame within 1.10 s at p99 |
+| `overload.yaml` | 8 | 4 of 4 | 380 to 408 admitted, refusals within 403 ms at p99 |
+| `overflow.yaml` | 8 | 4 of 4 | No refusal, all smooth. The zone renders a picture 31 s after the request, with a 30 s boot |
+| `overflow-exhausted.yaml` | 8 | 4 of 4 | 854 to 900 viewers at the peak, all smooth |
+| `herding.yaml` | 32 | 3 of 3 | No refusal, the fullest forwarder at most 1.12 times the mean |
+| `hot-forwarder.yaml`, reduced | 8 | 3 of 3 | Migration freeze 167 to 233 ms at p99 |
+| `hot-forwarder-multicore.yaml`, reduced | | None | Migration freeze 367 to 933 ms at p99, against 300. [Media](../docs/media.md#failover-and-planned-moves) has both scenarios at full size |
+| `cpu-overload.yaml` | 32 | 1 of 1 | 1,087 smooth viewers per forwarder core |
+| `full-fleet-failover.yaml` | 32 | 1 of 1 | 4,624 admitted, fault freeze 535 ms at p99 |
+| `camera-surge.yaml` | 32 | 1 of 1 | 1,208 admitted |
+| `assembly.yaml` | 32, shared | 4 of 4 | All smooth. Measured before the budget |
+| `overflow-400.yaml` | 32, shared | 1 of 1 | A zone of 400 forwarders renders a picture 2.1 s after its processes start. Measured before the budget |
+
+| `galemeet simulate`, flow mode | Seeds | Failing |
+|---|---|---|
+| `small-meeting-burst.yaml`, `period-change.yaml`, `overflow.yaml`, `herding.yaml` | 100 each | None |
+| `overload.yaml`, `overflow-exhausted.yaml` | 200 each | 1.5% each refuse over 5% of the members of running classes. One seed of `overload.yaml` admits too few |
+| `overflow.yaml` at `--scale 0.1` and `0.3` | 200 each | 44% and 100% start a zone needlessly |
+
+With 115,000 meetings on 12,000 forwarders, the leader's longest call takes 32 ms when a zone is lost (`BenchmarkLargeFleet`, worst of three runs). A new leader serves after at most 0.2 s, and has restored all meetings after 0.6 s (`BenchmarkTermStart`). Failovers wait for that.

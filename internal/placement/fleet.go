@@ -1,10 +1,3 @@
-// Package placement decides which forwarders carry each meeting. It has no I/O:
-// the caller supplies time, load reports and member counts, and stores the result.
-//
-// Load reports are seconds old, and most of a class arrives after its first
-// member, so a [Fleet] never ranks forwarders by their reports alone. It adds the
-// members who have joined since the report and the growth that it expects: see
-// [Load].
 package placement
 
 import (

@@ -1,8 +1,3 @@
-// Package provision starts and stops overflow zones.
-//
-// [Machine] decides when, without I/O. It stores each decision before it acts, so
-// that a new global leader repeats the same idempotent action instead of starting
-// a second zone or forgetting the first. A [Provisioner] performs the actions.
 package provision
 
 import (
