@@ -81,3 +81,13 @@ The 99th percentile is at most 34 ms. Moodle's launch cost three calls of the le
 ## Independent check
 
 A model that had not written the adapters read them against Canvas's `big_blue_button_conference.rb`, and Moodle's `meeting.php` and `bigbluebutton_proxy.php`. It sent their parameters to real processes and killed the owner gateway with the leader (`TestLaunchesSurviveCrashesOfOwnerGatewayAndLeader`). It found no wrong answer.
+
+## Recorded runs of BenchmarkLaunches
+
+| Launch | Per second |
+|---|---|
+| Moodle: `getMeetingInfo`, `join` | 14,300 to 16,100 |
+| Canvas: `create`, `join` | 16,200 to 20,500 |
+| LTI: login, launch | 12,100 to 14,800 |
+
+These are three runs of `BenchmarkLaunches` in `internal/gateway`, without TLS handshakes: 4 gateways, 2 shards and the load as real processes on an idle 32-core AMD EPYC VM.

@@ -96,3 +96,7 @@ A separate client recorded joins, hands, private chat, votes, room moves, schedu
 | Replace all members of a shard, then add another | The command used the first members' addresses, and timed out | It follows the topology |
 | The same, with the earlier file on the new members | They refused to copy after the freeze, so the moving meetings waited indefinitely | They compare only their own entry |
 | Declare a partitioned zone lost, then end the partition | Its nodes kept their leases, because its controllers never learn of the removal | A node ends its incarnation when the topology omits its zone |
+
+## Recorded runs of BenchmarkShards
+
+One shard commits 11,800 to 19,200 roster changes per second, and four 72,000 to 80,300. These are three alternating runs of 10 s at saturation, on new stores, with each member on its own two-vCPU AMD EPYC VM: `go test ./internal/roster/rosterstore -run '^$' -bench Shards -benchtime 1x -shards.config galemeet.yaml`.

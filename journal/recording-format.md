@@ -98,3 +98,7 @@ The one frame's cause is unknown; the host withheld 41 CPU seconds in that run. 
 ## The first layer
 
 With a camera alone, 12 of 12 recordings of Go publishers started at 720p, as did one from Chromium with a screen. Camera and screen of 1,200 kbps each exceed the default estimate of 2,500 kbps. If the keyframe then precedes the first probe, the camera has 360p for 1 s: 2 of 4 runs. `Offer.EstimateKbps` would not help, by reading: the forwarder treats it as a failover and withholds enhancement layers until a sample. The fix is an initial estimate for recorders in `Admit`.
+
+## Recorded runs of BenchmarkRecordings
+
+Three runs of 200 recordings of 1,250 kbps for 40 s took 67 to 71% of one core and 285 to 298 MB, had no gap, and were ready within 2 s. They lost no picture, and 1 of 1.2 million audio frames. These are real processes on an idle 32-core AMD EPYC VM, with a directory as storage: `go test ./internal/recorder -run '^$' -bench Recordings`.
