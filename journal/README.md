@@ -19,6 +19,8 @@ Each file is one design decision, with the options tried, their figures and the 
 - [What a join costs, and what delays its answer](join-cost.md)
 - [The control plane's CPU time](control-plane-cpu.md)
 - [Measuring LiveKit and Galène beside galemeet](peer-comparison.md)
+- [Memory of a source's log](log-retention.md)
+- [Components of a session](session-components.md)
 
 ## Admission and placement
 

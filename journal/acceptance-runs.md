@@ -362,3 +362,18 @@ The other scales and seeds were measured on the second version (476af7e):
 Seeds 602 and 7005 had failed on an earlier version. The largest scale that passes on any seed lies between 3.6 and 4.8, and has not been searched.
 
 The first version, run alternately on seeds 9201 to 9203 with its more lenient benchmark, refused nobody and passed twice, with 553 to 576 smooth viewers per core and a fault freeze of 1.13 to 1.27 s. Its forwarders used 5.05 to 5.77 cores, against 5.27 to 5.67 now. The refusals are the price of the [admission budget](../docs/media.md#admission).
+
+## 4e7e841a
+
+Real processes on an idle 32-vCPU AMD EPYC VM, one run each. Its vCPUs waited 20 to 66 s for the host in each run but those of `silent-zone`.
+
+| Scenario and seed | Result |
+|---|---|
+| `school-hour --scale 5.8`, 9300001 | Passes: 671 smooth viewers per core, first frame 1,294 ms and fault freeze 597 ms at p99, 5.9 forwarder cores |
+| `school-hour --scale 8 --network-path veth`, 9300004 | **Fails** only on the first frame, 3,189 ms at p99, whose cause was not examined. 921 per core, no violation or refusal, 5.1 forwarder cores. The freezes of earlier veth runs did not recur with `SCHED_FIFO` |
+| `shard-faults`, 9300002 | Passes |
+| `slow-disks`, 9300003 | Passes |
+| `silent-zone`, 4301 to 4303 | Pass; the longest freezes are 2,345, 2,294 and 2,337 ms |
+| `breakout-rooms`, 7201 | Passes: 11,903 sessions, all smooth, first audio within 243 ms |
+| `closure-day-twentieth`, 9300005 | **Fails**: 41 late rosters (up to 7.0 s), 8 joins without an answer in 5 s, 0.26% refused, join acknowledgement 3.7 s at p99. It used 26 of 32 cores on average |
+| `BenchmarkDurableJoins` with 2 gateways, 28 forwarders, 3 shards and 20,000 changes/s for 12 s | 9,973 joins/s, 21 ms at p50 and **143 ms** at p99 (target 100), none refused |
