@@ -35,6 +35,7 @@ Each file is one design decision, with the options tried, their figures and the 
 - [The overflow trigger allows for Poisson noise](overflow-trigger.md)
 - [Meetings leave a starved forwarder without a freeze](starved-forwarder.md)
 - [Keeping connected clients served while joins overload a gateway](gateway-overload.md)
+- [The cost of refused joins](refused-joins.md)
 
 ## Smoothness
 
