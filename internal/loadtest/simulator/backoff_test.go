@@ -128,6 +128,14 @@ func TestFewViewersKeepMainTilesOnLinkBelowTheirBaseLayers(t *testing.T) {
 			require.Less(t, result.Metrics["main_freeze_share"], 0.02, "%d members, seed %d", size, options.Seed)
 		}
 	}
+	// Without a group, each viewer first takes the others for a download.
+	const seedCount = 4
+	var meanFreezeShare float64
+	for offset := range uint64(seedCount) {
+		options := simulator.Options{Seed: *seed + offset, DisableProviderGroups: true, Scenario: parseScenario(t, "name: no-group\n"+buildScenario(6, 200))}
+		meanFreezeShare += runPackets(t, options, t.TempDir()).Metrics["main_freeze_share"] / seedCount
+	}
+	require.Less(t, meanFreezeShare, 0.3)
 	runRegressionCases(t, []regressionCase{{
 		name: "shallow-queue", scenario: buildScenario(5, 30),
 		seedCount: knownBugSeedCount, knownBug: "few-viewers-stay-frozen", failurePattern: `main_freeze_share .* FAIL|PROMISE 1[02] BROKEN`,

@@ -57,6 +57,10 @@ func (c *Controller) reactToLoss(now time.Duration, r report) {
 	l.score, l.ignoreUntil = 0, now
 	if b := &c.backoff; b.isMediaQueue && b.limit < c.allocatedRate {
 		b.limitsBaseLayers = true
+	} else if b.isDownload && c.isContended(now) && c.delay.queueDelay > standingQueueDelay && b.queue.isBeyondRepair() {
+		// A download yields before such loss, so this is media that the provider group has not recognized.
+		c.startBackoff(now, lossyRate*sheddingShare)
+		b.isDownload, b.isMediaQueue, b.limitsBaseLayers = false, true, true
 	}
 	// On a link of this size, or without other viewers, a download that starts is the likeliest cause. Its share may suffice.
 	isDownloadLikely := suspectRatio*c.allocatedRate > c.capacity.estimate || c.shared.HasSeparateQueue
