@@ -41,6 +41,8 @@ Each file is one design decision, with the options tried, their figures and the 
 
 - [Estimating a viewer's link](bandwidth-estimator.md)
 - [The capacity bound, and what else reduces freezes](capacity-bound.md)
+- [Which congestion rules earn their place](rule-ablation.md)
+- [A reduced frame rate in place of a suspension](reduced-frame-rate.md)
 - [A bound for downshifts](downshift-bound.md)
 - [Long, lossy and shared home links](home-links.md)
 - [Five ordinary situations that break checks 9 and 10](ordinary-situations.md)

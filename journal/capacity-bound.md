@@ -86,4 +86,4 @@ Wrong guesses:
 
 ## The emulator
 
-CoDel remains unchecked: the available kernel has neither `codel` nor `fq_codel`. A shrinking `queue_ms` queue still drops its excess, by the key's definition. The population uses queues of a fixed size, which [agree with Linux](link-emulator-validation.md).
+A shrinking `queue_ms` queue still drops its excess, by the key's definition. The population uses queues of a fixed size, which [agree with Linux](link-emulator-validation.md).

@@ -10,7 +10,7 @@ The emulator decides between media controllers ([the benchmark](population-bench
 
 Real processes on 4 vCPUs of a busy 32-vCPU VM, Linux 7.3, with about 35% steal time. In stalls, a `tbf` with a bucket of 3,000 bytes lost 15% of 8 Mbps and 35% of 30 Mbps, so the kernel's maxima are too high. The downloads at a constant rate were therefore repeated three times with `-comparison-bucket 100000` on both sides. The reductions ran once, with the small bucket.
 
-**Not checked:** CoDel, which that kernel lacked, and aggregation, which no queueing discipline models. `codel.go` was only read. It differs from RFC 8289 as its comment says: it tests the backlog at the enqueue time.
+**Not checked:** aggregation, which no queueing discipline models. `codel.go` differs from RFC 8289 as its comment says: it tests the backlog at the enqueue time.
 
 ## Reductions
 
@@ -40,6 +40,19 @@ Real processes on 4 vCPUs of a busy 32-vCPU VM, Linux 7.3, with about 35% steal 
 | **600 ms** | CUBIC | 0.5% | 400 to 540 | 21 to 22 |
 
 TCP had 7.3 to 7.7 Mbps, except the kernel's 4.1 to 5.1 Mbps in the last row. In the first 2 s of the first three rows, the emulator lost 5 to 15% of the probes, and the kernel 0 to 6%.
+
+## CoDel
+
+That kernel lacked CoDel, so the three `codel` cases ran once in Debian's user-mode Linux 6.1. Its timers are coarse: an idle path had a mean of 24 to 30 ms instead of 20. Mean delay and loss in seconds 12 to 20:
+
+| Traffic | Emulator | Kernel |
+|---|---|---|
+| 1,200 kbps into 1,000 | 62 ms, 15.8% | 70 ms, 16.8% |
+| The same during the fall, seconds 9 to 12 | 56 ms, 12.8% | 201 ms, 18.3% |
+| 4 Mbps, one CUBIC flow | 26 ms, 1.2% | 39 ms, 0.4% |
+| Three flows | 34 ms, 7.7% | 54 ms, 1.2% |
+
+A steady excess agrees. Beside TCP the emulator drops three to six times as many probes. Whether the differences come from the emulator or from the guest's timers is not established.
 
 ## Conclusions
 

@@ -20,4 +20,4 @@
 
 **Cost.** On varying traces, 8 seeds each, the frozen share went from 0.60% to 0.70% at a mean of 1,000 kbps, and from 0.25% to 0.23% at 1,800 kbps.
 
-**Test.** `TestSmallTokenBucketGetsACeilingDespiteApparentVariation`. `TestTokenBucketThatAggregatesBurstsKeepsItsLayer` is expected to fail.
+**Test.** `TestSmallTokenBucketGetsACeilingDespiteApparentVariation`. `TestTokenBucketThatAggregatesBurstsKeepsItsLayer` passes since the [deletion of rules](../rule-ablation.md). Which change fixed the model is not known, and Chromium was not measured again.

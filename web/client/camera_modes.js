@@ -13,7 +13,7 @@ export const TOP_LAYER = LAYERS[LAYERS.length - 1];
 const SIMULCAST_SIZES = [176, 360, 720];
 /**
  * In order of preference. The first serves a software encoder. Those of Chromebooks support only `_KEY` modes.
- * Temporal layers would save viewers on narrow links a sixth of their frozen thumbnails, but cost a quarter more
+ * Temporal layers would save viewers on narrow links 7% of their frozen thumbnails, but cost a quarter more
  * base-layer packets (journal/reduced-frame-rate.md). Prefer them only where forwarders have CPU time to spare.
  */
 export const SCALABILITY_MODES = ['L3T1', 'L3T1_KEY', 'L3T3_KEY'];
