@@ -41,8 +41,6 @@ Each file is one design decision, with the options tried, their figures and the 
 
 - [Estimating a viewer's link](bandwidth-estimator.md)
 - [The capacity bound, and what else reduces freezes](capacity-bound.md)
-- [Which congestion rules earn their place](rule-ablation.md)
-- [A reduced frame rate in place of a suspension](reduced-frame-rate.md)
 - [A bound for downshifts](downshift-bound.md)
 - [Long, lossy and shared home links](home-links.md)
 - [Five ordinary situations that break checks 9 and 10](ordinary-situations.md)
@@ -54,6 +52,8 @@ Each file is one design decision, with the options tried, their figures and the 
 - [Audio under loss, mutes and many speakers](audio-repair.md)
 - [Recovery after an uplink limit](uplink-recovery.md)
 - [Screens, replays and layers in real browsers](screens-and-layers.md)
+- [Which congestion rules earn their place](rule-ablation.md)
+- [A reduced frame rate in place of a suspension](reduced-frame-rate.md)
 
 ## Failures
 
