@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -16,6 +17,18 @@ import (
 	"github.com/galewood-learning/galemeet/internal/config"
 )
 
+// listenBelowEphemeralPorts takes a port that neither the kernel nor a local cluster assigns to another process once it is closed.
+func listenBelowEphemeralPorts(t *testing.T) (listener net.Listener) {
+	var err error
+	for _, offset := range rand.Perm(2000) {
+		if listener, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", 6000+offset)); err == nil {
+			break
+		}
+	}
+	require.NoError(t, err)
+	return listener
+}
+
 // startSeaweedFS returns an empty bucket of a new S3 server on loopback.
 func startSeaweedFS(t *testing.T) Storage {
 	program, err := exec.LookPath("weed")
@@ -28,8 +41,7 @@ func startSeaweedFS(t *testing.T) Storage {
 	arguments := []string{"server", "-s3", "-dir=" + directory, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.volumeSizeLimitMB=8", "-volume.max=32", "-volume.minFreeSpace=0", "-s3.port.iceberg=0", "-master.telemetry=false"}
 	var listeners []net.Listener
 	for _, name := range []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
+		listener := listenBelowEphemeralPorts(t)
 		listeners, arguments = append(listeners, listener), append(arguments, fmt.Sprintf("-%s=%d", name, listener.Addr().(*net.TCPAddr).Port))
 	}
 	for _, listener := range listeners {
