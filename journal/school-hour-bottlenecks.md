@@ -160,6 +160,29 @@ The only violation is of check 10: a link fell from 1,672 to 871 kbps during the
 
 Earlier costs, not measured again: a forwarder at 78% took 1.07 ms per viewer and second on loopback (1bae2d4) and 0.83 ms on veth (9528287). The control plane of three zones took 0.45 cores, plus 3.0 ms per join and 90 µs per member and second.
 
+## 5959dbc7 against 1bae2d4
+
+`galemeet bench scenarios/school-hour.yaml --scale S --seed N`: real processes on loopback, on an idle 32-vCPU AMD EPYC VM, with default settings and new seeds, in this order. Each version ran a first scale, then a higher one if that passed and a lower one if not. No run was reported invalid. Smooth viewers per core is `peak_smooth_viewers` / 9. `vcpu_wait_s`, the time that the vCPUs waited for the host, covers both runs of a commit and seed.
+
+| Commit | Seed | Scale | Result | Peak smooth viewers | Per core | Smooth sessions | Refused | First frame p99, ms | Fault freeze p99, ms | Forwarder cores | Control cores | `vcpu_wait_s` |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1bae2d4 | 9300011 | 4.5 | **Fails**: smooth share, refusals, first frame | 4,550 | 506 | 97.62% | 2.26% | 1,687 | 703 | 5.35 | 1.36 | 112.27 |
+| 1bae2d4 | 9300011 | 4.2 | **Fails**: refusals | 4,188 | 465 | 99.89% | 0.02% | 1,326 | 678 | 5.08 | 1.28 | |
+| 5959dbc7 | 9300011 | 6.1 | **Fails**: check 9 (109 violations), smooth share overall and per cohort (86.28%), refusals, first frame | 6,113 | 679 | 97.43% | 2.07% | 15,523 | 743 | 5.71 | 1.13 | 15.45 |
+| 5959dbc7 | 9300011 | 5.7 | Passes | 5,872 | 652 | 99.94% | 0 | 1,234 | 402 | 5.26 | 0.98 | |
+| 1bae2d4 | 9300012 | 4.5 | Passes | 4,767 | 530 | 99.94% | 0 | 1,332 | 638 | 5.14 | 1.23 | 2.21 |
+| 1bae2d4 | 9300012 | 4.9 | **Fails**: smooth share, refusals, first frame | 5,054 | 562 | 98.67% | 1.18% | 5,326 | 1,232 | 5.32 | 1.32 | |
+| 5959dbc7 | 9300012 | 6.1 | **Fails**: check 9 (1 violation) | 6,209 | 690 | 99.94% | 0 | 1,332 | 547 | 5.47 | 0.99 | 2.20 |
+| 5959dbc7 | 9300012 | 5.7 | Passes | 5,887 | 654 | 99.98% | 0 | 1,279 | 554 | 4.93 | 0.93 | |
+| 1bae2d4 | 9300013 | 4.5 | **Fails**: refusals | 4,626 | 514 | 99.84% | 0.02% | 1,359 | 716 | 5.05 | 1.22 | 2.92 |
+| 1bae2d4 | 9300013 | 4.2 | Passes | 4,187 | 465 | 100% | 0 | 1,269 | 696 | 4.37 | 1.18 | |
+| 5959dbc7 | 9300013 | 6.1 | Passes | 6,205 | 689 | 99.98% | 0 | 1,323 | 578 | 5.24 | 1.00 | 2.16 |
+| 5959dbc7 | 9300013 | 6.5 | **Fails**: refusals, first frame | 6,663 | 740 | 99.59% | 0.04% | 1,560 | 444 | 5.74 | 1.11 | |
+
+The figure is the median over the seeds of each seed's largest passing run: **654** for 5959dbc7 (652, 654, 689), against a target of 750. 1bae2d4 has 530, 465 and no passing run on 9300011, where its vCPUs waited 112 s. Ranking that seed lowest gives a median of 465 and a factor of 1.41, which that wait may inflate. Against the 498 of the previous section, the factor is 1.31. Both miss the goal of 1.5. The scales are 6 to 9% apart, so neither limit is known more finely.
+
+**Two of the three runs at scale 6.1 break check 9**, never below the base layer under overload. The 109 violations coincide with 15 s of vCPU wait, but the single violation does not: its run had 2 s of wait and met every other criterion. Only the summaries were kept, so the cause is unknown. No run of 1bae2d4 reported a violation, including its overloaded ones.
+
 ## Candidates, by gain
 
 | # | Change | Gain in viewers per core | Basis |
