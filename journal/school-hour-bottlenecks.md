@@ -198,3 +198,17 @@ The figure is the median over the seeds of each seed's largest passing run: **65
 | 9 | Polling every 4 ms | 1% | Measured |
 
 On loopback, 1, 4, 5 and 7 together give about 1.6 times the baseline, and 1.5 needs each of the first three. 6 overlaps with 1, because a full loop is periodic already. On veth, all of them give about 1,150.
+### Further runs of 527f4920
+
+The same method on another idle VM, without a baseline. 527f4920 adds one change of the congestion controller.
+
+| Path, scale, seed | Result | Per core | `vcpu_wait_s` |
+|---|---|---|---|
+| Loopback, 5.7, 9300021 | **Fails**: 2.8% refused, one late downshift, and 4 violations of check 9, with tiles frozen for about 5 s at 66.5 s | 642 | 20 |
+| Loopback, 6.1, 9300012 | **Fails**: 0.8% refused, first frame 1,600 ms, one freeze of 233 ms at 72 s | 684 | 4 |
+| Loopback, 11.4, 9300022 | Half refused. Over 99% of the others are smooth, and checks 3 and 8 hold. One freeze of 200 ms at 98 s **breaks check 9** | 674 | 1 |
+| veth, 7, 9300024 | Passes; fault freeze p99 645 ms | 795 | 1 |
+| veth, 7, 9300025 | Passes; 520 ms | 795 | 1 |
+| veth, 7, 9300026 | **Fails** only check 9: one tile froze for 2,134 ms at 69 s on a forwarder that was not loaded | 811 | 1 |
+
+Scale 5.7 therefore passes only on a quiet host. Three of the four runs with freezes have them 6 to 12 s after the kill, so the moves that follow a failover are the first thing to trace.
