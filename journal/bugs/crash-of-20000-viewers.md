@@ -22,3 +22,5 @@
 **Fixed with rehoming-refused.** In the scaled simulation, which has only one successor, all of 20 seeds refused re-homing and froze tiles for 1.6 to 3.5 s. Now none does, and the longest freeze is 0.6 s.
 
 **Test.** `TestSurvivorCarriesMembersBeyondTheReserve/crash-of-a-full-core`. Since service-batching.md that simulation refuses no join in 20 seeds, so only real processes can show the bug. It lacks the load of 20,000 offers on the gateways.
+
+**State at 3360fe69.** A forwarder on 13 cores is at its CPU limit with 20,000 viewers, and refuses 5% while they arrive.

@@ -21,3 +21,5 @@ It is worse for a publisher that sends no copies: its uplink has no room, or it 
 **Test.** `TestRepairsFollowPacketLoss`, `TestCursorWaitsForRepairsOfDistantSender` and `TestViewerResumesAtRepairAfterTimeout`. The cases `distant-uplink-loss-without-freezes` and `distant-uplink-without-room-for-copies` are expected to fail. The latter's mark was widened to accept violations of check 9 too, and bounds neither them nor the frozen time.
 
 **Later.** The forwarder now [requests fewer layers](../capacity-bound.md#frozen-time-by-cause) from such a publisher.
+
+**State at 3360fe69.** 3% loss on an uplink with a round trip over 500 ms freezes its viewers, most if the publisher sends no copies, as on a narrow uplink. Simulated on 24 seeds from 8840001, `TestRepairsFollowPacketLoss` is frozen for 6% of the time, or 46% without copies.

@@ -21,3 +21,5 @@
 **Cost.** `busy-households.yaml --scale 0.5` had 2 violations in 20 seeds, against 4. The download's throughput was not measured.
 
 **Test.** `TestPacingExceedsShareInLongQueueOfDownload`. The group's rule: `TestBaseShareExemptsOnlyViewersThatYieldToADownload`. `TestLayersFitDifficultLinksInTime/download-start` is expected to fail. `TestViolationsOnDifficultLinksAreRare/download-start` fails without the second fix.
+
+**State at 3360fe69.** When a download starts on a link of 1 Mbps with a 300 ms queue, its overflow loses packets beyond timely repair. In `halved-narrow-links.yaml` 1 downshift in 60 is late, so nearly every run fails. Simulated on 24 seeds from 8840001, `TestLayersFitDifficultLinksInTime` has 15 of 720 downshifts.

@@ -23,3 +23,5 @@
 **Trace of the open part.** The slow start's overflow cuts the limit to about 200 kbps. The download's growing queue of 25 to 60 ms then postpones the trials, and the top layer returns after 11 s.
 
 **Test.** `TestViewersKeepLayersAtDelayOfTheirOwnLinks`. The open part: `simultaneous-downloads`.
+
+**State at 3360fe69.** Long downloads at round trips of 120 to 200 ms cost enhancement layers, most if several viewers of one provider start them together. Simulated on 24 seeds from 8840001, `TestViewersKeepLayersAtDelayOfTheirOwnLinks` has 12% of the enhancement layers.

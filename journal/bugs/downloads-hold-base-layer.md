@@ -21,3 +21,5 @@
 At 70%, five viewers at a shared queue of 500 ms without downloads also freeze again: 1.3% on 24 seeds and 15% on the worst, against 0. The other shares were not run there. Viewers of separate providers keep 0.97 and are frozen for 1.7%.
 
 **Test.** The case `simultaneous-downloads-on-narrow-links` of `TestViewersKeepLayersAtDelayOfTheirOwnLinks`, expected to fail.
+
+**State at 3360fe69.** Viewers of one provider who start downloads together on similar links of up to 4 Mbps lose a third to two thirds of their enhancement layers, on real processes. Simulated on 24 seeds from 8840001, `TestViewersKeepLayersAtDelayOfTheirOwnLinks` has 14% of the enhancement layers.

@@ -21,3 +21,5 @@ The wait idles the link, so more keyframes lose a layer. In the case above, the 
 **`narrow-uplink.yaml`.** Four of six traced freezes came from a [stale pacing limit](stale-pacing-limit.md), none from `needsKeyframes`. One was on a nearly full link, and one froze a class behind two keyframes 0.4 s apart.
 
 **Test.** `TestKeyframesDoNotFreezeNarrowLinks/downshift-during-keyframe` and `packetlog/keyframe_layers_test.go`. The case `oversized-keyframe-from-narrow-uplink` is expected to fail, with three times the usual number of seeds. No test bounds its rate, so CI would not notice a rise.
+
+**State at 3360fe69.** A large keyframe from a narrow uplink can freeze a tile for 0.2 to 0.4 s: on a nearly full link, after a link recovers within 2 s of an overflow, or for a whole class if it closely follows another. 1 in 30 runs of `narrow-uplink.yaml` has such a freeze. Simulated on 24 seeds from 8840001, `TestKeyframesDoNotFreezeNarrowLinks` has 8 of 24 runs.

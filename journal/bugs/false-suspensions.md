@@ -21,3 +21,5 @@ In seed 9200087 of `random-links-kills.yaml` on `7be9ebe`, the only tile on a li
 **Third fix.** The noise of the estimate used up the 400 ms before any real fall. Time now counts only if a queue stands or the fall is significant. Three sets of 8 seeds had 31 violations each before, and at most 16 after; 6 further seeds had 24 and 4. Those 4 were in the first seconds, mostly before the jitter was measured. Jitter also no longer prolongs a falsely detected download (`TestJitterDoesNotProlongContention`). `TestViolationsOnDifficultLinksAreRare/nearly-full-link` bounds the rate.
 
 **Test.** `TestBaseLayersThatFitAreNotSuspended/distant-gallery` and `TestVaryingPathSuspendsBaseLayersOnlyAfterLastingFall`. The case `nearly-full-link-with-jitter` is expected to fail. `TestViolationsOnDifficultLinksAreRare/varying-rate` fails without the second fix. It allows 8 violations in 8 seeds where about none occur, so it detects only a large regression.
+
+**State at 3360fe69.** With 40 ms of jitter on a link that is 84% full, a viewer can lose a tile that fits for several seconds, soon after joining. Reordering on such a link can do so for 1 s, and loss beside a download for 4 s. Random loss on such a link rarely passes for a download, which suspends even the only tile for about 0.6 s. Simulated on 24 seeds from 8840001, `TestBaseLayersThatFitAreNotSuspended` has 12 of 24 runs.

@@ -14,3 +14,5 @@
 | With the trigger | 10 | 2.0 to 24.8 s, in 5 rounds over 5 s | 4 to 8 | 14.5 of 70 s |
 
 **Test.** `web/test/network/firefox_uplink.test.js`, marked as expected to fail.
+
+**State at 3360fe69.** After a limit of its uplink ends, Firefox needs about 27 s to return to 720p.

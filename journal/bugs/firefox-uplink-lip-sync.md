@@ -25,3 +25,5 @@ The first guess was that the forwarder's NACKs, one per 50 ms, cause the retrans
 An earlier attempt without any NACK for the upper encodings had freezes of 2.4 and 3.5 s and 9 and 12 unsynchronized seconds, at a load average of about 100.
 
 **Next idea.** During such a collapse, leave the lost packets out of the transport-wide feedback, so that only the delay lowers Firefox's estimate. For the second phase, lower the maximum of the playout delay extension from 10 s to about 1 s.
+
+**State at 3360fe69.** When Firefox's uplink falls to 300 kbps, its video is up to 4 s late for about 8 s.

@@ -23,3 +23,5 @@
 **What remains.** Two thirds of the late ones begin over 0.5 s before the kill, so the failover adds its time. A new transport also takes the queue that its predecessor has left for the path's base delay. In seed 9200041 on `7be9ebe`, it took 570 ms of queue for that on a link of 293 kbps, and pictures were still late when the link recovered after 4.6 s. The report shows such a downshift as "never". Giving it the predecessor's round trip was not tried.
 
 **Test.** `TestLayersFitDifficultLinksInTime/collapse-near-kill-and-address-change`, expected to fail on one of 200 seeds. No test bounds the rate, so CI would not notice a rise.
+
+**State at 3360fe69.** A failover adds its time to an unfinished downshift, and a transport that starts from a stale estimate repeats the collapse. That can take 4 s, and longer if the address changes too or the dead forwarder has left a queue of 1 s on a very narrow link. An address change or a gateway's loss alone can also make it late. Simulated on 24 seeds from 8840001, `TestLayersFitDifficultLinksInTime` has 31 of 960 downshifts.

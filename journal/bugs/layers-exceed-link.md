@@ -19,3 +19,5 @@
 **Cost.** None measured in 20 seeds of `busy-households.yaml --scale 0.5`.
 
 **Test.** `TestBaseLayersBesideDownloadTolerateEstimateError`. `TestLayersFitDifficultLinksInTime/small-excess-with-jitter` is expected to fail. `TestViolationsOnDifficultLinksAreRare/jitter-excess` fails without the second fix. It allows 6 violations in 8 seeds where about none occur, so it detects only a large regression.
+
+**State at 3360fe69.** With 10 to 30 ms of jitter, a downshift can be late: the layers exceed the link by up to 2%, the own queue passes for a download's, or loss comes in bursts. Simulated on 24 seeds from 8840001, `TestLayersFitDifficultLinksInTime` has 6 of 720 downshifts.

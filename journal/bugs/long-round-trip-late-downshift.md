@@ -17,3 +17,5 @@
 **Cost.** A layer between 70% and 88% of the new capacity returns only after the collapse, with another keyframe. The enhancement ratio did not change.
 
 **Test.** `TestCollapseDropsEnhancementLayerThatBarelyFits` and `TestKeyframeLayersAllowForQueueOfLink`. `TestLayersFitDifficultLinksInTime/distant-collapse-with-jitter` is expected to fail. `TestViolationsOnDifficultLinksAreRare/distant-collapse` fails without the second fix.
+
+**State at 3360fe69.** With a 500 ms round trip to viewer and publishers, heavy jitter and a deep queue, a downshift can take 2 to 3 s. Below 700 kbps, a round trip from 200 ms or a queue from 800 ms rarely takes up to 2.2 s, mostly if the speaker changes too. Simulated on 24 seeds from 8840001, `TestLayersFitDifficultLinksInTime` has 23 of 360 downshifts.

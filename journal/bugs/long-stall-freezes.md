@@ -31,3 +31,5 @@ One of 30 further seeds of the last row has one freeze.
 **What is impossible.** Five late pictures in a row are a freeze. The fifth picture that waits for a stall of S ms has waited at least S − 167 ms at its end. It can be decoded only behind the other four, and none may lose a layer outside a keyframe. If the layers take the share u of the link, the five need 167 u ms. So the tile freezes once S exceeds 400 + 167 (1 − u), which is at most 567 ms on any link. The model tester `t-media` confirmed that bound. The formula's 425 ms at u = 85% holds only for one tile with pictures of mean size, no keyframe among the five and no token bucket. Neither bound explains the observed freezes after 292 to 328 ms, so those are not shown to be unavoidable.
 
 **Test.** `TestTilesCatchUpAfterAStall`, `TestBacklogThatArrivesBetweenAllocationsIsNotSkipped`. The open part: `TestKnownBugsOfOverloadAndFailover/narrow-links-on-stalling-host`, whose stalls also exceed these bounds.
+
+**State at 3360fe69.** A loaded host that stalls for about 300 ms or withholds CPU time freezes some tiles for 0.2 to 0.5 s.

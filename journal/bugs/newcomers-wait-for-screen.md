@@ -13,3 +13,5 @@
 **Test.** `TestConsecutiveNewcomersReceiveScreenWithinThreeSeconds`. `TestLimitScreenKeyframesOfConsecutiveJoins` required the spacing of 4.5 s, which is the bug. It now requires 2 s, under six times as many joins.
 
 **Still open** beside a viewer who needs over 1 s for a keyframe, because all share one encoding: `TestNewcomersReceiveScreenWithinThreeSecondsBesideNarrowViewer` is expected to fail.
+
+**State at 3360fe69.** Beside a viewer who needs over 1 s for a screen's keyframe, consecutive newcomers wait up to 4.5 s for that screen.

@@ -31,3 +31,5 @@ A fleet of two cannot both meet `camera-surge.yaml` and survive a kill with ever
 **Failed attempt.** A throttled loop adds layers whenever it has caught up, and falls behind again. Without upshifts for 4 s after a shortage, 4 instead of 3 of 20 seeds with throttles failed, with 585 instead of 688 freezes. That was not kept.
 
 **Test.** `TestThumbnailStartsAtAKeyframeThatHasWaitedForALateLoop`, `TestOtherOfTwoForwardersUsesItsBaseReserveForAStarvedOne`. The open part: `TestKnownBugsOfOverloadAndFailover/only-survivor-is-throttled`.
+
+**State at 3360fe69.** When faults exceed the failover reserve, the viewers of a throttled survivor lose their base layers. Check 9 accepts only the announced [degradation](../../docs/media.md#admission) of re-homed members, and does not compare its order among members.

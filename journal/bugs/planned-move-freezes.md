@@ -22,3 +22,5 @@ These are gaps in capture time. A moving client still receives nothing for one r
 **Cost.** Such a move takes 500 ms and a round trip longer, and one more keyframe. Browsers were not measured at these round trips. The fields are additive: with an earlier forwarder or gateway, the publisher hands over at once.
 
 **Test.** `TestDistantSpeakerWaitsForKeyframeUnlessItsForwarderIsLate`, and `TestPlannedMoveKeepsDistantTilesPlaying`, whose case `drain-at-satellite-round-trip` is expected to fail.
+
+**State at 3360fe69.** Above a round trip of 500 ms, a planned move freezes tiles for about one round trip. Simulated on 24 seeds from 8840001, `TestPlannedMoveKeepsDistantTilesPlaying` has 24 of 24 runs.

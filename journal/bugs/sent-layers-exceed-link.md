@@ -36,3 +36,5 @@ With the [proof by delivered bytes](../capacity-bound.md), three successive vers
 **Limit of the check.** It reads the layer from the packets that pass the link, so it cannot see a layer of which the link drops every packet.
 
 **Test.** `TestSentLayersFitDifficultLinks` is expected to fail. `TestViolationsOnDifficultLinksAreRare` and two token bucket cases bound the rate. `TestSentLayersThatExceedTheLinkAreReported` injects violations.
+
+**State at 3360fe69.** After 1 reduction in 100 on home links, the sent layers exceed the fair share beside a download 2 s after feedback could show it. On the links of `school-hour.yaml` it is about 1 in 30,000. Five school hours of 2c8f3f52 passed check 12; one, beyond the capacity, broke check 10 once during a fault. Simulated on 24 seeds from 8840001, `TestSentLayersFitDifficultLinks` has 41 of 720 downshifts with jitter, and 9 of 432 behind a token bucket.

@@ -18,3 +18,5 @@
 **Failed attempt.** Exempting the base layers of every viewer that has detected other traffic left 77 freezes in 11 of those seeds, of up to 3.7 s.
 
 **Test.** `TestCollapseOfSeparateLinksFreezesNoOtherViewer/with-provider-groups` is expected to fail.
+
+**State at 3360fe69.** If the viewers of one provider start downloads together on separate links with equal queues, tiles that fit can freeze for 2 s. If most of those links then collapse, tiles on the others freeze for up to 5 s. Simulated on 24 seeds from 8840001, `TestCollapseOfSeparateLinksFreezesNoOtherViewer` has 12 of 24 runs.

@@ -16,3 +16,5 @@
 | That, and probes once the queue has been empty for 300 ms | A median of 1.6 s, but five viewers at a queue of 500 ms are frozen for 0.6% instead of 0 |
 
 **Test.** `bursts-end-limit` shows the fix. The open part is the case `upshift-after-recovery` of `TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers`, expected to fail. The tester also found that 473584a had reduced an expected failure of 24 seeds to one passing seed; `five-viewers-fit-in-time` restores it.
+
+**State at 3360fe69.** After their shared link recovers, a few viewers need 2 to 6 s for their layers, on real processes. Simulated on 24 seeds from 8840001, `TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers` has 17 of 24 runs, with a mean of 3 s.

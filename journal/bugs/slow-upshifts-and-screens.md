@@ -18,3 +18,5 @@
 **Screens: open.** A screen has one layer. On the test's link of 250 kbps, a keyframe of 50 kB takes 1.6 s, so even with keyframes alone the picture is 3.2 s old before the next replaces it. That holds only while the keyframe's size is fixed. Pausing until a keyframe would shorten the packets' delay, which the test measures, and show nothing newer. A fix needs a second layer or a lower rate from the publisher, and was not built.
 
 **Test.** `TestUpshiftBehindTokenBucketSendsOnlyTheRefilledTokens`. Expected to fail: `TestLayersFitDifficultLinksInTime/recovery-with-jitter` and `TestMovingScreenStaysCurrentOnNarrowLink`.
+
+**State at 3360fe69.** 3.5% of upshifts on home links take over 2 s, and 76% at 25 ms of jitter and a round trip of 150 ms, and a moving screen is seconds late on a link below its rate.

@@ -11,3 +11,5 @@
 Three classes of 30 have 10 reversals a minute at p95, as the mean of 12 seeds. In one of them, three viewers get under 80% of their enhancement layers.
 
 **Test.** `TestSmallProviderGroupKeepsItsLayers`, expected to fail.
+
+**State at 3360fe69.** If only a few classes overload a provider's link, their layers reverse often. Simulated on 24 seeds from 8840001, `TestSmallProviderGroupKeepsItsLayers` has 4.7 reversals a minute at p95.

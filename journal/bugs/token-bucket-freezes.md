@@ -25,3 +25,5 @@
 In seed 9200002 of `random-links-kills.yaml`, a bucket of 398 kbps had a ceiling and also passed for a varying path. `GetLimits` then adds base layers up to the mean capacity, which includes tokens and ignores the ceiling. Four thumbnails returned repeatedly for 3 s, and the main tile froze for 0.6 s. Seed 9300024 on `1744f93` has the same cause, with a freeze of 0.3 s. Skipping that raise under a ceiling passed this seed, but no other seed was run with it, so it was not kept. `TestTokenBucketCeilingLimitsBaseLayersOnVaryingPath`, which sets both states directly, is expected to fail.
 
 **Test.** `TestKeyframesDoNotFreezeNarrowLinks/policed-downlink` and `policed-uplink`. `TestLayersFitDifficultLinksInTime/small-excess-behind-token-bucket` is expected to fail. `TestViolationsOnDifficultLinksAreRare/bucket-excess` fails without the second fix. It allows 6 violations in 8 seeds where about none occur, so it detects only a large regression.
+
+**State at 3360fe69.** When a token bucket's rate falls slightly below the layers, a downshift can be late, and an excess of up to 3% can go unnoticed. Simulated on 24 seeds from 8840001, `TestLayersFitDifficultLinksInTime` has 1 of 432 downshifts.

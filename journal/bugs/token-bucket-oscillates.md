@@ -21,3 +21,5 @@
 **Cost.** On varying traces, 8 seeds each, the frozen share went from 0.60% to 0.70% at a mean of 1,000 kbps, and from 0.25% to 0.23% at 1,800 kbps.
 
 **Test.** `TestSmallTokenBucketGetsACeilingDespiteApparentVariation`. `TestTokenBucketThatAggregatesBurstsKeepsItsLayer` passes since the [deletion of rules](../rule-ablation.md). Which change fixed the model is not known, and Chromium was not measured again.
+
+**State at 3360fe69.** Behind a small token bucket that delivers whole bursts, such as Linux's `tbf`, a viewer can alternate between layers. A model of that link no longer does; browsers were not measured again.
