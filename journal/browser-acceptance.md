@@ -48,3 +48,11 @@ Failover needed no change. In traces, a browser shows a picture 160 to 270 ms af
 | The same, seed 4 | 23 | 583, 526 |
 | 8 vCPUs, 4 browsers, 45 s, seeds 3, 5 and 7 | 28, 24, 23 | 633, 505; 583, 471; 717, 505 |
 | The same on a second VM, seeds 4, 6 and 8 | 30 | 533, 472; 500, 541; 500, 470 |
+
+## Browsers beside synthetic clients in the school hour
+
+| `school-hour.yaml --browser-count 8`, seeds 101 to 106, real processes on a quiet 32-vCPU AMD EPYC VM | Chromium 156 | Synthetic clients |
+|---|---|---|
+| Median fault freeze | 517 to 583 ms | 472 to 533 ms |
+| Frozen time otherwise | 0 to 0.11% | Under 0.002% |
+| Offset between audio and video, p95 | 50 to 72 ms | |

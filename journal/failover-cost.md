@@ -97,3 +97,7 @@ In virtual time, a 68 s copy of `school-hour --scale 3.6` has a fault freeze p99
 In the run with seed 723, the generator was 0.7 s late at 40 s, and the only forwarder sent nothing by 50 s. It was probably fenced. With no successor, 14,700 members lost their transports and made offers beside 5,000 refused joins. That saturated the 3 control cores, the members reconnected, and the gateways needed until about 70 s: 87,807 resumes had no answer, and rosters were outdated for up to 12 s or more. [Offers are now paced](bugs/mass-offers-collapse-gateways.md).
 
 One session was evicted with `invalid_request` when it repeated a re-homing offer after a resume (`0a50c9e` with the relay fix, full size, seed 610, shared; invalid, with the generator 0.4 s late). [The cause](bugs/eviction-at-route-timeout.md) was found later.
+
+## Method
+
+`first-frame-crash-20k.yaml` reports `fault_to_first_frame` and `fault_cpu_ms_per_viewer`, which covers every server and includes resuming each member's tile. To compare an earlier version, remove the criteria that it does not know, run its own `bench`, and score the history with the current `galemeet check`.

@@ -55,3 +55,7 @@ With `--stall 50ms`, 55 s of a school hour at `--scale 0.45 --cpu-factor 8` have
 | `closure-day.yaml` | 20 minutes, 17 GB | Passes: 1 million present, joins 87 ms at p99 |
 
 `school-day.yaml` extrapolates to [7 hours](simulator-speed.md), and has not run to its end.
+
+## A sweep of random overloads
+
+Of 500 seeds of `random-overload` from 9300000, 286 of the 287 within the failover reserve passed; the other is a [false report](bugs/unsubscribed-tile-counts-as-freeze.md). Of the 213 beyond it, 133 passed. `school-day.yaml` has not run to its end.

@@ -84,3 +84,13 @@ In virtual time, `school-hour.yaml --scale 3.6` on four seeds has a fault freeze
 These are from `unshare --map-root-user --net node web/tools/measure_rehoming.js --fault kill --path udp` and its other options, with a Chromium publisher and no added delay, on a shared 32-vCPU AMD EPYC VM. Every kill and drain kept 720p and the connection. So did 40 kills with a Firefox publisher, with gaps of 350 to 609 ms. [Changes of address](browser-client.md#changes-of-network) have their own figures.
 
 A move off a forwarder that has just lost half of its CPU freezes main tiles for 233 to 300 ms at p99 in four runs of `hot-forwarder-multicore.yaml`, and for 133 and 500 ms in two of `hot-forwarder.yaml`, on 32 idle AMD EPYC vCPUs.
+
+## Gaps in real browsers
+
+| Longest gap of a 720p picture in 20 faults, ms: median, longest | Chromium 156 | Firefox ESR |
+|---|---|---|
+| Forwarder killed | 450, 533 | 504, 571 |
+| The same over TCP | 500, 583 | 537, 610 |
+| Forwarder drained | 100, 133 | 100, 118 |
+
+These are from `unshare --map-root-user --net node web/tools/measure_rehoming.js --fault kill --path udp` and its other options, without added delay, on a shared 32-vCPU AMD EPYC VM.
