@@ -131,3 +131,11 @@ These are from AMD EPYC virtual machines with 2 to 8 vCPUs, connected by user-sp
 | `durable-joins.yaml` | 32 | Admits 10,000 joins per second, but fails on latency: 147 ms at p99 |
 
 `join-storm.yaml` and `durable-joins.yaml` need more than 32 cores at full size.
+
+## The school hour on top of 320,000 participants
+
+**The question that one machine cannot answer:** do 2,400 forwarders, the shards and the one global leader keep the promises and a first frame within 1.5 s, when 180,000 joins arrive on top of 320,000 connected participants, and two leaders lose power at the peak? `closure-day-twentieth.yaml` saturates 32 cores with 50,000 participants, a tenth of this load, so the servers' own limits are hidden behind the machine's. The simulator has no CPU limit for gateways, no TLS and no fault of a shard. The runs above had nobody present before the storm, no shards and an earlier failover protocol.
+
+The plan is a rehearsal of the scripts on one machine, a tenth on a small cluster to measure CPU and memory per participant, and then the full size.
+
+`full-scale.yaml` now has the 320,000, the roster traffic of `school-day.yaml`, four shards and the power loss of a shard's leader. The egress limit grows with the participants, from 170 to 460 Mbit/s, so z1 fills as before. No bound is looser, but a percentile over all joins now includes the 320,000 calm ones, so the storm's own percentiles are reported too. In simulation, 320,000 arrivals within 200 s start the overflow zone before the storm; the scenario spreads them over 250 s.
