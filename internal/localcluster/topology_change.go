@@ -78,7 +78,7 @@ func (p *Process) FindName(topology *config.Topology) string {
 		return topology.ListStoreMembers()[index].Name
 	}
 	for _, controller := range topology.ListControllersOfZone(p.Zone) {
-		if p.holdsLease() {
+		if p.holdsLease() || p.Role == pki.RoleRecorder || p.Role == pki.RoleTURN {
 			return p.Name
 		} else if controller.Address == p.zoneController.Address {
 			return controller.Name

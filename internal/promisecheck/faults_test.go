@@ -1,8 +1,10 @@
 package promisecheck
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/localcluster"
 	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 )
 
 type processList = []*localcluster.Process
@@ -40,19 +43,39 @@ func (f fault) String() string { return f.action.name + ":" + f.target.name }
 var faultTargets = []faultTarget{
 	{"forwarder", (*run).findForwarder, true},
 	{"owner", (*run).findOwner, true},
-	{"gateway", func(r *run) processList { return r.pickProcess(r.SelectRole(pki.RoleGateway)) }, true},
+	{"gateway", func(r *run) processList { return r.pickProcess(r.selectRole(pki.RoleGateway)) }, true},
 	{"leader", (*run).findLeader, true},
-	{"store-member", func(r *run) processList { return r.pickProcess(r.SelectRole(pki.RoleGlobalController)) }, true},
+	{"store-member", func(r *run) processList { return r.pickProcess(r.selectRole(pki.RoleGlobalController)) }, true},
 	{"zone-controller", func(r *run) processList { return r.pickProcess(r.selectZoneControllers()) }, true},
-	{"zone", func(r *run) processList { return r.SelectZone(r.findOwner()[0].Zone) }, true},
+	{"zone", func(r *run) processList {
+		zone := r.findOwner()[0].Zone
+		return r.selectNodes(func(process *localcluster.Process) bool { return process.Zone == zone })
+	}, true},
 	{"zone-controllers", (*run).selectZoneControllers, false},
-	{"store", func(r *run) processList { return r.SelectRole(pki.RoleGlobalController) }, false},
-	{"gateways", func(r *run) processList { return r.SelectRole(pki.RoleGateway) }, false},
-	{"forwarders", func(r *run) processList { return r.SelectRole(pki.RoleForwarder) }, false},
+	{"store", func(r *run) processList { return r.selectRole(pki.RoleGlobalController) }, false},
+	{"gateways", func(r *run) processList { return r.selectRole(pki.RoleGateway) }, false},
+	{"forwarders", func(r *run) processList { return r.selectRole(pki.RoleForwarder) }, false},
 	{"control-plane", func(r *run) processList {
-		return r.Select(func(process *localcluster.Process) bool { return process.Role != pki.RoleForwarder })
+		return r.selectNodes(func(process *localcluster.Process) bool { return process.Role != pki.RoleForwarder })
 	}, false},
-	{"all", func(r *run) processList { return r.Processes }, false},
+	{"all", func(r *run) processList { return r.nodes }, false},
+}
+
+var shardTargets = []faultTarget{
+	{"shard-leader", func(r *run) processList {
+		shardNumber := 1 + r.random.IntN(*shardCountFlag)
+		if leader := r.FindShardLeader(shardNumber); leader != nil {
+			return processList{leader}
+		}
+		return r.pickProcess(r.selectStoreMembers(shardNumber))
+	}, true},
+	{"shard", func(r *run) processList { return r.selectStoreMembers(1 + r.random.IntN(*shardCountFlag)) }, false},
+	{"global-group", func(r *run) processList { return r.selectStoreMembers(sharding.GlobalGroup) }, false},
+}
+
+var featureTargets = []faultTarget{
+	{"recorders", func(r *run) processList { return r.selectRole(pki.RoleRecorder) }, true},
+	{"turn-servers", func(r *run) processList { return r.selectRole(pki.RoleTURN) }, true},
 }
 
 var faultActions = []faultAction{
@@ -116,6 +139,18 @@ func (r *run) killProcesses(targets processList, damageDisk func(*localcluster.P
 	return func() { r.applyToProcesses(targets, (*localcluster.Process).Start) }
 }
 
+func (r *run) selectNodes(isMatch func(*localcluster.Process) bool) processList {
+	return slices.DeleteFunc(slices.Clone(r.nodes), func(process *localcluster.Process) bool { return !isMatch(process) })
+}
+
+func (r *run) selectRole(role pki.Role) processList {
+	return r.selectNodes(func(process *localcluster.Process) bool { return process.Role == role })
+}
+
+func (r *run) selectStoreMembers(shardNumber int) processList {
+	return slices.DeleteFunc(r.selectRole(pki.RoleGlobalController), func(member *localcluster.Process) bool { return r.findShardNumber(member) != shardNumber })
+}
+
 func (r *run) pickProcess(candidates processList) processList {
 	return processList{candidates[r.random.IntN(len(candidates))]}
 }
@@ -145,27 +180,32 @@ func (r *run) findLeader() processList {
 	if leader := r.FindGlobalLeader(); leader != nil {
 		return processList{leader}
 	}
-	return r.pickProcess(r.SelectRole(pki.RoleGlobalController))
+	return r.pickProcess(r.selectRole(pki.RoleGlobalController))
 }
 
 // selectZoneControllers returns those of the zone of the first meeting's owner.
 func (r *run) selectZoneControllers() processList {
 	zone := r.findOwner()[0].Zone
-	return r.Select(func(process *localcluster.Process) bool {
+	return r.selectNodes(func(process *localcluster.Process) bool {
 		return process.Zone == zone && process.Role == pki.RoleZoneController
 	})
 }
 
-// restoreBackup replaces the store with a backup that is some seconds old, as docs/deployment.md describes.
+func (r *run) runCommand(arguments ...string) []byte {
+	var errorOutput bytes.Buffer
+	command := exec.CommandContext(r.t.Context(), r.binary, append(arguments, "--config", r.ConfigPath)...)
+	command.Stderr = &errorOutput
+	output, err := command.Output()
+	require.NoError(r.t, err, "galemeet %v: %s", arguments, &errorOutput)
+	return output
+}
+
+// restoreBackup replaces the store with a backup that is some seconds old, as docs/store.md describes.
 // With isErased, all members first run with empty disks, and must not create a store.
 func (r *run) restoreBackup(isErased bool) {
-	runCommand := func(arguments ...string) {
-		output, err := exec.CommandContext(r.t.Context(), r.binary, append(arguments, "--config", r.ConfigPath)...).CombinedOutput()
-		require.NoError(r.t, err, "galemeet %v: %s", arguments, output)
-	}
-	path, members := filepath.Join(r.t.TempDir(), "backup"), r.SelectRole(pki.RoleGlobalController)
+	path, members := filepath.Join(r.t.TempDir(), "backup"), r.selectRole(pki.RoleGlobalController)
 	loss := dataLoss{backupTime: readClock()}
-	runCommand("backup", path)
+	r.runCommand("backup", path)
 	// The failover makes the backup's assignments outdated, as the workload does its rosters.
 	r.killProcesses(r.findForwarder(), nil)()
 	time.Sleep(3 * time.Second)
@@ -184,8 +224,14 @@ func (r *run) restoreBackup(isErased bool) {
 			w.loss = loss
 		})
 	}
-	runCommand("restore", path, "--name", members[0].Name, "--data-directory", members[0].DataDirectory)
-	r.applyToProcesses(members, (*localcluster.Process).Start)
+	for shardNumber := range r.shardCount + 1 {
+		group, groupPath := r.selectStoreMembers(shardNumber), path
+		if shardNumber != sharding.GlobalGroup {
+			groupPath = fmt.Sprintf("%s.shard-%d", path, shardNumber)
+		}
+		r.runCommand("restore", groupPath, "--name", group[0].Name, "--data-directory", group[0].DataDirectory)
+		r.applyToProcesses(group, (*localcluster.Process).Start)
+	}
 	// A restored store serves nothing until the permits of the earlier generation have ended.
 	time.Sleep(r.Config.Lease.OutageDuration)
 }

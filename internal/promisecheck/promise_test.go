@@ -21,7 +21,6 @@ import (
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
 	"github.com/galewood-learning/galemeet/internal/localcluster/clustertest"
-	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
 var (
@@ -30,6 +29,9 @@ var (
 	scriptFlag     = flag.String("script", "", `steps of a long run, such as "kill:owner+pause:leader,isolate:zone,restore"`)
 	relaysFlag     = flag.Bool("relays", false, "make the forwarders of a long run so small that every meeting spans several")
 	powerLossFlag  = flag.Bool("power-loss", false, "make a killed store member lose its unsynchronized writes")
+	shardCountFlag = flag.Int("shards", 0, "number of shards at the start of a long run")
+	changesFlag    = flag.Bool("changes", false, "add two shards and move two store members during random faults, instead of the restore")
+	featuresFlag   = flag.Bool("features", false, "add courses, a portal and a learning platform that use every feature to a long run")
 	logsFlag       = flag.String("logs", "", "directory that receives the nodes' logs and the clients' traces")
 )
 
@@ -43,6 +45,8 @@ const (
 	// maxExposure bounds the time without a fault in which a mute or a removal takes effect.
 	maxExposure = 5 * time.Second
 )
+
+var zoneNames = []string{"north", "south", "west"}
 
 type testCluster struct {
 	*localcluster.Cluster
@@ -61,8 +65,14 @@ type run struct {
 	lessons     *workload
 	stopLessons func()
 	// faultPeriods has the time from each injection to the recovery.
-	faultPeriods   [][2]time.Duration
-	terminations   sync.WaitGroup
+	faultPeriods [][2]time.Duration
+	terminations sync.WaitGroup
+	// nodes has the processes that belong to the cluster now, as topology describes it.
+	nodes                 processList
+	topology              *config.Topology
+	shardCount, moveCount int
+	// portal is nil without featuresFlag.
+	portal         *portal
 	isLong         bool
 	hasDamagedDisk bool
 }
@@ -72,7 +82,7 @@ func TestKeepPromisesDuringFaults(t *testing.T) {
 	script, isLong := r.buildScript()
 	r.isLong = isLong
 	require.NotContains(t, script, restoreStep+",", "restore must be the last step, because rosters are not compared with the requests after it")
-	r.testCluster = startCluster(t, isLong)
+	r.startCluster(script)
 	passiveCounts := []int{0, 0}
 	if isLong && !*relaysFlag {
 		passiveCounts = []int{0, 0, 0, 0, 0, 0, passiveMemberCount}
@@ -88,11 +98,21 @@ func TestKeepPromisesDuringFaults(t *testing.T) {
 	r.stopLessons = r.lessons.start(r.lessons.runLessonStep)
 	defer r.stopLessons()
 	r.waitUntil("start", (*workload).findMissingService)
-	r.applyToProcesses(r.SelectRole(pki.RoleGlobalController), (*localcluster.Process).SaveDisk)
+	r.updateNodes()
+	finishFeatures := func() {}
+	if r.portal != nil {
+		defer r.reportFeatures(&r.portal.featureRecord)
+		r.startFeatures(r.portal)
+		finishFeatures = sync.OnceFunc(func() { r.finishFeatures(r.portal) })
+	}
 	for step := range strings.SplitSeq(script, ",") {
 		time.Sleep(r.drawDuration(2 * time.Second))
+		if step == restoreStep || step == erasedRestoreStep {
+			finishFeatures()
+		}
 		r.runStep(step)
 	}
+	finishFeatures()
 	for _, w := range r.workloads {
 		w.runLocked(func() { w.isEnding, w.requestInterval = true, classRequestInterval })
 	}
@@ -109,36 +129,45 @@ func (r *run) buildScript() (script string, isLong bool) {
 	if *faultCountFlag == 0 {
 		return defaultScript, false
 	}
-	drawFault := func() string {
-		return fault{faultActions[r.random.IntN(len(faultActions))], faultTargets[r.random.IntN(len(faultTargets))]}.String()
+	targets := faultTargets
+	if *shardCountFlag > 0 {
+		targets = slices.Concat(targets, shardTargets)
 	}
-	for range *faultCountFlag {
+	if *featuresFlag {
+		targets = slices.Concat(targets, featureTargets)
+	}
+	drawFault := func() string {
+		return fault{faultActions[r.random.IntN(len(faultActions))], targets[r.random.IntN(len(targets))]}.String()
+	}
+	// A cluster file with a moved member must have no shard that is still to be added.
+	changes := []string{addShardChange, addShardChange, moveMemberChange, moveMemberChange}
+	for index := range *faultCountFlag {
+		if interval := max(*faultCountFlag/len(changes), 1); *changesFlag && index%interval == 0 && index/interval < len(changes) {
+			script += changes[index/interval] + "+"
+		}
 		if script += drawFault(); r.random.IntN(2) == 0 {
 			script += "+" + drawFault()
 		}
 		script += ","
 	}
-	script += outagePrefix + "zone-controllers," + outagePrefix + "control-plane,"
-	return script + []string{restoreStep, erasedRestoreStep}[r.random.IntN(2)], true
+	script += outagePrefix + "zone-controllers," + outagePrefix + "control-plane"
+	if !*changesFlag {
+		script += "," + []string{restoreStep, erasedRestoreStep}[r.random.IntN(2)]
+	}
+	return script, true
 }
 
 func (r *run) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(r.random.Int64N(int64(limit)))
 }
 
-func startCluster(t *testing.T, isLong bool) *testCluster {
+func (r *run) startCluster(script string) {
+	t := r.t
 	options := localcluster.Options{Configure: func(c *config.Cluster) {
 		c.Lease.NodeDuration = 1500 * time.Millisecond
 	}}
-	if isLong {
-		options = localcluster.Options{InterZoneRTT: 20 * time.Millisecond}
-		forwarderCount := 2
-		if *relaysFlag {
-			forwarderCount, options.Configure = 4, func(c *config.Cluster) { c.Forwarder.EgressLimitMbps = 8 }
-		}
-		for _, name := range []string{"north", "south", "west"} {
-			options.Zones = append(options.Zones, localcluster.Zone{Name: name, ForwarderCount: forwarderCount, GatewayCount: 2})
-		}
+	if r.isLong {
+		options = r.buildLongOptions(script)
 	}
 	options.VolatileDisks = *powerLossFlag
 	cluster := &testCluster{binary: clustertest.BuildBinary(t)}
@@ -151,7 +180,31 @@ func startCluster(t *testing.T, isLong bool) *testCluster {
 	if *logsFlag != "" {
 		t.Cleanup(func() { require.NoError(t, os.CopyFS(*logsFlag, os.DirFS(filepath.Dir(cluster.Processes[0].LogPath)))) })
 	}
-	return cluster
+	r.testCluster, r.topology, r.shardCount = cluster, &cluster.Config.Topology, options.ShardCount
+}
+
+func (r *run) buildLongOptions(script string) localcluster.Options {
+	options := localcluster.Options{InterZoneRTT: 20 * time.Millisecond, ShardCount: *shardCountFlag, DeferredShardCount: strings.Count(script, addShardChange)}
+	if strings.Contains(script, moveMemberChange) {
+		options.SpareControllerCount = spareControllerCount
+	}
+	zone, configureFeatures := localcluster.Zone{ForwarderCount: 2, GatewayCount: 2}, func(*config.Cluster) {}
+	if *relaysFlag {
+		zone.ForwarderCount = 4
+	}
+	if *featuresFlag {
+		zone.RecorderCount, zone.TURNCount = 1, 1
+		r.portal, configureFeatures = r.newPortal()
+	}
+	options.Configure = func(c *config.Cluster) {
+		if configureFeatures(c); *relaysFlag {
+			c.Forwarder.EgressLimitMbps = 8
+		}
+	}
+	for _, zone.Name = range zoneNames {
+		options.Zones = append(options.Zones, zone)
+	}
+	return options
 }
 
 func (r *run) newWorkload(number, passiveCount int) *workload {
@@ -186,9 +239,10 @@ func (w *workload) start(runStep func(now time.Duration)) (stop func()) {
 func (r *run) parseFault(description string) fault {
 	actionName, targetName, _ := strings.Cut(description, ":")
 	actionIndex := slices.IndexFunc(faultActions, func(action faultAction) bool { return action.name == actionName })
-	targetIndex := slices.IndexFunc(faultTargets, func(target faultTarget) bool { return target.name == targetName })
+	targets := slices.Concat(faultTargets, shardTargets, featureTargets)
+	targetIndex := slices.IndexFunc(targets, func(target faultTarget) bool { return target.name == targetName })
 	require.True(r.t, actionIndex >= 0 && targetIndex >= 0, "fault %q is unknown", description)
-	return fault{faultActions[actionIndex], faultTargets[targetIndex]}
+	return fault{faultActions[actionIndex], targets[targetIndex]}
 }
 
 func (r *run) runStep(step string) {
@@ -200,16 +254,23 @@ func (r *run) runStep(step string) {
 		// A restore may bring back a lesson that has ended.
 		r.stopLessons()
 		r.restoreBackup(step == erasedRestoreStep)
+	} else if change, faults, _ := strings.Cut(step, "+"); change == addShardChange || change == moveMemberChange {
+		finishChange := r.startChange(change)
+		r.injectFaults(faults)
+		finishChange()
 	} else {
 		r.injectFaults(step)
 	}
 	r.waitUntil("recovery from "+step, (*workload).findMissingService)
 	ctx, cancel := context.WithTimeout(r.t.Context(), recoveryTimeout)
 	defer cancel()
-	r.applyToProcesses(r.Processes, func(process *localcluster.Process) error { return process.WaitUntilReady(ctx) })
+	r.applyToProcesses(r.nodes, func(process *localcluster.Process) error { return process.WaitUntilReady(ctx) })
 	r.faultPeriods, r.hasDamagedDisk = append(r.faultPeriods, [2]time.Duration{startTime, readClock()}), false
 	if !isRestore && r.isLong {
 		r.waitForMeetings([]*workload{r.lessons}, "end of a lesson after "+step, (*workload).findUnfinishedLesson)
+		if r.portal != nil {
+			r.portal.waitForRelayedAudio()
+		}
 	}
 }
 
