@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
 )
 
@@ -16,7 +17,7 @@ func newHistoryCommand() *cobra.Command {
 	command := newCommandGroup("history", "Set the retention, erase a participant, or change the history database")
 	flags := addAdminFlags(command)
 	command.AddCommand(
-		newRetentionCommand(flags),
+		newRetentionCommand(flags, eventdb.HistoryRetention, "history", "attendance and audit records"),
 		newEraseCommand(flags),
 		completeCountCommand(flags, &cobra.Command{
 			Use: "import FILE", Short: "Copy an embedded database into the empty one that the cluster file selects", Args: cobra.ExactArgs(1),
@@ -36,17 +37,19 @@ func newHistoryCommand() *cobra.Command {
 	return command
 }
 
-func newRetentionCommand(flags *adminFlags) *cobra.Command {
-	command := &cobra.Command{Use: "retention", Short: "Show or set how long attendance and audit records are kept", Example: "  galemeet history retention --set 730d", Args: cobra.NoArgs}
+func newRetentionCommand(flags *adminFlags, kind eventdb.RetentionKind, groupName, dataDescription string) *cobra.Command {
+	command := &cobra.Command{
+		Use: "retention", Short: "Show or set how long " + dataDescription + " are kept", Example: "  galemeet " + groupName + " retention --set 730d", Args: cobra.NoArgs,
+	}
 	newRetention := command.Flags().Duration("set", 0, "new retention of the whole cluster")
-	mayShorten := command.Flags().Bool("delete-older", false, "permit a shorter retention, which deletes the older records")
+	mayShorten := command.Flags().Bool("delete-older", false, "permit a shorter retention, which deletes the older "+dataDescription)
 	return completeAdminCommand(flags, command, func(ctx context.Context, client *admin.Client, _ []string) (map[string]float64, error) {
-		retention, err := client.ReadRetention(ctx)
+		retention, err := client.ReadRetention(ctx, kind)
 		if err == nil && command.Flags().Changed("set") {
 			if *newRetention < retention && !*mayShorten {
-				return nil, fmt.Errorf("--set is less than the present %g days; add --delete-older to delete the older records", retention.Hours()/24)
+				return nil, fmt.Errorf("--set is less than the present %g days; add --delete-older to delete the older %s", retention.Hours()/24, dataDescription)
 			}
-			retention, err = *newRetention, client.SetRetention(ctx, operatorCaller, *newRetention)
+			retention, err = *newRetention, client.SetRetention(ctx, operatorCaller, kind, *newRetention)
 		}
 		return map[string]float64{"retention_days": retention.Hours() / 24}, err
 	}, func(output io.Writer, result map[string]float64) error {

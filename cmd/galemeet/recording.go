@@ -26,6 +26,7 @@ func newRecordingCommand() *cobra.Command {
 	command.AddCommand(
 		newRecordingListCommand(flags),
 		newRecordingShareCommand(flags),
+		newRetentionCommand(flags, eventdb.RecordingRetention, "recording", "recordings"),
 		completeRecordingCommand(flags, &cobra.Command{Use: "export RECORDING FILE", Short: "Write a recording as one MP4 file, with ffmpeg", Args: cobra.ExactArgs(2)}, "Exported",
 			func(ctx context.Context, client *admin.Client, target *eventdb.Recording, arguments []string) error {
 				media, err := client.OpenRecording(ctx, target)

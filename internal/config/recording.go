@@ -1,18 +1,10 @@
 package config
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
 	"path/filepath"
-	"time"
-)
-
-const (
-	defaultRecordingRetention = 90 * 24 * time.Hour
-	// minRecordingRetention keeps a mistyped unit, such as 12m for months, from deleting everything.
-	minRecordingRetention = 24 * time.Hour
 )
 
 // ErrRecordingDisabled refuses every use of recordings in a cluster without their storage.
@@ -23,8 +15,6 @@ type Recording struct {
 	// Directory must be shared by all gateways and recorders.
 	Directory string `yaml:"directory,omitempty"`
 	S3        S3     `yaml:"s3,omitempty"`
-	// Retention is how long a recording is kept. Zero selects the default.
-	Retention time.Duration `yaml:"retention,omitempty"`
 }
 
 // S3 names a bucket of an S3-compatible service.
@@ -41,11 +31,6 @@ type S3 struct {
 // IsEnabled reports whether the cluster records.
 func (r Recording) IsEnabled() bool { return r.Directory != "" || r.S3 != S3{} }
 
-// GetRetention returns Retention or its default.
-func (r Recording) GetRetention() time.Duration {
-	return cmp.Or(r.Retention, defaultRecordingRetention)
-}
-
 // EnableLocalRecording selects a directory beside the cluster file, or the writable one of the systemd unit.
 func (c *Cluster) EnableLocalRecording() {
 	c.Recording.Directory = "recordings"
@@ -56,8 +41,6 @@ func (c *Cluster) EnableLocalRecording() {
 
 func (r Recording) validate() error {
 	switch {
-	case r.GetRetention() < minRecordingRetention:
-		return fmt.Errorf("recording.retention is %v; expected at least 1d", r.Retention)
 	case r.S3 == S3{}:
 		return nil
 	case r.Directory != "":

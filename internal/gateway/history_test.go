@@ -137,6 +137,9 @@ func TestBackupRestoresEmbeddedDatabase(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), c.binary, "history", "retention", "--set", "30d", "--config", c.ConfigPath).CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(output), "present 400 days; add --delete-older")
+	require.Contains(t, c.runCommand(t, "recording", "retention"), "is 90 days")
+	require.Contains(t, c.runCommand(t, "recording", "retention", "--set", "30d", "--delete-older"), "is 30 days")
+	require.Contains(t, c.runCommand(t, "history", "retention"), "is 400 days")
 	require.Contains(t, c.runCommand(t, "history", "erase", "s7"), "Erased 3 records")
 	require.Regexp(t, fmt.Sprintf(`\nnorth\.math +\d+ +\S+Z +\S+Z +%d\n$`, historyClassSize-1), c.runCommand(t, "attendance", "lessons"))
 }

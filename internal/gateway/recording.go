@@ -35,7 +35,7 @@ func (g *gateway) enableRecording() (stopFinisher func(), _ error) {
 	g.router.recordingNotices = &recordingNotices{findRunningScope: recorders.FindRunningScope, client: g.admin}
 	tables, outbox := eventdb.New(opened), events.NewOutbox(g.store)
 	work := &finisher.Finisher{
-		Tables: tables, Objects: objects, Retention: cluster.Recording.GetRetention(), IsRecordingOpen: g.admin.IsRecordingOpen, ConfirmTime: g.store.ConfirmTime,
+		Tables: tables, Objects: objects, IsRecordingOpen: g.admin.IsRecordingOpen, ConfirmTime: g.store.ConfirmTime,
 		ReadClusterTime: func(ctx context.Context) (time.Time, error) { return tables.ReadClusterTime(ctx, outbox) },
 	}
 	ctx, cancel := context.WithCancel(context.Background())

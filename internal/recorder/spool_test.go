@@ -40,8 +40,9 @@ func TestRecordingSurvivesStorageOutageAndRestartUntilItsRetentionEnds(t *testin
 		require.NoError(t, os.Remove(string(objects)))
 		require.Eventually(t, func() bool { return second.uploadCount.Load() == 0 }, time.Minute, 10*time.Millisecond)
 		clusterTime := time.Now()
+		require.NoError(t, tables.SetRetention(ctx, eventdb.RecordingRetention, time.Hour))
 		work := &finisher.Finisher{
-			Tables: tables, Objects: objects, Retention: time.Hour,
+			Tables: tables, Objects: objects,
 			IsRecordingOpen: func(context.Context, string, int64, int64) (bool, error) { return false, nil },
 			ReadClusterTime: func(context.Context) (time.Time, error) { return clusterTime, nil },
 			ConfirmTime:     func(context.Context, time.Time) (time.Time, error) { return clusterTime, nil },

@@ -6,9 +6,12 @@
 CREATE TABLE history_settings (
     -- The store names this random ID, and gives its events to no other database.
     database_id text NOT NULL,
-    retention_seconds bigint NOT NULL
+    -- When it got that ID.
+    first_use_ms bigint NOT NULL,
+    retention_seconds bigint NOT NULL,
+    recording_retention_seconds bigint NOT NULL
 );
-INSERT INTO history_settings VALUES ('', 365 * 24 * 60 * 60);
+INSERT INTO history_settings VALUES ('', 0, 365 * 24 * 60 * 60, 90 * 24 * 60 * 60);
 
 CREATE TABLE outbox_cursors (
     outbox_id id_text PRIMARY KEY,

@@ -27,10 +27,16 @@ func (t *Tables) ReadDatabaseID(ctx context.Context) (string, error) {
 		if err != nil || id != "" {
 			return id, err
 		}
-		if _, err := t.database.ExecuteStatement(ctx, "UPDATE history_settings SET database_id = $1 WHERE database_id = ''", rand.Text()); err != nil {
+		if _, err := t.database.ExecuteStatement(ctx, "UPDATE history_settings SET database_id = $1, first_use_ms = "+t.database.FormatUnixMs()+" WHERE database_id = ''", rand.Text()); err != nil {
 			return "", err
 		}
 	}
+}
+
+// ReadFirstUseTime returns the time of the first call of ReadDatabaseID.
+func (t *Tables) ReadFirstUseTime(ctx context.Context) (time.Time, error) {
+	unixMs, err := database.QueryValue[int64](ctx, t.database, "SELECT first_use_ms FROM history_settings")
+	return time.UnixMilli(unixMs), err
 }
 
 // VerifyAttachment returns events.ErrOtherDatabase unless this database takes the records of outbox.

@@ -23,15 +23,25 @@ const (
 // lessonTables have the columns meeting_id and lesson_id. Their rows expire with the lesson.
 var lessonTables = []string{"open_sessions", "ended_sessions", "quality_summaries", "captions"}
 
-// ReadRetention returns how long the cluster keeps a lesson after its last join or leave, and an audit event.
-func (t *Tables) ReadRetention(ctx context.Context) (time.Duration, error) {
-	seconds, err := database.QueryValue[int64](ctx, t.database, "SELECT retention_seconds FROM history_settings")
+// RetentionKind names a setting of the whole cluster. No cluster file has it, because one stale file would delete data.
+type RetentionKind string
+
+const (
+	// HistoryRetention applies to a lesson after its last join or leave, and to an audit event.
+	HistoryRetention RetentionKind = "retention"
+	// RecordingRetention applies to a recording after it is finished.
+	RecordingRetention RetentionKind = "recording_retention"
+)
+
+// ReadRetention returns how long the cluster keeps the data of kind.
+func (t *Tables) ReadRetention(ctx context.Context, kind RetentionKind) (time.Duration, error) {
+	seconds, err := database.QueryValue[int64](ctx, t.database, "SELECT "+string(kind)+"_seconds FROM history_settings")
 	return time.Duration(seconds) * time.Second, err
 }
 
 // SetRetention changes the result of ReadRetention.
-func (t *Tables) SetRetention(ctx context.Context, retention time.Duration) error {
-	_, err := t.database.ExecuteStatement(ctx, "UPDATE history_settings SET retention_seconds = $1", int64(retention.Seconds()))
+func (t *Tables) SetRetention(ctx context.Context, kind RetentionKind, retention time.Duration) error {
+	_, err := t.database.ExecuteStatement(ctx, "UPDATE history_settings SET "+string(kind)+"_seconds = $1", int64(retention.Seconds()))
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/sharding"
 )
 
@@ -84,7 +85,7 @@ func (i *Ingester) deleteExpiredBatch(ctx context.Context) (deletedCount int64, 
 	if err != nil {
 		return 0, err
 	}
-	retention, err := i.tables.ReadRetention(ctx)
+	retention, err := i.tables.ReadRetention(ctx, eventdb.HistoryRetention)
 	if err != nil {
 		return 0, err
 	}

@@ -73,12 +73,12 @@ func TestBacklogHasEventsThatNoGatewayHasQueued(t *testing.T) {
 func TestRetentionErasureAndPruneAreAudited(t *testing.T) {
 	client, caller := startTestClient(t), &auth.Caller{ID: "operator"}
 	commitJoins(t, client, "first", "second")
-	retention, err := client.ReadRetention(t.Context())
+	retention, err := client.ReadRetention(t.Context(), eventdb.HistoryRetention)
 	require.NoError(t, err)
 	require.Equal(t, 365*24*time.Hour, retention)
-	require.ErrorContains(t, client.SetRetention(t.Context(), caller, 12*time.Minute), "at least 1d")
-	require.NoError(t, client.SetRetention(t.Context(), caller, 48*time.Hour))
-	retention, err = client.ReadRetention(t.Context())
+	require.ErrorContains(t, client.SetRetention(t.Context(), caller, eventdb.HistoryRetention, 12*time.Minute), "at least 1d")
+	require.NoError(t, client.SetRetention(t.Context(), caller, eventdb.HistoryRetention, 48*time.Hour))
+	retention, err = client.ReadRetention(t.Context(), eventdb.HistoryRetention)
 	require.NoError(t, err)
 	require.Equal(t, 48*time.Hour, retention)
 

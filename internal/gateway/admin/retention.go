@@ -26,22 +26,22 @@ func validateRetention(retention time.Duration) error {
 	return nil
 }
 
-// ReadRetention returns how long the cluster keeps attendance and audit events.
-func (c *Client) ReadRetention(ctx context.Context) (retention time.Duration, err error) {
+// ReadRetention returns how long the cluster keeps the data of kind.
+func (c *Client) ReadRetention(ctx context.Context, kind eventdb.RetentionKind) (retention time.Duration, err error) {
 	err = c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
-		retention, err = tables.ReadRetention(ctx)
+		retention, err = tables.ReadRetention(ctx, kind)
 		return err
 	})
 	return retention, err
 }
 
-// SetRetention changes the result of ReadRetention. Older events are then deleted in the background.
-func (c *Client) SetRetention(ctx context.Context, caller *auth.Caller, retention time.Duration) error {
+// SetRetention changes the result of ReadRetention. Older data is then deleted in the background.
+func (c *Client) SetRetention(ctx context.Context, caller *auth.Caller, kind eventdb.RetentionKind, retention time.Duration) error {
 	if err := validateRetention(retention); err != nil {
 		return err
 	}
-	return c.changeHistory(ctx, caller, newFleetChange("set_retention", retention.String()), func(ctx context.Context, tables *eventdb.Tables) error {
-		return tables.SetRetention(ctx, retention)
+	return c.changeHistory(ctx, caller, newFleetChange("set_"+string(kind), retention.String()), func(ctx context.Context, tables *eventdb.Tables) error {
+		return tables.SetRetention(ctx, kind, retention)
 	})
 }
 
@@ -100,7 +100,7 @@ func (c *Client) Prune(ctx context.Context, caller *auth.Caller, retention time.
 	var backlogRetention time.Duration
 	err = c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
 		if confirmedTime, err = c.store.ConfirmTime(ctx, time.Now()); err == nil {
-			backlogRetention, err = tables.ReadRetention(ctx)
+			backlogRetention, err = tables.ReadRetention(ctx, eventdb.HistoryRetention)
 		}
 		return err
 	})

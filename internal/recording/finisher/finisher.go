@@ -29,9 +29,8 @@ const (
 
 // Finisher has no state of its own, so a successor or a concurrent one does no harm.
 type Finisher struct {
-	Tables    *eventdb.Tables
-	Objects   storage.Storage
-	Retention time.Duration
+	Tables  *eventdb.Tables
+	Objects storage.Storage
 	// IsRecordingOpen is that of admin.Client, ReadClusterTime that of eventdb.Tables, and ConfirmTime that of store.Client.
 	IsRecordingOpen func(ctx context.Context, meetingID string, lessonID, startUnixMs int64) (bool, error)
 	ReadClusterTime func(context.Context) (time.Time, error)
@@ -104,14 +103,24 @@ func (f *Finisher) finishRecording(ctx context.Context, due *eventdb.DueRecordin
 	return true, f.Tables.FinishRecording(ctx, due, result, clusterTime)
 }
 
-// DeleteExpiredRecordings marks the recordings that were finished over Retention ago as deleted.
+// readHorizon returns the time before which recordings have expired.
+func (f *Finisher) readHorizon(ctx context.Context) (time.Time, error) {
+	confirmedTime, err := f.ConfirmTime(ctx, time.Now())
+	if err != nil {
+		return time.Time{}, err
+	}
+	retention, err := f.Tables.ReadRetention(ctx, eventdb.RecordingRetention)
+	return confirmedTime.Add(-retention), err
+}
+
+// DeleteExpiredRecordings marks the recordings that were finished over eventdb.RecordingRetention ago as deleted.
 func (f *Finisher) DeleteExpiredRecordings(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	confirmedTime, err := f.ConfirmTime(ctx, time.Now())
+	horizon, err := f.readHorizon(ctx)
 	for isComplete := false; err == nil && !isComplete; {
 		var recordingIDs []string
-		recordingIDs, err = f.Tables.ListExpiredRecordings(ctx, confirmedTime.Add(-f.Retention), batchSize)
+		recordingIDs, err = f.Tables.ListExpiredRecordings(ctx, horizon, batchSize)
 		for _, recordingID := range recordingIDs {
 			err = cmp.Or(err, f.Tables.DeleteRecording(ctx, recordingID))
 		}

@@ -23,18 +23,22 @@ func (f *Finisher) runOrphanDeletions(ctx context.Context, logger *slog.Logger) 
 	}
 }
 
-// DeleteExpiredOrphans deletes each recording that the database lacks, for example after its restore, once all its objects are older than Retention.
+// DeleteExpiredOrphans deletes each recording that the database lacks, for example after its restore, once all its objects are older than the retention.
 func (f *Finisher) DeleteExpiredOrphans(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, orphanInterval)
 	defer cancel()
-	confirmedTime, err := f.ConfirmTime(ctx, time.Now())
+	horizon, err := f.readHorizon(ctx)
 	if err != nil {
+		return err
+	}
+	// A new database has the default retention, which may be shorter than that of the database that it replaces.
+	if firstUseTime, err := f.Tables.ReadFirstUseTime(ctx); err != nil || firstUseTime.After(horizon) {
 		return err
 	}
 	for recordingID, err := range f.Objects.IterateRecordingIDs(ctx) {
 		// Other names do not belong to this service.
 		if err == nil && recording.ValidateID(recordingID) == nil {
-			err = f.deleteIfExpiredOrphan(ctx, recordingID, confirmedTime.Add(-f.Retention))
+			err = f.deleteIfExpiredOrphan(ctx, recordingID, horizon)
 		}
 		if err != nil {
 			return err
