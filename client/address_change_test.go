@@ -28,7 +28,7 @@ func TestKeepTransportThroughOutageAndReconnectWhenItEnds(t *testing.T) {
 	h, forwarder := startConnected(t)
 	forwarder.sendPicture(1, 1, true)
 	forwarder.isSilent, h.isGatewaySilent = true, true
-	h.advanceTime(2 * pathFailureTimeout)
+	h.advanceTime(2 * signaling.PathFailureTimeout)
 	for openedCount := len(h.openedURLs); openedCount == len(h.openedURLs); {
 		h.advanceTime(signaling.MinReconnectionDelay)
 	}

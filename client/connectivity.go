@@ -21,15 +21,6 @@ const (
 	// The interval grows with the time without a response, up to maxCheckInterval.
 	minCheckInterval = 50 * time.Millisecond
 	maxCheckInterval = 500 * time.Millisecond
-	// mediaSilenceTimeout starts checks when media stops. They also announce a new address after NAT rebinding.
-	// The browser client takes 500 to 750 ms.
-	mediaSilenceTimeout = 625 * time.Millisecond
-	// silenceReportTimeout, plus a round trip, is how long checks go unanswered before the gateway is told.
-	silenceReportTimeout = 500 * time.Millisecond
-	// pathFailureTimeout is how long checks go unanswered before the transport is replaced.
-	pathFailureTimeout = 5 * time.Second
-	// resumedPathTimeout extends it after a resume, which shows that the client's own link has only just returned.
-	resumedPathTimeout = time.Second
 	// initialRoundTripTime applies until the first response.
 	initialRoundTripTime = 100 * time.Millisecond
 )
@@ -44,7 +35,7 @@ type connectivityChecker struct {
 	lastMediaTime time.Duration
 	// unansweredSince is the time of the first check after lastArrivalTime, or never.
 	unansweredSince time.Duration
-	// silenceReportTime is when silence was last reported. Each silence is reported once, and again after renewSilenceReports.
+	// silenceReportTime is when silence was last reported. renewSilenceReports resets it.
 	silenceReportTime time.Duration
 	lastCheckTime     time.Duration
 	roundTripTime     time.Duration
@@ -68,6 +59,15 @@ func newConnectivityChecker(now time.Duration, transactionMask uint64) connectiv
 
 func (c *connectivityChecker) isSilenceReported() bool {
 	return c.silenceReportTime >= c.unansweredSince
+}
+
+// getSilenceStartTime requires an unanswered check. A keepalive within MediaSilenceTimeout
+// does not start the timeouts, because a browser's page cannot see its own.
+func (c *connectivityChecker) getSilenceStartTime() time.Duration {
+	if c.lastArrivalTime < c.lastMediaTime+signaling.MediaSilenceTimeout {
+		return max(c.unansweredSince, c.lastArrivalTime+signaling.MediaSilenceTimeout)
+	}
+	return c.unansweredSince
 }
 
 func (c *connectivityChecker) recordArrival(now time.Duration) {
@@ -103,6 +103,16 @@ func (m *mediaConnection) renewSilenceReports(now time.Duration) {
 			transport.checker.silenceReportTime = -1
 			m.scheduleTimer(now)
 		}
+	}
+}
+
+func (m *mediaConnection) applyUplinkTimeout(now time.Duration, timeout signaling.UplinkTimeout) {
+	t := m.getNewestTransport()
+	if t == nil || t.id != timeout.TransportID || t.state != TransportConnected {
+		return
+	}
+	if m.gateway.reportSilence(t.getReference()); timeout.HasFailed {
+		m.failTransport(now, t, errUplinkTimeout)
 	}
 }
 
@@ -145,7 +155,7 @@ func (t *transport) handleCheckResponse(now time.Duration, remote netip.AddrPort
 	stunCodecs.Put(codec)
 	c := &t.checker
 	sample := now - time.Duration(binary.BigEndian.Uint64(id[:])^c.transactionMask)
-	if err != nil || sample < 0 || sample > pathFailureTimeout {
+	if err != nil || sample < 0 || sample > signaling.PathFailureTimeout {
 		return
 	}
 	t.remote = remote
@@ -170,9 +180,9 @@ func (c *connectivityChecker) getNextCheckTime(state TransportState) time.Durati
 		return c.lastCheckTime + min(interval, maxCheckInterval)
 	case state == TransportConnecting:
 		return c.lastCheckTime + handshakeCheckInterval
-	case c.lastArrivalTime < c.lastMediaTime+mediaSilenceTimeout:
+	case c.lastArrivalTime < c.lastMediaTime+signaling.MediaSilenceTimeout:
 		// The last datagram before a silence may be RTCP or a check's response instead of RTP.
-		return min(c.lastArrivalTime+mediaSilenceTimeout, c.lastCheckTime+keepaliveInterval)
+		return min(c.lastArrivalTime+signaling.MediaSilenceTimeout, c.lastCheckTime+keepaliveInterval)
 	default:
 		return c.lastCheckTime + keepaliveInterval
 	}
@@ -197,12 +207,16 @@ func (t *transport) runCheckTimers(now time.Duration) {
 		return
 	}
 	// Without a gateway there is no replacement, and the transport works again as soon as the link does.
-	if joinTime, isJoined := m.gateway.getJoinTime(); isJoined && m.pollDeadline(now, max(c.unansweredSince+pathFailureTimeout, joinTime+resumedPathTimeout)) {
+	if joinTime, isJoined := m.gateway.getJoinTime(); isJoined && m.pollDeadline(now, max(c.getSilenceStartTime()+signaling.PathFailureTimeout, joinTime+signaling.ResumedPathTimeout)) {
 		m.failTransport(now, t, errTransportSilent)
 		return
 	}
 	t.runZoneLossTimer(now)
-	if t.state == TransportConnected && !c.isSilenceReported() && m.pollDeadline(now, c.unansweredSince+silenceReportTimeout+c.roundTripTime) {
+	reportTime := c.getSilenceStartTime() + signaling.SilenceReportTimeout + c.roundTripTime
+	if c.isSilenceReported() {
+		reportTime = c.silenceReportTime + signaling.SilenceReportInterval
+	}
+	if t.state == TransportConnected && m.pollDeadline(now, reportTime) {
 		c.silenceReportTime, c.wasInterrupted = now, true
 		m.gateway.reportSilence(t.getReference())
 	}

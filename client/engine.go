@@ -140,6 +140,9 @@ func (e *Engine) applyNotifications(now time.Duration, message *signaling.Server
 		e.media.applyLayerDemand(*demand)
 		e.environment.emitEvent(now, LayerDemandEvent{*demand})
 	}
+	if message.UplinkTimeout != nil {
+		e.media.applyUplinkTimeout(now, *message.UplinkTimeout)
+	}
 	if message.Reservation != nil {
 		e.environment.emitEvent(now, ReservationEvent{*message.Reservation})
 	}

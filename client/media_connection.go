@@ -11,11 +11,6 @@ import (
 )
 
 const (
-	// rehomeTimeout is how long a session without a transport waits for the gateway's
-	// instruction, which paces a failover, before it sends an offer on its own.
-	rehomeTimeout = time.Second
-	// handoverTimeout closes the old transport of a planned move although some tile has no keyframe on the new one.
-	handoverTimeout = 2500 * time.Millisecond
 	// handoverPollInterval is the delay between the end of a planned move and CloseTransport.
 	handoverPollInterval = 25 * time.Millisecond
 	// maxFencedTransportCount bounds the closed transports whose arrivals are still reported.
@@ -27,6 +22,7 @@ var (
 	errFenced           = errors.New("client: the assignment omits the transport's forwarder")
 	errReplaced         = errors.New("client: a newer transport replaces this one")
 	errHandshakeTimeout = errors.New("client: the transport's handshake timed out")
+	errUplinkTimeout    = errors.New("client: the forwarder receives nothing on the transport")
 	errTransportSilent  = errors.New("client: the forwarder does not answer connectivity checks")
 )
 
@@ -234,7 +230,7 @@ func (m *mediaConnection) closeTransport(now time.Duration, closed *transport, c
 		m.fenced = append(m.fenced[max(len(m.fenced)+1-maxFencedTransportCount, 0):], closed)
 	}
 	if closed.id == m.lastTransportID {
-		m.offerDeadline = now + rehomeTimeout
+		m.offerDeadline = now + signaling.RehomeTimeout
 		m.scheduleTimer(m.offerDeadline)
 		m.gateway.cancelOffer(now)
 	}
@@ -262,7 +258,7 @@ func (m *mediaConnection) runTimers(now time.Duration) {
 	if len(m.transports) < 2 || newest == nil || newest.state != TransportConnected {
 		return
 	}
-	if now < newest.stateTime+handoverTimeout && !m.isHandoverComplete(now, newest) {
+	if now < newest.stateTime+signaling.PlannedMoveTimeout && !m.isHandoverComplete(now, newest) {
 		m.scheduleTimer(now + handoverPollInterval)
 		return
 	}

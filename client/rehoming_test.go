@@ -35,7 +35,7 @@ func TestRejectAnswerFromUnassignedForwarder(t *testing.T) {
 	h.receive(&signaling.ServerMessage{Assignment: buildAssignment(2, 2), Rehome: &signaling.Rehome{TransportID: 1}})
 	request, stale := h.takeMessage(), h.addForwarder(3)
 	h.receive(&signaling.ServerMessage{RequestID: request.RequestID, Answer: stale.admit(request.Offer)})
-	h.advanceTime(rehomeTimeout)
+	h.advanceTime(signaling.RehomeTimeout)
 	require.Zero(t, stale.checkCount)
 	require.EqualValues(t, 3, h.takeMessage().Offer.TransportID)
 }
@@ -100,16 +100,32 @@ func TestWaitForKeyframeIfSlowerSuccessorHasAnotherLayer(t *testing.T) {
 	require.Len(t, takeRTCP[*rtcp.PictureLossIndication](successor), 1)
 }
 
-func TestReportSilenceOnceAndThenReplaceTransport(t *testing.T) {
+func TestReportSilenceUntilTransportIsReplaced(t *testing.T) {
 	h, forwarder := startConnected(t)
 	forwarder.sendPicture(1, 1, true)
 	forwarder.isSilent = true
-	h.advanceTime(mediaSilenceTimeout + silenceReportTimeout + testRoundTripTime)
+	h.advanceTime(signaling.MediaSilenceTimeout + signaling.SilenceReportTimeout + testRoundTripTime)
 	require.Equal(t, &signaling.TransportReference{TransportID: 1, Forwarder: 1}, h.takeMessage().ReportSilence)
-	h.advanceTime(pathFailureTimeout)
+	for range 2 {
+		h.advanceTime(signaling.SilenceReportInterval)
+		require.NotNil(t, h.takeMessage().ReportSilence)
+	}
+	h.advanceTime(signaling.PathFailureTimeout - 2*signaling.SilenceReportInterval)
 	require.Len(t, h.messages, 2)
 	require.EqualValues(t, 2, h.messages[0].Offer.TransportID)
 	require.NotNil(t, h.messages[1].CloseTransport)
+}
+
+func TestAnswerUplinkTimeoutAndReplaceFailedTransport(t *testing.T) {
+	h, _ := startConnected(t)
+	h.receive(&signaling.ServerMessage{UplinkTimeout: &signaling.UplinkTimeout{TransportID: 2, HasFailed: true}})
+	require.Empty(t, h.messages, "the timeout names another transport")
+	h.receive(&signaling.ServerMessage{UplinkTimeout: &signaling.UplinkTimeout{TransportID: 1}})
+	require.Equal(t, &signaling.TransportReference{TransportID: 1, Forwarder: 1}, h.takeMessage().ReportSilence)
+	h.receive(&signaling.ServerMessage{UplinkTimeout: &signaling.UplinkTimeout{TransportID: 1, HasFailed: true}})
+	require.Len(t, h.messages, 3)
+	require.EqualValues(t, 2, h.messages[1].Offer.TransportID)
+	require.NotNil(t, h.messages[2].CloseTransport)
 }
 
 func TestCheckPathAfterSilenceIfLastDatagramWasNotMedia(t *testing.T) {
@@ -118,7 +134,7 @@ func TestCheckPathAfterSilenceIfLastDatagramWasNotMedia(t *testing.T) {
 	h.advanceTime(10 * time.Millisecond)
 	forwarder.sendRTCP(&rtcp.ReceiverReport{})
 	forwarder.isSilent = true
-	h.advanceTime(mediaSilenceTimeout + silenceReportTimeout + testRoundTripTime)
+	h.advanceTime(signaling.MediaSilenceTimeout + signaling.SilenceReportTimeout + testRoundTripTime)
 	require.NotNil(t, h.takeMessage().ReportSilence)
 }
 
@@ -151,7 +167,7 @@ func TestReportSilenceToEachGatewayThatHoldsTheResume(t *testing.T) {
 	h.engine.HandleConnectionClosed(h.now, h.connection, ErrNoAnswer)
 	h.advanceTime(time.Millisecond)
 	require.True(t, h.takeMessage().Join.Resume)
-	h.advanceTime(silenceReportTimeout + testRoundTripTime)
+	h.advanceTime(signaling.SilenceReportTimeout + testRoundTripTime)
 	require.Equal(t, &signaling.TransportReference{TransportID: 1, Forwarder: 1}, h.takeMessage().ReportSilence)
 
 	h.engine.HandleConnectionClosed(h.now, h.connection, ErrNoAnswer)
@@ -190,6 +206,6 @@ func TestLeaveAZoneAfterTwoOfItsNodesAreSilent(t *testing.T) {
 func TestReportNoSilenceIfOnlyTheGatewayIsLost(t *testing.T) {
 	h, _ := startConnected(t)
 	h.engine.HandleConnectionClosed(h.now, h.connection, ErrNoAnswer)
-	h.advanceTime(2 * silenceReportTimeout)
+	h.advanceTime(2 * signaling.SilenceReportTimeout)
 	require.Len(t, h.messages, 1)
 }

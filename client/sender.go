@@ -219,7 +219,7 @@ func (s *sender) sendRTP(now time.Duration, stream *rtpStream, header rtpheader.
 	stream.octetCount += uint32(len(payload))
 	stream.lastSendTime = now
 	if t.checker.lastMediaTime < t.checker.lastArrivalTime {
-		t.media.scheduleTimer(now + mediaSilenceTimeout)
+		t.media.scheduleTimer(now + signaling.MediaSilenceTimeout)
 	}
 	t.checker.lastMediaTime = now
 	if s.reportDeadline == never {

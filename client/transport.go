@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// handshakeTimeout leaves time for a forwarder that paces the handshakes of a failover.
-	handshakeTimeout = 10 * time.Second
 	// maxEarlyDatagramCount bounds the SRTP packets that wait for the handshake goroutine's result.
 	maxEarlyDatagramCount = 64
 	// maxDatagramBytes is the largest UDP payload that the engine sends or buffers.
@@ -167,7 +165,7 @@ func (t *transport) startHandshake() {
 				}
 			})
 		},
-	}, handshakeTimeout, func(result dtls.Result, err error) {
+	}, signaling.TransportConnectTimeout, func(result dtls.Result, err error) {
 		host.PostTask(func(now time.Duration) { t.completeHandshake(now, result, err) })
 	})
 }
@@ -201,7 +199,7 @@ func (t *transport) markConnected(now time.Duration, ssrcBase uint32) {
 }
 
 func (t *transport) runTimers(now time.Duration) {
-	if t.state == TransportConnecting && t.media.pollDeadline(now, t.stateTime+handshakeTimeout) {
+	if t.state == TransportConnecting && t.media.pollDeadline(now, t.stateTime+signaling.TransportConnectTimeout) {
 		t.media.failTransport(now, t, errHandshakeTimeout)
 	}
 	if t.isAnswered() {

@@ -59,3 +59,26 @@ const (
 	// Later the member can have expired and its meeting been deleted, and a repetition would apply twice.
 	UncertainJoinLifetime = 10 * time.Second
 )
+
+// The timeouts of a client's media path. The browser rounds them to its polls of 250 ms.
+// Both clients run the traces in testdata/traces/media_path.
+const (
+	// MediaSilenceTimeout starts connectivity checks when media stops. They also announce a new address after NAT rebinding.
+	MediaSilenceTimeout = 625 * time.Millisecond
+	// SilenceReportTimeout is how long checks go unanswered before ReportSilence. The Go client adds a round trip.
+	SilenceReportTimeout = 500 * time.Millisecond
+	// SilenceReportInterval repeats that report while the silence lasts. The owner counts each for that long.
+	SilenceReportInterval = 2 * time.Second
+	// PathFailureTimeout is how long checks go unanswered, or the forwarder receives nothing, before the transport is replaced.
+	PathFailureTimeout = 5 * time.Second
+	// ResumedPathTimeout extends it after a resume, which shows that the client's own link has only just returned.
+	ResumedPathTimeout = time.Second
+	// TransportConnectTimeout replaces a transport that does not connect. It leaves time for UDP to fail
+	// and for TCP to connect, and for a forwarder that paces the handshakes of a failover.
+	TransportConnectTimeout = 10 * time.Second
+	// RehomeTimeout is how long a session whose forwarder is fenced waits for Adopt or Rehome,
+	// which pace a failover, before it sends an offer on its own.
+	RehomeTimeout = time.Second
+	// PlannedMoveTimeout closes the old transport of a planned move although a tile has no keyframe on the new one.
+	PlannedMoveTimeout = 2500 * time.Millisecond
+)

@@ -51,7 +51,7 @@ type ClientMessage struct {
 	Resync *Empty `json:"resync,omitempty"`
 	// CloseTransport releases a transport that the client has replaced.
 	CloseTransport *TransportReference `json:"close_transport,omitempty"`
-	// ReportSilence says that a connected transport receives nothing.
+	// ReportSilence says that a connected transport receives nothing, or answers an UplinkTimeout.
 	ReportSilence *TransportReference `json:"report_silence,omitempty"`
 	// Quality describes the recent media, for the history.
 	Quality *QualityReport `json:"quality,omitempty"`
@@ -79,6 +79,7 @@ type ServerMessage struct {
 	Speaker         *Speaker         `json:"speaker,omitempty"`
 	ViewerStatus    *ViewerStatus    `json:"viewer_status,omitempty"`
 	LayerDemand     *LayerDemand     `json:"layer_demand,omitempty"`
+	UplinkTimeout   *UplinkTimeout   `json:"uplink_timeout,omitempty"`
 	Reservation     *Reservation     `json:"reservation,omitempty"`
 	// Waiting says that the join is in the lobby. Joined or Error follows, after any time.
 	Waiting *Waiting `json:"waiting,omitempty"`
@@ -308,6 +309,14 @@ type ViewerStatus struct {
 	// LayoutRefused means that the tiles exceed Join.SlotLayers and the forwarder is full. It
 	// sends the part that is reserved, and the rest as soon as it has capacity.
 	LayoutRefused bool `json:"layout_refused,omitempty"`
+}
+
+// UplinkTimeout says each second that the forwarder receives nothing on a transport. The client
+// cannot notice that, because it still receives. It answers with ReportSilence, which shows that it is present.
+type UplinkTimeout struct {
+	TransportID uint16 `json:"transport_id"`
+	// HasFailed is set after PathFailureTimeout. The client then replaces the transport.
+	HasFailed bool `json:"has_failed,omitempty"`
 }
 
 // LayerDemand tells a publisher how many layers of a source are watched. It may stop the others.

@@ -61,7 +61,7 @@ func (f *Fleet) consolidateMeeting(meeting *Meeting) bool {
 	bestRank := math.Inf(1)
 	for _, source := range meeting.Shares {
 		for _, target := range meeting.Shares {
-			if target.IsFallback || source.isUsedFallback() {
+			if target.IsFallback || source.isUsedFallback() || f.now < target.Forwarder.unreachedUntil {
 				continue
 			}
 			query := search{kbps: source.load.Imminent, fitHorizon: horizonImminent, rankHorizon: horizonImminent, maxUtilization: 1, meeting: meeting, includesCurrent: true}
@@ -103,7 +103,8 @@ func (f *Fleet) canBalance(share *Share) bool {
 // moveToEmptiest moves the meeting that leaves source and the emptiest forwarder of zones
 // most even. That forwarder must stay minBalanceGain below the present utilization of source.
 func (f *Fleet) moveToEmptiest(source *Forwarder, zones []*Zone) *Meeting {
-	query := search{fitHorizon: horizonImminent, rankHorizon: horizonImminent, maxUtilization: min(f.getUsableShare(), source.getUtilization()-minBalanceGain), meeting: &Meeting{}, accepts: (*Forwarder).acceptsMoves}
+	accepts := func(forwarder *Forwarder) bool { return f.now >= forwarder.unreachedUntil && forwarder.acceptsMoves() }
+	query := search{fitHorizon: horizonImminent, rankHorizon: horizonImminent, maxUtilization: min(f.getUsableShare(), source.getUtilization()-minBalanceGain), meeting: &Meeting{}, accepts: accepts}
 	target := f.findInZones(zones, &query)
 	if target == nil {
 		return nil

@@ -125,6 +125,8 @@ type Forwarder struct {
 	leavingKbps int64
 	// avoidedUntil keeps new load off a forwarder that was recently starved, or that clients did not reach.
 	avoidedUntil time.Duration
+	// unreachedUntil keeps planned moves off a forwarder that the members of one meeting did not reach.
+	unreachedUntil time.Duration
 	// settledAt is when the latest move or failover has had its effect here. Earlier reports overstate the load.
 	settledAt time.Duration
 	// reliefEndsAt is when this forwarder stops delaying the relief of others.
@@ -160,6 +162,9 @@ type Fleet struct {
 	now, completeAt, failedAt time.Duration
 	// outageJoinPercent is the join level that has replaced the capacity lost at failedAt, or zero.
 	outageJoinPercent int
+	// unreachedUntil is the latest Forwarder.unreachedUntil. avoidsUnreached is set within allotOnReachedForwarders.
+	unreachedUntil  time.Duration
+	avoidsUnreached bool
 }
 
 // Work counts the steps of a Fleet's calls, from which the simulator computes their time.

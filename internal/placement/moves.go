@@ -126,7 +126,8 @@ func (w *Forwarder) getUtilization() float64 {
 func (f *Fleet) moveShare(share *Share, reason MoveReason, maxUtilization float64) bool {
 	meeting, kbps := share.Meeting, share.getDisplacedKbps()
 	share.IsLeaving = true // Excludes its forwarder from the search.
-	isAllotted := f.allotFallbackSuccessor(share) || f.allotDisplacedLoad(meeting, kbps, maxUtilization)
+	allot := func() bool { return f.allotDisplacedLoad(meeting, kbps, maxUtilization) }
+	isAllotted := f.allotFallbackSuccessor(share) || f.now < f.unreachedUntil && f.allotOnReachedForwarders(allot) || allot()
 	if !isAllotted && share.Forwarder.state.IsDraining && !share.Forwarder.state.IsStandby {
 		isAllotted = f.allotStandby(meeting, kbps, maxUtilization)
 	}

@@ -73,7 +73,8 @@ func (f *Fleet) isEligible(forwarder *Forwarder, query *search) bool {
 }
 
 func (f *Fleet) isAvoided(forwarder *Forwarder, meeting *Meeting) bool {
-	return f.now < forwarder.avoidedUntil || meeting.unreached.isAvoided && meeting.HasFailedToReach(forwarder.Incarnation) || f.needsFailedRelay(forwarder, meeting)
+	return f.now < forwarder.avoidedUntil || f.avoidsUnreached && f.now < forwarder.unreachedUntil ||
+		meeting.unreached.isAvoided && meeting.HasFailedToReach(forwarder.Incarnation) || f.needsFailedRelay(forwarder, meeting)
 }
 
 func (w *Forwarder) acceptsMoves() bool {

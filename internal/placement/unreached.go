@@ -40,11 +40,19 @@ func (f *Fleet) LeaveUnreachedForwarder(now time.Duration, meeting *Meeting, inc
 	if share == nil || share.IsLeaving {
 		return false
 	}
-	state.isAvoided = true
+	state.isAvoided, share.Forwarder.unreachedUntil, f.unreachedUntil = true, state.expiresAt, state.expiresAt
 	// These members have no media, so they may use the reserves as in a failover.
 	isMoved := f.moveShare(share, MoveReasonFailedPath, 1) || f.moveShare(share, MoveReasonFailedPath, selectiveUtilization)
 	state.isAvoided = false
 	return isMoved
+}
+
+// allotOnReachedForwarders runs allot without the forwarders that any meeting has recently left as unreached.
+// Members who have media must not lose it by a move.
+func (f *Fleet) allotOnReachedForwarders(allot func() bool) bool {
+	f.avoidsUnreached = true
+	defer func() { f.avoidsUnreached = false }()
+	return allot()
 }
 
 // AvoidIfVacated keeps new load off a forwarder that all its meetings are leaving. It would otherwise be preferred as the emptiest.

@@ -1,4 +1,4 @@
-/** @import { Adopt, Answer, Assignment, Offer, ServerMessage, Tile } from './messages.js' */
+/** @import { Adopt, Answer, Assignment, Offer, ServerMessage, Tile, UplinkTimeout } from './messages.js' */
 /** @import { ConnectionQuality } from './quality.js' */
 /** @import { SourceKind, TileRequest } from './sources.js' */
 
@@ -6,6 +6,7 @@ import { LAYERS } from './camera_modes.js';
 import { CPUMonitor } from './cpu_monitor.js';
 import { NetworkFrame } from './network_frame.js';
 import { PATH_POLL_INTERVAL_MS, PathMonitor } from './path_monitor.js';
+import { PLANNED_MOVE_TIMEOUT_MS, REHOME_TIMEOUT_MS, RESUMED_PATH_TIMEOUT_MS, TRANSPORT_CONNECT_TIMEOUT_MS } from './protocol.js';
 import { QualityMonitor } from './quality.js';
 import { QualityReporter } from './quality_reporter.js';
 import { SlotHistory } from './slot_history.js';
@@ -16,18 +17,10 @@ import { VoiceActivity } from './voice_activity.js';
 
 /** A slot's change of source has no event, so it is polled. */
 const POLL_INTERVAL_MS = 30;
-/** A planned move ends after this time even if a tile has no picture on the new transport. */
-const MOVE_TIMEOUT_MS = 2500;
 /** The next transport is prepared after the current one has started. */
 const SPARE_DELAY_MS = 2000;
 /** By then the page knows a new local address too. Its own transport has less audio delay, and its echo canceller. */
 const FRAME_LIFETIME_MS = 4000;
-/** Leaves time for UDP to fail and for TCP to connect. */
-const CONNECT_TIMEOUT_MS = 10_000;
-/** A silent transport is kept for this long after a resume, which shows that the client's own link has only just returned. */
-const RESUMED_PATH_TIMEOUT_MS = 1000;
-/** How long a fenced transport waits for a successor to adopt it. */
-const ADOPTION_TIMEOUT_MS = 1000;
 
 /**
  * @typedef {object} MediaListener
@@ -188,12 +181,13 @@ export class MediaConnection {
   }
 
   /** @param {ServerMessage} message */
-  handleMessage({ joined, assignment, answer, rehome, adopt, viewer_status: status, layer_demand: demand }) {
+  handleMessage({ joined, assignment, answer, rehome, adopt, viewer_status: status, layer_demand: demand, uplink_timeout: uplinkTimeout }) {
     if (joined) this.#turnPolicy.credentials = joined.turn;
     if (assignment && assignment.epoch >= (this.#assignment?.epoch ?? 0)) this.#applyAssignment(assignment);
     if (answer) this.#applyAnswer(answer);
     if (rehome) this.#applyRehome(rehome.transport_id, rehome.planned ?? false);
     if (adopt) this.#applyAdopt(adopt);
+    if (uplinkTimeout) this.#applyUplinkTimeout(uplinkTimeout);
     if (status && status.transport_id === this.transport?.id) {
       this.#statusTransportID = status.transport_id;
       this.estimateKbps = status.estimate_kbps;
@@ -259,6 +253,14 @@ export class MediaConnection {
     this.#pathMonitor.reset();
     this.#turnPolicy.expectResponse();
     transport.adopt(adopt).catch(() => this.#abandonTransport(transport));
+  }
+
+  /** @param {UplinkTimeout} timeout */
+  #applyUplinkTimeout({ transport_id: transportID, has_failed: hasFailed }) {
+    const transport = this.transport;
+    if (transport?.id !== transportID || transport.isFenced || !transport.isConnected()) return;
+    this.#listener.send({ report_silence: transport.getReference() });
+    if (hasFailed) this.#replaceTransport(false);
   }
 
   /** @param {Transport} transport Is replaced by a new connection, unless that has happened. */
@@ -350,11 +352,9 @@ export class MediaConnection {
     this.#observeQuality(transport, statistics);
     if (JSON.stringify(this.getQuality()) !== previousQuality) queueMicrotask(this.#listener.onChange);
     if (monitor.isInterrupted()) this.#listener.sendWhileResuming({ report_silence: transport.getReference() });
-    // Firefox is disconnected for 5 s after one lost check.
-    const isLost = (!IS_FIREFOX && monitor.observeDisconnection(transport.peerConnection.connectionState)) || this.#isIdleAndLost(transport);
-    if (action === 'replace' || (isLost && canReplace)) this.#replaceTransport(false);
+    if (action === 'report' || monitor.takeRepeatedReport()) this.#listener.send({ report_silence: transport.getReference() });
+    if (action === 'replace' || (this.#isIdleAndLost(transport) && canReplace)) this.#replaceTransport(false);
     else if (action === 'recovered') this.#listener.onPathRecovered();
-    else if (action === 'report') this.#listener.send({ report_silence: transport.getReference() });
     else if (action === 'restart') this.#findPath(transport).catch(() => this.#abandonTransport(transport));
   }
 
@@ -410,14 +410,14 @@ export class MediaConnection {
     this.#updateVideoTracks();
     const ageMs = performance.now() - this.#transportStartTime;
     if (transport.isFenced) {
-      if (ageMs > ADOPTION_TIMEOUT_MS) this.#replaceTransport(false);
+      if (ageMs > REHOME_TIMEOUT_MS) this.#replaceTransport(false);
     } else if (!transport.isConnected()) {
-      if (transport.forwarder && ageMs > CONNECT_TIMEOUT_MS) this.#replaceTransport(false);
+      if (transport.forwarder && ageMs > TRANSPORT_CONNECT_TIMEOUT_MS) this.#replaceTransport(false);
     } else if (this.#replacedTransport) {
       const isSuspended = (/** @type {Tile} */ tile) =>
         this.#statusTransportID === transport.id && this.suspendedSourceIDs.has(tile.source_id);
       const hasAllTiles = this.tiles.every((tile) => transport.getVideoTrack(tile.slot, tile.source_id) || isSuspended(tile));
-      if (hasAllTiles || ageMs > MOVE_TIMEOUT_MS) this.#finishMove();
+      if (hasAllTiles || ageMs > PLANNED_MOVE_TIMEOUT_MS) this.#finishMove();
     } else if (transport.frame) {
       if (ageMs > FRAME_LIFETIME_MS) this.#replaceTransport(true);
     } else if (this.#requests.length > this.#slotCount && this.#slotCount < this.#maxSlotCount) {

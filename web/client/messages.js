@@ -145,7 +145,7 @@
  * @property {Subscribe} [subscribe]
  * @property {Empty} [resync] Resync asks for a roster snapshot after a gap between deltas.
  * @property {TransportReference} [close_transport] CloseTransport releases a transport that the client has replaced.
- * @property {TransportReference} [report_silence] ReportSilence says that a connected transport receives nothing.
+ * @property {TransportReference} [report_silence] ReportSilence says that a connected transport receives nothing, or answers an UplinkTimeout.
  * @property {QualityReport} [quality] Quality describes the recent media, for the history.
  * @property {Empty} [heartbeat] Heartbeat asks the client's gateway for a heartbeat, and shows the owner that the client runs. See RecorderTimeout.
  * @property {number} [lobby_version] LobbyVersion accompanies ActionAdmitAll. It is the last Lobby.Version before the first attempt, also in a retry. Zero stands for the lobby at the attempt's arrival.
@@ -496,6 +496,7 @@
  * @property {Speaker} [speaker]
  * @property {ViewerStatus} [viewer_status]
  * @property {LayerDemand} [layer_demand]
+ * @property {UplinkTimeout} [uplink_timeout]
  * @property {Reservation} [reservation]
  * @property {Waiting} [waiting] Waiting says that the join is in the lobby. Joined or Error follows, after any time.
  * @property {Timetable} [timetable] Timetable is sent with Waiting and Joined and after each change, unless the meeting has had no scheduled lesson.
@@ -599,6 +600,13 @@
  * @typedef {object} TransportReference
  * @property {number} transport_id
  * @property {number} forwarder
+ */
+
+/**
+ * UplinkTimeout says each second that the forwarder receives nothing on a transport. The client cannot notice that, because it still receives. It answers with ReportSilence, which shows that it is present.
+ * @typedef {object} UplinkTimeout
+ * @property {number} transport_id
+ * @property {boolean} [has_failed] HasFailed is set after PathFailureTimeout. The client then replaces the transport.
  */
 
 /**

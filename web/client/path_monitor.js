@@ -1,11 +1,14 @@
+import { MEDIA_SILENCE_TIMEOUT_MS, PATH_FAILURE_TIMEOUT_MS, SILENCE_REPORT_INTERVAL_MS, SILENCE_REPORT_TIMEOUT_MS } from './protocol.js';
+
 /** The time between two calls of PathMonitor.observe. */
 export const PATH_POLL_INTERVAL_MS = 250;
 /** Media counts as flowing, and then as interrupted, after this many consecutive polls. */
-const FLOW_POLL_COUNT = 2;
+const FLOW_POLL_COUNT = Math.floor(MEDIA_SILENCE_TIMEOUT_MS / PATH_POLL_INTERVAL_MS);
 /** Checks have this many polls to be answered. */
-const REPORT_POLL_COUNT = FLOW_POLL_COUNT + 2;
+const REPORT_POLL_COUNT = FLOW_POLL_COUNT + SILENCE_REPORT_TIMEOUT_MS / PATH_POLL_INTERVAL_MS;
+const REPORT_INTERVAL_POLL_COUNT = SILENCE_REPORT_INTERVAL_MS / PATH_POLL_INTERVAL_MS;
 const RESTART_INTERVAL_POLL_COUNT = 4;
-const FAILURE_POLL_COUNT = FLOW_POLL_COUNT + 20;
+const FAILURE_POLL_COUNT = FLOW_POLL_COUNT + PATH_FAILURE_TIMEOUT_MS / PATH_POLL_INTERVAL_MS;
 /** A browser runs the timers of a hidden page that plays no sound once per second. */
 const MAX_POLL_WEIGHT = 1000 / PATH_POLL_INTERVAL_MS;
 const PACKET_COUNT_BITS = 26;
@@ -16,8 +19,8 @@ export class PathMonitor {
   #silentPollCount = 0;
   /** Consecutive polls with media, before those. */
   #flowPollCount = 0;
-  /** Consecutive polls in the connection state `disconnected`. */
-  #disconnectedPollCount = 0;
+  /** The value of silentPollCount at the last report. */
+  #reportedPollCount = 0;
   #pollTimeMs = 0;
   /** @type {Map<string, {bytesReceived?: number, responsesReceived?: number}>} */
   #previousPairs = new Map();
@@ -42,19 +45,16 @@ export class PathMonitor {
     return hasChanged;
   }
 
-  /**
-   * If only the uplink is lost, the forwarder's requests for feedback keep the path from being silent, and the browser fails after 30 s.
-   * @param {RTCPeerConnectionState} connectionState
-   * @returns {boolean} True if the browser's checks have stayed unanswered.
-   */
-  observeDisconnection(connectionState) {
-    this.#disconnectedPollCount = connectionState === 'disconnected' ? this.#disconnectedPollCount + 1 : 0;
-    return this.#disconnectedPollCount >= FAILURE_POLL_COUNT;
+  /** @returns {boolean} True if the report of a lasting silence is due again. It then counts as sent. */
+  takeRepeatedReport() {
+    const isDue = this.isUnresponsive() && this.#silentPollCount >= this.#reportedPollCount + REPORT_INTERVAL_POLL_COUNT;
+    if (isDue) this.#reportedPollCount = this.#silentPollCount;
+    return isDue;
   }
 
   /** Starts again, for a new path. */
   reset() {
-    this.#silentPollCount = this.#flowPollCount = this.#disconnectedPollCount = 0;
+    this.#silentPollCount = this.#flowPollCount = 0;
   }
 
   /** @returns {boolean} True if media has flowed, and has then stopped. */
@@ -111,7 +111,10 @@ export class PathMonitor {
     this.#silentPollCount++;
     if (this.#flowPollCount < FLOW_POLL_COUNT) return null;
     if (this.isSilent() && canReplace) return 'replace';
-    if (this.#silentPollCount === REPORT_POLL_COUNT) return 'report';
+    if (this.#silentPollCount === REPORT_POLL_COUNT) {
+      this.#reportedPollCount = REPORT_POLL_COUNT;
+      return 'report';
+    }
     return this.#silentPollCount % RESTART_INTERVAL_POLL_COUNT === FLOW_POLL_COUNT ? 'restart' : null;
   }
 }

@@ -1,6 +1,7 @@
 import assert from 'node:assert/strict';
+import { readdirSync, readFileSync } from 'node:fs';
 import { test } from 'node:test';
-import { PathMonitor } from '../client/path_monitor.js';
+import { PATH_POLL_INTERVAL_MS, PathMonitor } from '../client/path_monitor.js';
 
 // Each character is one poll: m has media, r has only a response to a check, and a dot has nothing.
 function listActions(polls, canReplace = true) {
@@ -51,10 +52,39 @@ test('each change of address that the sender reports count is noticed once', () 
   assert.deepEqual(polls.map(observeCounts), [false, true, false, false, true, true, true, false]);
 });
 
-test('a disconnection counts after 22 consecutive polls, although datagrams arrive', () => {
-  const monitor = new PathMonitor();
-  const states = [...Array(21).fill('disconnected'), 'connected', ...Array(22).fill('disconnected')];
-  assert.equal(states.findIndex((state) => monitor.observeDisconnection(state)), states.length - 1);
-  monitor.reset();
-  assert.equal(monitor.observeDisconnection('disconnected'), false);
+// Returns the outputs of a trace's lines that follow one `start`. The first poll is at phaseMs.
+function runTrace(lines, phaseMs) {
+  const [monitor, outputs] = [new PathMonitor(), []];
+  const pair = { id: 'pair', type: 'candidate-pair', bytesReceived: 0, responsesReceived: 0 };
+  let [nowMs, hasCheck] = [0, false];
+  for (const [command, durationMs] of lines.filter(([command]) => !['', '#', '>'].includes(command))) {
+    assert.match(command, /^(media|idle|silence)$/);
+    for (const endMs = nowMs + Number(durationMs); nowMs < endMs && outputs.at(-1)?.name !== 'replace'; ) {
+      nowMs++;
+      if (command === 'media') pair.bytesReceived++;
+      if (command !== 'silence' && hasCheck) [pair.responsesReceived, hasCheck] = [pair.responsesReceived + 1, false];
+      if (nowMs % PATH_POLL_INTERVAL_MS !== phaseMs) continue;
+      const action = monitor.observe([{ ...pair }]);
+      hasCheck ||= action === 'restart';
+      if (action === 'report' || monitor.takeRepeatedReport()) outputs.push({ name: 'report', timeMs: nowMs });
+      if (action === 'replace') outputs.push({ name: action, timeMs: nowMs });
+    }
+  }
+  return outputs;
+}
+
+// The Go client runs the same files in client/media_path_trace_test.go.
+test('the monitor follows the traces of the media path at each phase of its polls', () => {
+  const directory = new URL('../../api/signaling/testdata/traces/media_path/', import.meta.url);
+  const traces = readdirSync(directory).flatMap((name) => readFileSync(new URL(name, directory), 'utf8').split('\nstart\n').slice(1));
+  assert.ok(traces.length > 0);
+  for (const trace of traces) {
+    const lines = trace.split('\n').map((line) => line.split(' '));
+    const expected = lines.filter(([command]) => command === '>');
+    for (const phaseMs of [0, 1, 125, 249]) {
+      const outputs = runTrace(lines, phaseMs);
+      const isExpected = ([, earliestMs, latestMs, name], index) => outputs[index].name === name && outputs[index].timeMs >= earliestMs && outputs[index].timeMs <= latestMs;
+      assert.ok(outputs.length === expected.length && expected.every(isExpected), `at phaseMs ${phaseMs}, the outputs are ${JSON.stringify(outputs)} for:\n${trace}`);
+    }
+  }
 });

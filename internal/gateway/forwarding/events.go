@@ -33,7 +33,7 @@ func (c *Coordinator) HandleEvent(now time.Duration, incarnation uint64, event *
 		}
 	case *clusterpb.Event_FeedbackTimeout:
 		if t := c.findTransport(f, kind.FeedbackTimeout); t != nil {
-			t.feedbackTimeoutTime, c.lastFeedbackTimeoutTime = now, now
+			c.handleFeedbackTimeout(now, t)
 		}
 	case *clusterpb.Event_HandedOver:
 		if t := c.findTransport(f, kind.HandedOver.Transport); t != nil {

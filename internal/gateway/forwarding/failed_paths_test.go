@@ -1,13 +1,14 @@
 package forwarding
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
-	"github.com/galewood-learning/galemeet/internal/knownbug"
+	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/lease"
 )
 
@@ -34,19 +35,58 @@ func TestSilenceLastsUntilTheReplacementTransportsConnect(t *testing.T) {
 	require.Empty(t, f.tickWithoutAnswers(timeoutCheckInterval).TimedOutForwarders)
 }
 
-// Its clients still get the packets that solicit feedback, so they report no timeout.
-func TestForwarderThatReceivesFromNoClientIsReported(t *testing.T) {
-	knownbug.ExpectFailure(t, "forwarder-without-ingress", "no report after 9 s", func(t *testing.T) {
-		f := newMoveFixture(true)
-		var reported []uint64
-		for range 9 {
-			for _, index := range []uint32{speakerIndex, viewerIndex} {
-				f.HandleEvent(f.now, 1, &clusterpb.Event{Kind: &clusterpb.Event_FeedbackTimeout{FeedbackTimeout: &clusterpb.TransportKey{MemberIndex: index, TransportId: 1}}})
-			}
-			reported = append(reported, f.tickWithoutAnswers(time.Second).TimedOutForwarders...)
+// reportFeedbackTimeouts lets the forwarder report both members for one second, and returns their notifications.
+func (f *moveFixture) reportFeedbackTimeouts(areClientsPresent bool) (timeouts []signaling.UplinkTimeout, reported []uint64) {
+	for _, index := range []uint32{speakerIndex, viewerIndex} {
+		f.HandleEvent(f.now, 1, &clusterpb.Event{Kind: &clusterpb.Event_FeedbackTimeout{FeedbackTimeout: &clusterpb.TransportKey{MemberIndex: index, TransportId: 1}}})
+	}
+	for _, message := range f.Flush(f.now).Messages {
+		if timeouts = append(timeouts, *message.Message.UplinkTimeout); areClientsPresent {
+			f.ReportMediaTimeout(f.now, message.MemberIndex, message.Message.UplinkTimeout.TransportID)
 		}
-		require.Contains(t, reported, uint64(1), "no report after 9 s")
-	})
+	}
+	return timeouts, f.tickWithoutAnswers(time.Second).TimedOutForwarders
+}
+
+// Its clients still get the packets that solicit feedback, so they notice no timeout by themselves.
+func TestForwarderThatReceivesFromNoClientIsReported(t *testing.T) {
+	f := newMoveFixture(true)
+	timeouts, reported := f.reportFeedbackTimeouts(true)
+	require.Empty(t, timeouts, "one report may be a short outage")
+	require.Empty(t, reported)
+	for second := 1; second <= 5; second++ {
+		timeouts, reported = f.reportFeedbackTimeouts(true)
+		require.Equal(t, slices.Repeat([]signaling.UplinkTimeout{{TransportID: 1, HasFailed: second == 5}}, 2), timeouts)
+		require.Equal(t, []uint64{1}, reported)
+	}
+	require.Empty(t, f.tickWithoutAnswers(2*timeoutReportLifetime).TimedOutForwarders)
+	timeouts, _ = f.reportFeedbackTimeouts(true)
+	require.Empty(t, timeouts, "a later outage starts again")
+}
+
+func TestClassBehindFailedLineDoesNotReportItsForwarder(t *testing.T) {
+	f := newMoveFixture(true)
+	for range 30 {
+		_, reported := f.reportFeedbackTimeouts(false)
+		require.Empty(t, reported)
+	}
+}
+
+func TestNewcomersWhoNeverConnectDoNotOutvoteTimedOutMembers(t *testing.T) {
+	f := newMoveFixture(true)
+	newcomerIndexes := []uint32{10, 11, 12}
+	for _, index := range newcomerIndexes {
+		f.CommitMember(Member{Index: index, HasMedia: true})
+		f.openTransport(index, 1, nil)
+	}
+	for _, index := range []uint32{speakerIndex, viewerIndex} {
+		f.ReportMediaTimeout(f.now, index, 1)
+	}
+	require.Equal(t, []uint64{1}, f.tickWithoutAnswers(timeoutCheckInterval).TimedOutForwarders)
+	for _, index := range newcomerIndexes {
+		f.reportConnected(1, index, 1, true)
+	}
+	require.Empty(t, f.tickWithoutAnswers(timeoutCheckInterval).TimedOutForwarders)
 }
 
 func TestUnconfirmedEnforcementIsReported(t *testing.T) {

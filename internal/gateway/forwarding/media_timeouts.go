@@ -1,13 +1,18 @@
 package forwarding
 
-import "time"
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
 
 // Both ends of a client's media path report its failure. A client's report shows that it is present and needs another
-// forwarder. A forwarder's report also arrives if the client is cut off from this gateway, or has crashed.
+// forwarder. A forwarder's report also arrives if the client is cut off from this gateway, or has crashed. So it
+// moves nothing by itself: it is passed on to the client, which answers with a report of its own.
 
 const (
 	// timeoutReportLifetime is how long a report of either end counts.
-	timeoutReportLifetime = 2 * time.Second
+	timeoutReportLifetime = signaling.SilenceReportInterval
 	// timeoutCheckInterval repeats a report to a global leader that is being elected, or still reaches the forwarder's zone.
 	timeoutCheckInterval = 100 * time.Millisecond
 )
@@ -17,17 +22,35 @@ func isReportCurrent(now, reportTime time.Duration) bool {
 }
 
 // holdsForMostTransports reports whether matches is true for more than half of the transports of forwarders.
+// One that has never connected is no evidence of a working path, and so does not count against the others.
 func holdsForMostTransports(matches func(*transport) bool, forwarders ...*forwarder) bool {
 	margin := 0
 	for _, f := range forwarders {
-		margin -= len(f.transports)
 		for t := range f.transports {
 			if matches(t) {
-				margin += 2
+				margin++
+			} else if !t.isAwaitingFirstConnection() {
+				margin--
 			}
 		}
 	}
 	return margin > 0
+}
+
+// isAwaitingFirstConnection is false for a transport of an earlier owner, whose forwarder may not have reported to this one.
+func (t *transport) isAwaitingFirstConnection() bool {
+	return t.id != 0 && !t.hasEverConnected && (t.grant != nil || !t.isActive())
+}
+
+// handleFeedbackTimeout omits the first report, so that the short outages of links cost no messages.
+func (c *Coordinator) handleFeedbackTimeout(now time.Duration, t *transport) {
+	if !isReportCurrent(now, t.feedbackTimeoutTime) {
+		t.firstFeedbackTimeoutTime = now
+	} else if t.member.isConnected && t == t.member.findNewestTransport() {
+		hasFailed := now-t.firstFeedbackTimeoutTime >= signaling.PathFailureTimeout
+		c.notifyMember(t.member, &signaling.ServerMessage{UplinkTimeout: &signaling.UplinkTimeout{TransportID: t.id, HasFailed: hasFailed}})
+	}
+	t.feedbackTimeoutTime, c.lastFeedbackTimeoutTime = now, now
 }
 
 // ReportMediaTimeout records that a client receives nothing on a transport. If that holds for
@@ -43,7 +66,7 @@ func (t *transport) recordConnection(isConnected bool) {
 	if isConnected && !t.hasKeys {
 		t.member.timedOutForwarder, t.member.triedForwarders, t.member.prefersFallback = nil, nil, t.forwarder.isFallback
 	}
-	t.hasKeys = isConnected
+	t.hasKeys, t.hasEverConnected = isConnected, t.hasEverConnected || isConnected
 }
 
 func (c *Coordinator) reportTimedOutForwarders(now time.Duration) {
@@ -65,7 +88,7 @@ func (f *forwarder) updateTimeout(now time.Duration) {
 	f.isTimedOut = f.lastMediaTimeoutTime != 0 && holdsForMostTransports(func(t *transport) bool { return t.isTimedOut(now) }, f)
 }
 
-// A client reports a timeout once, and then replaces its transport. The timeout lasts until a handshake completes.
+// A client reports a timeout until it replaces its transport. The timeout lasts until a handshake completes.
 func (t *transport) isTimedOut(now time.Duration) bool {
 	return isReportCurrent(now, t.mediaTimeoutTime) || t.forwarder != nil && t.member.timedOutForwarder == t.forwarder && t.member.isAwaitingHandshake()
 }

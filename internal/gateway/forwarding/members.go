@@ -52,7 +52,7 @@ type transport struct {
 	grant       *clusterpb.Admitted
 	remoteUfrag string
 	// hasKeys is true while the forwarder reports the transport as connected.
-	hasKeys bool
+	hasKeys, hasEverConnected bool
 	// isAdopted means that this owner has admitted it with the keys of the previous transport.
 	isAdopted bool
 	// switchTime is when the client reached an adopted transport, or zero.
@@ -65,6 +65,8 @@ type transport struct {
 	followsPredecessor bool
 	// mediaTimeoutTime and feedbackTimeoutTime are when the client and the forwarder last reported that they receive nothing, or zero.
 	mediaTimeoutTime, feedbackTimeoutTime time.Duration
+	// firstFeedbackTimeoutTime is that of the first of the forwarder's consecutive reports.
+	firstFeedbackTimeoutTime time.Duration
 	// releaseTime is when a replaced or leaving transport is released unasked.
 	releaseTime time.Duration
 	// replacementCount counts the offers since releaseTime was set, without those that the server could not serve.
