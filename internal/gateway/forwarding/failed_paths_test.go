@@ -74,13 +74,13 @@ func TestClassBehindFailedLineDoesNotReportItsForwarder(t *testing.T) {
 
 func TestNewcomersWhoNeverConnectDoNotOutvoteTimedOutMembers(t *testing.T) {
 	f := newMoveFixture(true)
+	for _, index := range []uint32{speakerIndex, viewerIndex} {
+		f.ReportMediaTimeout(f.now, index, 1)
+	}
 	newcomerIndexes := []uint32{10, 11, 12}
 	for _, index := range newcomerIndexes {
 		f.CommitMember(Member{Index: index, HasMedia: true})
 		f.openTransport(index, 1, nil)
-	}
-	for _, index := range []uint32{speakerIndex, viewerIndex} {
-		f.ReportMediaTimeout(f.now, index, 1)
 	}
 	require.Equal(t, []uint64{1}, f.tickWithoutAnswers(timeoutCheckInterval).TimedOutForwarders)
 	for _, index := range newcomerIndexes {

@@ -46,6 +46,8 @@ type forwarder struct {
 	// isSuspect is set while the forwarder does not answer. Admissions then avoid it.
 	isSuspect            bool
 	lastMediaTimeoutTime time.Duration
+	// firstMediaTimeoutRequestID is the coordinator's lastRequestID at the first of the current media timeouts.
+	firstMediaTimeoutRequestID uint64
 	// isTimedOut means that most of the clients on it had a media timeout at the last check.
 	isTimedOut bool
 	// nextTimeoutCheckTime paces the calls of the global leader about that.

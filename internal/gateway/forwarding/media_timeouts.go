@@ -22,14 +22,14 @@ func isReportCurrent(now, reportTime time.Duration) bool {
 }
 
 // holdsForMostTransports reports whether matches is true for more than half of the transports of forwarders.
-// One that has never connected is no evidence of a working path, and so does not count against the others.
-func holdsForMostTransports(matches func(*transport) bool, forwarders ...*forwarder) bool {
+// One that isUnconnectedNewcomer is no evidence of a working path, and so does not count against the others.
+func holdsForMostTransports(now time.Duration, matches func(*transport) bool, forwarders ...*forwarder) bool {
 	margin := 0
 	for _, f := range forwarders {
 		for t := range f.transports {
 			if matches(t) {
 				margin++
-			} else if !t.isAwaitingFirstConnection() {
+			} else if !f.isUnconnectedNewcomer(now, t) {
 				margin--
 			}
 		}
@@ -37,9 +37,14 @@ func holdsForMostTransports(matches func(*transport) bool, forwarders ...*forwar
 	return margin > 0
 }
 
-// isAwaitingFirstConnection is false for a transport of an earlier owner, whose forwarder may not have reported to this one.
-func (t *transport) isAwaitingFirstConnection() bool {
-	return t.id != 0 && !t.hasEverConnected && (t.grant != nil || !t.isActive())
+// isUnconnectedNewcomer reports whether t was admitted during the current media timeouts on f, and has never connected.
+func (f *forwarder) isUnconnectedNewcomer(now time.Duration, t *transport) bool {
+	return t.id != 0 && !t.hasEverConnected && t.requestID > f.firstMediaTimeoutRequestID && f.hasMediaTimeouts(now)
+}
+
+// hasMediaTimeouts tolerates the jitter of a repeated report.
+func (f *forwarder) hasMediaTimeouts(now time.Duration) bool {
+	return f.isTimedOut || isReportCurrent(now-timeoutReportLifetime, f.lastMediaTimeoutTime)
 }
 
 // handleFeedbackTimeout omits the first report, so that the short outages of links cost no messages.
@@ -58,6 +63,9 @@ func (c *Coordinator) handleFeedbackTimeout(now time.Duration, t *transport) {
 func (c *Coordinator) ReportMediaTimeout(now time.Duration, index uint32, transportID uint16) {
 	t := c.members[index].findTransport(func(t *transport) bool { return t.id == transportID && t.isActive() })
 	if t != nil {
+		if !t.forwarder.hasMediaTimeouts(now) {
+			t.forwarder.firstMediaTimeoutRequestID = c.lastRequestID
+		}
 		t.mediaTimeoutTime, t.forwarder.lastMediaTimeoutTime, t.member.timedOutForwarder = now, now, t.forwarder
 	}
 }
@@ -85,7 +93,7 @@ func (c *Coordinator) reportTimedOutForwarders(now time.Duration) {
 }
 
 func (f *forwarder) updateTimeout(now time.Duration) {
-	f.isTimedOut = f.lastMediaTimeoutTime != 0 && holdsForMostTransports(func(t *transport) bool { return t.isTimedOut(now) }, f)
+	f.isTimedOut = f.lastMediaTimeoutTime != 0 && holdsForMostTransports(now, func(t *transport) bool { return t.isTimedOut(now) }, f)
 }
 
 // A client reports a timeout until it replaces its transport. The timeout lasts until a handshake completes.
@@ -102,7 +110,7 @@ func (c *Coordinator) HasMediaTimeout(now time.Duration, index uint32) bool {
 // HasLostMostClients reports whether the forwarders get no feedback on most of the meeting's transports.
 func (c *Coordinator) HasLostMostClients(now time.Duration) bool {
 	return isReportCurrent(now, c.lastFeedbackTimeoutTime) &&
-		holdsForMostTransports(func(t *transport) bool { return isReportCurrent(now, t.feedbackTimeoutTime) }, c.forwarders...)
+		holdsForMostTransports(now, func(t *transport) bool { return isReportCurrent(now, t.feedbackTimeoutTime) }, c.forwarders...)
 }
 
 func (m *member) isAwaitingHandshake() bool {
