@@ -59,6 +59,11 @@ function detectScalabilityMode() {
   return isSupported;
 }
 
+/** @returns {boolean} It is false before selectEncodingBuilder, and in Firefox. */
+export function supportsScalabilityMode() {
+  return hasScalabilityMode ?? false;
+}
+
 /** @param {boolean} isFirefox It has no SVC. */
 export function selectEncodingBuilder(isFirefox) {
   if (isFirefox) return buildSimulcastEncodings;

@@ -8,7 +8,8 @@ import { LAYERS, SCALABILITY_MODES, selectEncodingBuilder, TOP_LAYER } from './c
 import { FrameGate } from './frame_gate.js';
 import { startFrameRepetition } from './frame_repetition.js';
 import { MAX_AUDIO_SLOT_COUNT } from './protocol.js';
-import { SCREEN_FRAME_RATES, SOURCE_KINDS } from './sources.js';
+import { buildScreenEncoding, SCREEN_ENCODING, updateScreenEncoding } from './screen.js';
+import { SOURCE_KINDS } from './sources.js';
 import { startLipSync } from './synchronization.js';
 import { limitSendRate, UPLINK_POLL_INTERVAL_MS, UplinkProber } from './uplink.js';
 
@@ -19,22 +20,11 @@ const CONFIGURATION = { bundlePolicy: 'max-bundle' };
 /** An ICE restart discards unfinished allocations, which need about six round trips. */
 const TURN_RESTART_INTERVAL_MS = 3000;
 const MICROPHONE_BITRATE = 32_000;
-const SCREEN_BITRATE = 500_000;
 /** A camera's dropped picture needs no prompt repetition, unlike a slide. */
 const CAMERA_POLL_INTERVAL_MS = 400;
 
 /** The gateway ignores these lines. They are half of an offer, which a slow uplink must carry before the join. */
 const UNUSED_SDP_LINE = /^a=(extmap:\S+ (?!.*(transport-wide-cc|ssrc-audio-level|playout-delay|rtp-stream-id))|rtcp:|rtcp-xr:|ice-options:|rtcp-fb:\S+ (goog-remb|ccm fir)).*\r\n/gm;
-
-/**
- * @param {RTCRtpSender} sender
- * @param {MediaStreamTrack} track
- */
-async function updateScreenFrameRate(sender, track) {
-  const parameters = sender.getParameters();
-  const maxFramerate = SCREEN_FRAME_RATES[track.contentHint === 'motion' ? 'motion' : 'detail'];
-  if (parameters.encodings[0].maxFramerate !== maxFramerate) await sender.setParameters({ ...parameters, encodings: [{ ...parameters.encodings[0], maxFramerate }] });
-}
 
 /** One RTCPeerConnection with fixed slots. It has one offer and answer, and continues under a new ID with each adoption. */
 export class Transport {
@@ -94,8 +84,7 @@ export class Transport {
     const encodings = {
       microphone: [{ maxBitrate: MICROPHONE_BITRATE }],
       camera: buildEncodings(LAYERS.length, TOP_LAYER.size, SCALABILITY_MODES[0]),
-      // A screen has one layer, because text is unreadable at a lower resolution.
-      screen: [{ maxBitrate: SCREEN_BITRATE, maxFramerate: SCREEN_FRAME_RATES.detail }],
+      screen: [SCREEN_ENCODING],
     };
     for (const kind of SOURCE_KINDS) {
       const mediaKind = kind === 'microphone' ? 'audio' : 'video';
@@ -242,7 +231,7 @@ export class Transport {
     const update = sender.replaceTrack(track).then(async () => {
       if (kind === 'camera') await this.#camera.updateEncoding();
       // It fails if the connection closes or a later track overtakes it.
-      if (kind === 'screen' && track) await updateScreenFrameRate(sender, track).catch(() => {});
+      if (kind === 'screen' && track) await updateScreenEncoding(sender, track).catch(() => {});
     });
     await Promise.race([update, this.#closure]);
   }
@@ -267,7 +256,8 @@ export class Transport {
 
   /** @returns {number} The rate of the video that is published and watched. */
   getRequiredUplinkKbps() {
-    return (this.#camera.getRequiredBitrate() + (this.#senders.get('screen')?.track ? SCREEN_BITRATE : 0)) / 1000;
+    const screen = this.#senders.get('screen')?.track;
+    return (this.#camera.getRequiredBitrate() + (screen ? buildScreenEncoding(screen).maxBitrate : 0)) / 1000;
   }
 
   async #probeUplink() {

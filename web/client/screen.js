@@ -1,0 +1,35 @@
+// How a shared screen is encoded.
+
+/** @import { Encoding } from './camera_modes.js' */
+
+import { supportsScalabilityMode } from './camera_modes.js';
+import { SCREEN_FRAME_RATES } from './sources.js';
+
+/** Text has one layer, because it is unreadable at a lower resolution. */
+export const SCREEN_ENCODING = { maxBitrate: 500_000, maxFramerate: SCREEN_FRAME_RATES.detail };
+
+/**
+ * Video never pauses, so a viewer whose link is below its rate needs a second layer to stay current. The base layer
+ * has 270p and 35% of the rate. Chromium encodes the upper one from about 525 kbps, and a larger one only at a higher rate.
+ */
+const VIDEO_LAYERS = { scalabilityMode: 'L2T1', maxBitrate: 600_000, scaleResolutionDownTo: { maxWidth: 960, maxHeight: 540 } };
+
+/**
+ * @param {MediaStreamTrack} track
+ * @returns {Encoding & typeof SCREEN_ENCODING} The encoding for the track's contentHint.
+ */
+export function buildScreenEncoding({ contentHint }) {
+  if (contentHint !== 'motion') return SCREEN_ENCODING;
+  return { ...SCREEN_ENCODING, maxFramerate: SCREEN_FRAME_RATES.motion, ...(supportsScalabilityMode() && VIDEO_LAYERS) };
+}
+
+/**
+ * @param {RTCRtpSender} sender
+ * @param {MediaStreamTrack} track
+ */
+export async function updateScreenEncoding(sender, track) {
+  const [parameters, encoding] = [sender.getParameters(), buildScreenEncoding(track)];
+  if (parameters.encodings[0].maxFramerate === encoding.maxFramerate) return;
+  const withoutLayers = { ...parameters.encodings[0], scalabilityMode: undefined, scaleResolutionDownTo: undefined };
+  await sender.setParameters({ ...parameters, encodings: [{ ...withoutLayers, ...encoding }] });
+}
