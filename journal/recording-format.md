@@ -93,12 +93,22 @@ Alternating runs of real processes on an idle 32-core AMD EPYC VM:
 | Before | 20 | 0.78, 0.71, 0.68 | 273 to 328 | 884, 366, 523 | 5, 0, 1 | 1,724, 0, 0 | 0 |
 | After | 40 | 0.67, 0.71, 0.68 | 285 to 298 | Under 300 | 0 | 0, 0, 1 | 0 |
 
-The one frame's cause is unknown; the host withheld 41 CPU seconds in that run. A recorder that stalls for over 1 s still gets its video suspended by the forwarder, which is a marked gap. S3 as the storage was not measured.
+[The one frame](#the-lost-audio-frame) had another cause. A recorder that stalls for over 1 s still gets its video suspended by the forwarder, which is a marked gap. S3 as the storage was not measured.
+
+## The lost audio frame
+
+The host had withheld 41 CPU seconds in that run, so the guess was a stall. That was wrong. With a temporary log of each dropped frame, a run of 120 recordings reported no loss and had dropped 88 frames. 85 of them were 2 s into their recordings, before the measured time, which starts 1 s after the last recording does. The first sender reports date audio 26.5 ms earlier, and a frame that overlapped its predecessor by over 20 ms was dropped. So most recordings lost 20 ms of sound, and the benchmark saw that only if its last recording was late.
+
+| Option | Result |
+|---|---|
+| Date audio 26.5 ms earlier from its first frame | Not built. Reports can also show any other difference of latency |
+| Never drop, and catch up in the next pause | Not built. Music or a fast clock would stay late without a bound |
+| **Move the preceding frames into the silence before them, and otherwise play up to 60 ms late until the next pause** | Chosen. It also keeps the first frames of a source if they arrive in one burst. A fast clock still costs continuous sound one frame per 20 ms of drift |
 
 ## The first layer
 
-With a camera alone, 12 of 12 recordings of Go publishers started at 720p, as did one from Chromium with a screen. Camera and screen of 1,200 kbps each exceed the default estimate of 2,500 kbps. If the keyframe then precedes the first probe, the camera has 360p for 1 s: 2 of 4 runs. `Offer.EstimateKbps` would not help, by reading: the forwarder treats it as a failover and withholds enhancement layers until a sample. The fix is an initial estimate for recorders in `Admit`.
+With a camera alone, 12 of 12 recordings of Go publishers started at 720p, as did one from Chromium with a screen. Camera and screen of 1,200 kbps each exceed the default estimate of 2,500 kbps. If the keyframe then precedes the first probe, the camera has 360p for 1 s: 2 of 4 runs. `Offer.EstimateKbps` would not help, by reading: the forwarder treats it as a failover and withholds enhancement layers until a sample. With `Admit.is_recorder`, the forwarder assumes 10 Mbps until the first feedback, and 8 of 8 runs start at 720p.
 
 ## Recorded runs of BenchmarkRecordings
 
-Three runs of 200 recordings of 1,250 kbps for 40 s took 67 to 71% of one core and 285 to 298 MB, had no gap, and were ready within 2 s. They lost no picture, and 1 of 1.2 million audio frames. These are real processes on an idle 32-core AMD EPYC VM, with a directory as storage: `go test ./internal/recorder -run '^$' -bench Recordings`.
+Three runs of 200 recordings of 1,250 kbps for 40 s took 67 to 71% of one core and 285 to 298 MB, had no gap, and were ready within 2 s. They lost no picture, and 1 of 1.2 million audio frames, [for a cause that is fixed](#the-lost-audio-frame). These are real processes on an idle 32-core AMD EPYC VM, with a directory as storage: `go test ./internal/recorder -run '^$' -bench Recordings`.

@@ -10,8 +10,11 @@ import (
 )
 
 const (
-	// maxAudioErrorMs is how far a frame is moved to follow the previous one. Beyond it, silence is inserted or the frame is dropped.
+	// maxAudioErrorMs is how much earlier a frame is played to follow the previous one. Beyond it, silence is inserted.
 	maxAudioErrorMs = opus.FrameMs
+	// maxAudioLagMs is how much later a frame is played to follow the previous one, until its speaker pauses. Beyond it, the frame is dropped.
+	// It covers audioEncodingDelay, by which the first sender reports advance a source, and maxAudioErrorMs.
+	maxAudioLagMs = 60
 	// audioIdleMs is the silence after which a track is free for another speaker.
 	audioIdleMs = 1000
 )
@@ -41,6 +44,9 @@ func selectAudioTrack(tracks []*audioTrack, source signaling.SourceID, timeMs in
 
 // addPacket splits the frames that a forwarder has joined, so that a segment can end between them.
 func (t *audioTrack) addPacket(source signaling.SourceID, timeMs int64, packet []byte) {
+	if t.source == source {
+		t.advanceLastFrames(t.endMs - timeMs)
+	}
 	t.source = source
 	if opus.CountFrames(packet) == 1 {
 		t.addFrame(timeMs, packet)
@@ -52,10 +58,33 @@ func (t *audioTrack) addPacket(source signaling.SourceID, timeMs int64, packet [
 	}
 }
 
+// advanceLastFrames moves the last consecutive frames by up to overlapMs into the silence before them.
+// An overlap shows that they were dated too late, because they were delayed or preceded the first sender report.
+func (t *audioTrack) advanceLastFrames(overlapMs int64) {
+	if overlapMs <= maxAudioErrorMs || len(t.frames) == 0 {
+		return
+	}
+	getSilenceMs := func(index int) int64 {
+		if index == 0 {
+			return t.frames[0].TimeMs - t.writtenMs
+		}
+		return t.frames[index].TimeMs - t.frames[index-1].TimeMs - opus.GetDurationMs(t.frames[index-1].Data)
+	}
+	firstIndex := len(t.frames) - 1
+	for firstIndex > 0 && getSilenceMs(firstIndex) < opus.FrameMs {
+		firstIndex--
+	}
+	shiftMs := min(overlapMs, getSilenceMs(firstIndex)) / opus.FrameMs * opus.FrameMs
+	for index := firstIndex; index < len(t.frames); index++ {
+		t.frames[index].TimeMs -= shiftMs
+	}
+	t.endMs -= shiftMs
+}
+
 func (t *audioTrack) addFrame(timeMs int64, packet []byte) {
 	startMs, durationMs := max(t.endMs, t.writtenMs), opus.GetDurationMs(packet)
 	switch holeMs := timeMs - startMs; {
-	case holeMs < -maxAudioErrorMs || durationMs == 0:
+	case holeMs < -maxAudioLagMs || durationMs == 0:
 		return
 	case holeMs > maxAudioErrorMs:
 		startMs += (holeMs + opus.FrameMs/2) / opus.FrameMs * opus.FrameMs
