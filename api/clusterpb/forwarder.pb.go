@@ -626,8 +626,10 @@ type Admit struct {
 	// cameras that are off, until they need that: see TransportState.is_preempted.
 	IsPreemptible bool `protobuf:"varint,23,opt,name=is_preemptible,json=isPreemptible,proto3" json:"is_preemptible,omitempty"`
 	// The member's microphone, camera and screen are off.
-	HasNoSource   bool `protobuf:"varint,24,opt,name=has_no_source,json=hasNoSource,proto3" json:"has_no_source,omitempty"`
-	IsTeacher     bool `protobuf:"varint,25,opt,name=is_teacher,json=isTeacher,proto3" json:"is_teacher,omitempty"`
+	HasNoSource bool `protobuf:"varint,24,opt,name=has_no_source,json=hasNoSource,proto3" json:"has_no_source,omitempty"`
+	IsTeacher   bool `protobuf:"varint,25,opt,name=is_teacher,json=isTeacher,proto3" json:"is_teacher,omitempty"`
+	// The client is a recorder, whose link is no home link.
+	IsRecorder    bool `protobuf:"varint,40,opt,name=is_recorder,json=isRecorder,proto3" json:"is_recorder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -749,6 +751,13 @@ func (x *Admit) GetHasNoSource() bool {
 func (x *Admit) GetIsTeacher() bool {
 	if x != nil {
 		return x.IsTeacher
+	}
+	return false
+}
+
+func (x *Admit) GetIsRecorder() bool {
+	if x != nil {
+		return x.IsRecorder
 	}
 	return false
 }
@@ -2290,7 +2299,7 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x06camera\x18\x04 \x01(\bR\x06camera\x12\x16\n" +
 	"\x06screen\x18\x05 \x01(\bR\x06screen\x12\x1d\n" +
 	"\n" +
-	"is_teacher\x18\x06 \x01(\bR\tisTeacher\"\xf1\x04\n" +
+	"is_teacher\x18\x06 \x01(\bR\tisTeacher\"\x92\x05\n" +
 	"\x05Admit\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12L\n" +
 	"\x0fadmission_class\x18\x02 \x01(\x0e2#.galemeet.cluster.v1.AdmissionClassR\x0eadmissionClass\x12\x1f\n" +
@@ -2308,7 +2317,9 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x0eis_preemptible\x18\x17 \x01(\bR\risPreemptible\x12\"\n" +
 	"\rhas_no_source\x18\x18 \x01(\bR\vhasNoSource\x12\x1d\n" +
 	"\n" +
-	"is_teacher\x18\x19 \x01(\bR\tisTeacherJ\x04\b\x06\x10\a\"\xc5\x06\n" +
+	"is_teacher\x18\x19 \x01(\bR\tisTeacher\x12\x1f\n" +
+	"\vis_recorder\x18( \x01(\bR\n" +
+	"isRecorderJ\x04\b\x06\x10\a\"\xc5\x06\n" +
 	"\x13TransportParameters\x12(\n" +
 	"\x10remote_ice_ufrag\x18\x01 \x01(\tR\x0eremoteIceUfrag\x12-\n" +
 	"\x12remote_fingerprint\x18\x02 \x01(\fR\x11remoteFingerprint\x12(\n" +

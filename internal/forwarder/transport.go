@@ -131,6 +131,7 @@ func (r *registry) startSession(m *meeting, key engine.SessionKey, added *transp
 		IsSuccessor:         admit.IsSuccessor,
 		IsJoin:              admit.AdmissionClass != clusterpb.AdmissionClass_ADMISSION_CLASS_REHOMING,
 		IsHeld:              admit.IsHeld,
+		IsRecorder:          admit.IsRecorder,
 		IsAdoptable:         admit.IsAdoptable,
 		Adopted:             admit.Adopted,
 	})

@@ -12,17 +12,12 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/recording"
 	"github.com/galewood-learning/galemeet/internal/recording/storage"
 )
 
 func TestRecordingOfCameraAndScreenStartsAtFullResolution(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, "recording-starts-below-top-layer", "the height of the first picture", checkFirstPictureBesideScreen)
-}
-
-func checkFirstPictureBesideScreen(t *testing.T) {
 	c := startTestCluster(t, 1, 2)
 	c.padPictures()
 	c.startTeacher("north.math")

@@ -14,6 +14,8 @@ import (
 const (
 	// audioSlotKbps is the IP rate of one Opus stream of 32 kbps.
 	audioSlotKbps = 63
+	// recorderKbps is assumed until feedback arrives. It fits the top layers of a screen and two cameras twice.
+	recorderKbps = 10_000
 	// audioActivityWindow is the time since its last packet for which an audio source counts as speaking.
 	audioActivityWindow = 100 * time.Millisecond
 	// audioReservationWindow is that time for the first speaker. Opus sends every 400 ms during silence.
@@ -72,6 +74,9 @@ func (l *Loop) advanceProviderGroups() {
 func (b *bandwidth) startBandwidthEstimation() {
 	s := b.session
 	b.controller.Reset(s.loop.now, congestion.Config{InitialKbps: s.config.InitialEstimateKbps, Seed: s.loop.config.System.Uint64()})
+	if s.config.IsRecorder {
+		b.controller.RaiseDefaultEstimate(s.loop.now, recorderKbps)
+	}
 	if s.config.InitialEstimateKbps > 0 && !s.config.IsSuccessor {
 		b.reservationEndTime = s.loop.now + failoverReservationDuration
 	}

@@ -148,6 +148,8 @@ type SessionConfig struct {
 	IsSuccessor, IsHeld bool
 	// IsJoin means that the member was not in the roster when the transport was admitted.
 	IsJoin bool
+	// IsRecorder is Admit.is_recorder.
+	IsRecorder bool
 	// IsAdoptable is Admit.is_adoptable, and Adopted is Admit.adopted.
 	IsAdoptable bool
 	Adopted     *clusterpb.Association

@@ -301,6 +301,7 @@ func (c *Coordinator) sendAdmit(t *transport, f *forwarder) {
 		IsPreemptible:       t.isPreemptible,
 		HasNoSource:         !t.member.isPublisher(),
 		IsTeacher:           t.member.IsTeacher,
+		IsRecorder:          t.member.IsRecorder,
 	}
 	if t.id != 0 && t.member.subscription != nil {
 		admit.Tiles = convertTiles(t.member.subscription)

@@ -82,10 +82,11 @@ type Member struct {
 	Index      uint32
 	SlotLayers []uint32
 	// HasMedia is false for a member that holds only a reservation.
-	HasMedia  bool
-	IsTeacher bool
-	Sources   signaling.MemberState
-	Room      uint8
+	HasMedia   bool
+	IsTeacher  bool
+	IsRecorder bool
+	Sources    signaling.MemberState
+	Room       uint8
 }
 
 // New returns the coordinator of an owner that has just loaded the roster with members.

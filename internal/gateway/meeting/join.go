@@ -164,7 +164,7 @@ func (m *Meeting) prepareSession(s *session) bool {
 	if s.index == 0 {
 		s.index = m.roster.ReserveIndex()
 		m.sessions.add(s)
-		m.media.AddMember(forwarding.Member{Index: s.index, SlotLayers: description.SlotLayers, HasMedia: description.HasMedia})
+		m.media.AddMember(forwarding.Member{Index: s.index, SlotLayers: description.SlotLayers, HasMedia: description.HasMedia, IsRecorder: s.client.claims.Role == signaling.RoleRecorder})
 	}
 	return true
 }

@@ -65,6 +65,7 @@ func describeMember(participant *roster.Participant) forwarding.Member {
 		SlotLayers: participant.Session.SlotLayers,
 		HasMedia:   participant.Session.HasMedia,
 		IsTeacher:  participant.Role == signaling.RoleTeacher,
+		IsRecorder: participant.Role == signaling.RoleRecorder,
 		Sources:    participant.MemberState,
 		Room:       participant.Room,
 	}
