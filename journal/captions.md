@@ -21,7 +21,9 @@ None of the rejected options was built.
 | In the chat's batches | Rejected. At about 1,000 captions per hour, they would push the chat out of its 256 KiB, and every join would replay them |
 | In the roster's head | Rejected. Every commit would rewrite the captions of all rooms |
 | As rows of the audit log, like polls | Rejected. Speech would reach the webhook, and an export would scan a year of the meeting's rows |
-| An outbox event for a table of its own, and the last 8 in the sender's record | Chosen. That record is written anyway, to recognize a retry. It lets a new owner repeat a caption that the old one had committed but not sent. It loses them when the session ends |
+| An outbox event for a table of its own, and the last 8 in the sender's record | Built first. That record is written anyway, to recognize a retry. It lets a new owner repeat a caption that the old one had committed but not sent. But the HTTP API has no such record, a sender's departure lost its captions, and the owner needed a second list in memory |
+| The same, with the API's last 8 in the head | Not built. It keeps the other two defects |
+| **The outbox event, and one record per commit with captions, for 20 s** | Chosen. A takeover changes no replay. It costs one put per such commit and a range deletion, and the sender's record no longer repeats up to 8 captions |
 
 ## Recordings
 

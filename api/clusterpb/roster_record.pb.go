@@ -435,6 +435,51 @@ func (x *ChatRecord) GetFollowsGap() bool {
 	return false
 }
 
+// The captions of one commit.
+type CaptionsRecord struct {
+	state         protoimpl.MessageState    `protogen:"open.v1"`
+	Captions      []*CaptionsRecord_Caption `protobuf:"bytes,1,rep,name=captions,proto3" json:"captions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CaptionsRecord) Reset() {
+	*x = CaptionsRecord{}
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CaptionsRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CaptionsRecord) ProtoMessage() {}
+
+func (x *CaptionsRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CaptionsRecord.ProtoReflect.Descriptor instead.
+func (*CaptionsRecord) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CaptionsRecord) GetCaptions() []*CaptionsRecord_Caption {
+	if x != nil {
+		return x.Captions
+	}
+	return nil
+}
+
 type PollRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -449,7 +494,7 @@ type PollRecord struct {
 
 func (x *PollRecord) Reset() {
 	*x = PollRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +506,7 @@ func (x *PollRecord) String() string {
 func (*PollRecord) ProtoMessage() {}
 
 func (x *PollRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +519,7 @@ func (x *PollRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRecord.ProtoReflect.Descriptor instead.
 func (*PollRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{3}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PollRecord) GetId() int64 {
@@ -529,7 +574,7 @@ type BallotsRecord struct {
 
 func (x *BallotsRecord) Reset() {
 	*x = BallotsRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +586,7 @@ func (x *BallotsRecord) String() string {
 func (*BallotsRecord) ProtoMessage() {}
 
 func (x *BallotsRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +599,7 @@ func (x *BallotsRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BallotsRecord.ProtoReflect.Descriptor instead.
 func (*BallotsRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{4}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BallotsRecord) GetBallots() []*BallotsRecord_Ballot {
@@ -590,14 +635,13 @@ type ParticipantRecord struct {
 	Room           uint32                           `protobuf:"varint,60,opt,name=room,proto3" json:"room,omitempty"`
 	RoomMoves      []*ParticipantRecord_RoomMove    `protobuf:"bytes,61,rep,name=room_moves,json=roomMoves,proto3" json:"room_moves,omitempty"`
 	Captioner      bool                             `protobuf:"varint,80,opt,name=captioner,proto3" json:"captioner,omitempty"`
-	RecentCaptions []*ParticipantRecord_Caption     `protobuf:"bytes,81,rep,name=recent_captions,json=recentCaptions,proto3" json:"recent_captions,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ParticipantRecord) Reset() {
 	*x = ParticipantRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +653,7 @@ func (x *ParticipantRecord) String() string {
 func (*ParticipantRecord) ProtoMessage() {}
 
 func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +666,7 @@ func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{5}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ParticipantRecord) GetIndex() uint32 {
@@ -786,13 +830,6 @@ func (x *ParticipantRecord) GetCaptioner() bool {
 	return false
 }
 
-func (x *ParticipantRecord) GetRecentCaptions() []*ParticipantRecord_Caption {
-	if x != nil {
-		return x.RecentCaptions
-	}
-	return nil
-}
-
 type ChatRecord_Message struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -810,7 +847,7 @@ type ChatRecord_Message struct {
 
 func (x *ChatRecord_Message) Reset() {
 	*x = ChatRecord_Message{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +859,7 @@ func (x *ChatRecord_Message) String() string {
 func (*ChatRecord_Message) ProtoMessage() {}
 
 func (x *ChatRecord_Message) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,6 +938,130 @@ func (x *ChatRecord_Message) GetRoom() uint32 {
 	return 0
 }
 
+type CaptionsRecord_Caption struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	SpeakerId     string                 `protobuf:"bytes,2,opt,name=speaker_id,json=speakerId,proto3" json:"speaker_id,omitempty"`
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Text          string                 `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
+	Automatic     bool                   `protobuf:"varint,5,opt,name=automatic,proto3" json:"automatic,omitempty"`
+	Room          uint32                 `protobuf:"varint,6,opt,name=room,proto3" json:"room,omitempty"`
+	StartUnixMs   int64                  `protobuf:"varint,7,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
+	DurationMs    int64                  `protobuf:"varint,8,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	Version       uint64                 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
+	UnixMs        int64                  `protobuf:"varint,10,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	TeacherSpeech bool                   `protobuf:"varint,11,opt,name=teacher_speech,json=teacherSpeech,proto3" json:"teacher_speech,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CaptionsRecord_Caption) Reset() {
+	*x = CaptionsRecord_Caption{}
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CaptionsRecord_Caption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CaptionsRecord_Caption) ProtoMessage() {}
+
+func (x *CaptionsRecord_Caption) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CaptionsRecord_Caption.ProtoReflect.Descriptor instead.
+func (*CaptionsRecord_Caption) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{3, 0}
+}
+
+func (x *CaptionsRecord_Caption) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CaptionsRecord_Caption) GetSpeakerId() string {
+	if x != nil {
+		return x.SpeakerId
+	}
+	return ""
+}
+
+func (x *CaptionsRecord_Caption) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CaptionsRecord_Caption) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *CaptionsRecord_Caption) GetAutomatic() bool {
+	if x != nil {
+		return x.Automatic
+	}
+	return false
+}
+
+func (x *CaptionsRecord_Caption) GetRoom() uint32 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
+func (x *CaptionsRecord_Caption) GetStartUnixMs() int64 {
+	if x != nil {
+		return x.StartUnixMs
+	}
+	return 0
+}
+
+func (x *CaptionsRecord_Caption) GetDurationMs() int64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *CaptionsRecord_Caption) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *CaptionsRecord_Caption) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *CaptionsRecord_Caption) GetTeacherSpeech() bool {
+	if x != nil {
+		return x.TeacherSpeech
+	}
+	return false
+}
+
 type BallotsRecord_Ballot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PollId        int64                  `protobuf:"varint,1,opt,name=poll_id,json=pollId,proto3" json:"poll_id,omitempty"`
@@ -914,7 +1075,7 @@ type BallotsRecord_Ballot struct {
 
 func (x *BallotsRecord_Ballot) Reset() {
 	*x = BallotsRecord_Ballot{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1087,7 @@ func (x *BallotsRecord_Ballot) String() string {
 func (*BallotsRecord_Ballot) ProtoMessage() {}
 
 func (x *BallotsRecord_Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1100,7 @@ func (x *BallotsRecord_Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BallotsRecord_Ballot.ProtoReflect.Descriptor instead.
 func (*BallotsRecord_Ballot) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{4, 0}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *BallotsRecord_Ballot) GetPollId() int64 {
@@ -1002,7 +1163,7 @@ type ParticipantRecord_Session struct {
 
 func (x *ParticipantRecord_Session) Reset() {
 	*x = ParticipantRecord_Session{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[8]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1175,7 @@ func (x *ParticipantRecord_Session) String() string {
 func (*ParticipantRecord_Session) ProtoMessage() {}
 
 func (x *ParticipantRecord_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[8]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1188,7 @@ func (x *ParticipantRecord_Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord_Session.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord_Session) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{5, 0}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *ParticipantRecord_Session) GetId() string {
@@ -1160,7 +1321,7 @@ type ParticipantRecord_Wait struct {
 
 func (x *ParticipantRecord_Wait) Reset() {
 	*x = ParticipantRecord_Wait{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[9]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1333,7 @@ func (x *ParticipantRecord_Wait) String() string {
 func (*ParticipantRecord_Wait) ProtoMessage() {}
 
 func (x *ParticipantRecord_Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[9]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1346,7 @@ func (x *ParticipantRecord_Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord_Wait.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord_Wait) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{5, 1}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{6, 1}
 }
 
 func (x *ParticipantRecord_Wait) GetStartVersion() uint64 {
@@ -1212,7 +1373,7 @@ type ParticipantRecord_RoomMove struct {
 
 func (x *ParticipantRecord_RoomMove) Reset() {
 	*x = ParticipantRecord_RoomMove{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[10]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1385,7 @@ func (x *ParticipantRecord_RoomMove) String() string {
 func (*ParticipantRecord_RoomMove) ProtoMessage() {}
 
 func (x *ParticipantRecord_RoomMove) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[10]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1398,7 @@ func (x *ParticipantRecord_RoomMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord_RoomMove.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord_RoomMove) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{5, 2}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{6, 2}
 }
 
 func (x *ParticipantRecord_RoomMove) GetVersion() uint64 {
@@ -1265,7 +1426,7 @@ type ParticipantRecord_Restriction struct {
 
 func (x *ParticipantRecord_Restriction) Reset() {
 	*x = ParticipantRecord_Restriction{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[11]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1438,7 @@ func (x *ParticipantRecord_Restriction) String() string {
 func (*ParticipantRecord_Restriction) ProtoMessage() {}
 
 func (x *ParticipantRecord_Restriction) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[11]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1451,7 @@ func (x *ParticipantRecord_Restriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord_Restriction.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord_Restriction) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{5, 3}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{6, 3}
 }
 
 func (x *ParticipantRecord_Restriction) GetKind() uint32 {
@@ -1310,130 +1471,6 @@ func (x *ParticipantRecord_Restriction) GetImposedBy() uint32 {
 func (x *ParticipantRecord_Restriction) GetLiftedByTeacher() bool {
 	if x != nil {
 		return x.LiftedByTeacher
-	}
-	return false
-}
-
-type ParticipantRecord_Caption struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	SpeakerId     string                 `protobuf:"bytes,2,opt,name=speaker_id,json=speakerId,proto3" json:"speaker_id,omitempty"`
-	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Text          string                 `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
-	Automatic     bool                   `protobuf:"varint,5,opt,name=automatic,proto3" json:"automatic,omitempty"`
-	Room          uint32                 `protobuf:"varint,6,opt,name=room,proto3" json:"room,omitempty"`
-	StartUnixMs   int64                  `protobuf:"varint,7,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
-	DurationMs    int64                  `protobuf:"varint,8,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
-	Version       uint64                 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
-	UnixMs        int64                  `protobuf:"varint,10,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	TeacherSpeech bool                   `protobuf:"varint,11,opt,name=teacher_speech,json=teacherSpeech,proto3" json:"teacher_speech,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ParticipantRecord_Caption) Reset() {
-	*x = ParticipantRecord_Caption{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ParticipantRecord_Caption) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ParticipantRecord_Caption) ProtoMessage() {}
-
-func (x *ParticipantRecord_Caption) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ParticipantRecord_Caption.ProtoReflect.Descriptor instead.
-func (*ParticipantRecord_Caption) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{5, 4}
-}
-
-func (x *ParticipantRecord_Caption) GetId() string {
-	if x != nil {
-		return x.Id
-	}
-	return ""
-}
-
-func (x *ParticipantRecord_Caption) GetSpeakerId() string {
-	if x != nil {
-		return x.SpeakerId
-	}
-	return ""
-}
-
-func (x *ParticipantRecord_Caption) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *ParticipantRecord_Caption) GetText() string {
-	if x != nil {
-		return x.Text
-	}
-	return ""
-}
-
-func (x *ParticipantRecord_Caption) GetAutomatic() bool {
-	if x != nil {
-		return x.Automatic
-	}
-	return false
-}
-
-func (x *ParticipantRecord_Caption) GetRoom() uint32 {
-	if x != nil {
-		return x.Room
-	}
-	return 0
-}
-
-func (x *ParticipantRecord_Caption) GetStartUnixMs() int64 {
-	if x != nil {
-		return x.StartUnixMs
-	}
-	return 0
-}
-
-func (x *ParticipantRecord_Caption) GetDurationMs() int64 {
-	if x != nil {
-		return x.DurationMs
-	}
-	return 0
-}
-
-func (x *ParticipantRecord_Caption) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *ParticipantRecord_Caption) GetUnixMs() int64 {
-	if x != nil {
-		return x.UnixMs
-	}
-	return 0
-}
-
-func (x *ParticipantRecord_Caption) GetTeacherSpeech() bool {
-	if x != nil {
-		return x.TeacherSpeech
 	}
 	return false
 }
@@ -1502,7 +1539,24 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x02to\x18\x06 \x01(\tR\x02to\x12\x17\n" +
 	"\ato_name\x18\a \x01(\tR\x06toName\x12\x1b\n" +
 	"\tall_rooms\x18\b \x01(\bR\ballRooms\x12\x12\n" +
-	"\x04room\x18\t \x01(\rR\x04room\"\xa0\x01\n" +
+	"\x04room\x18\t \x01(\rR\x04room\"\x8d\x03\n" +
+	"\x0eCaptionsRecord\x12G\n" +
+	"\bcaptions\x18\x01 \x03(\v2+.galemeet.cluster.v1.CaptionsRecord.CaptionR\bcaptions\x1a\xb1\x02\n" +
+	"\aCaption\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
+	"\n" +
+	"speaker_id\x18\x02 \x01(\tR\tspeakerId\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
+	"\x04text\x18\x04 \x01(\tR\x04text\x12\x1c\n" +
+	"\tautomatic\x18\x05 \x01(\bR\tautomatic\x12\x12\n" +
+	"\x04room\x18\x06 \x01(\rR\x04room\x12\"\n" +
+	"\rstart_unix_ms\x18\a \x01(\x03R\vstartUnixMs\x12\x1f\n" +
+	"\vduration_ms\x18\b \x01(\x03R\n" +
+	"durationMs\x12\x18\n" +
+	"\aversion\x18\t \x01(\x04R\aversion\x12\x17\n" +
+	"\aunix_ms\x18\n" +
+	" \x01(\x03R\x06unixMs\x12%\n" +
+	"\x0eteacher_speech\x18\v \x01(\bR\rteacherSpeech\"\xa0\x01\n" +
 	"\n" +
 	"PollRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x1a\n" +
@@ -1519,7 +1573,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\vrequest_key\x18\x03 \x01(\tR\n" +
 	"requestKey\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x16\n" +
-	"\x06option\x18\x05 \x01(\rR\x06option\"\x9b\x12\n" +
+	"\x06option\x18\x05 \x01(\rR\x06option\"\x94\x0f\n" +
 	"\x11ParticipantRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1549,8 +1603,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x04room\x18< \x01(\rR\x04room\x12N\n" +
 	"\n" +
 	"room_moves\x18= \x03(\v2/.galemeet.cluster.v1.ParticipantRecord.RoomMoveR\troomMoves\x12\x1c\n" +
-	"\tcaptioner\x18P \x01(\bR\tcaptioner\x12W\n" +
-	"\x0frecent_captions\x18Q \x03(\v2..galemeet.cluster.v1.ParticipantRecord.CaptionR\x0erecentCaptions\x1a\xb1\x05\n" +
+	"\tcaptioner\x18P \x01(\bR\tcaptioner\x1a\xb1\x05\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x13connection_sequence\x18\x02 \x01(\rR\x12connectionSequence\x12!\n" +
@@ -1584,23 +1637,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x1d\n" +
 	"\n" +
 	"imposed_by\x18\x02 \x01(\rR\timposedBy\x12*\n" +
-	"\x11lifted_by_teacher\x18\x03 \x01(\bR\x0fliftedByTeacher\x1a\xb1\x02\n" +
-	"\aCaption\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
-	"\n" +
-	"speaker_id\x18\x02 \x01(\tR\tspeakerId\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
-	"\x04text\x18\x04 \x01(\tR\x04text\x12\x1c\n" +
-	"\tautomatic\x18\x05 \x01(\bR\tautomatic\x12\x12\n" +
-	"\x04room\x18\x06 \x01(\rR\x04room\x12\"\n" +
-	"\rstart_unix_ms\x18\a \x01(\x03R\vstartUnixMs\x12\x1f\n" +
-	"\vduration_ms\x18\b \x01(\x03R\n" +
-	"durationMs\x12\x18\n" +
-	"\aversion\x18\t \x01(\x04R\aversion\x12\x17\n" +
-	"\aunix_ms\x18\n" +
-	" \x01(\x03R\x06unixMs\x12%\n" +
-	"\x0eteacher_speech\x18\v \x01(\bR\rteacherSpeechJ\x04\b\n" +
-	"\x10\vJ\x04\b\x11\x10\x19B5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
+	"\x11lifted_by_teacher\x18\x03 \x01(\bR\x0fliftedByTeacherJ\x04\b\n" +
+	"\x10\vJ\x04\b\x11\x10\x19J\x04\bQ\x10RB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
 
 var (
 	file_galemeet_cluster_v1_roster_record_proto_rawDescOnce sync.Once
@@ -1614,33 +1652,34 @@ func file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_roster_record_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_roster_record_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_galemeet_cluster_v1_roster_record_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_galemeet_cluster_v1_roster_record_proto_goTypes = []any{
 	(*RosterHeadRecord)(nil),              // 0: galemeet.cluster.v1.RosterHeadRecord
 	(*StopVersionsRecord)(nil),            // 1: galemeet.cluster.v1.StopVersionsRecord
 	(*ChatRecord)(nil),                    // 2: galemeet.cluster.v1.ChatRecord
-	(*PollRecord)(nil),                    // 3: galemeet.cluster.v1.PollRecord
-	(*BallotsRecord)(nil),                 // 4: galemeet.cluster.v1.BallotsRecord
-	(*ParticipantRecord)(nil),             // 5: galemeet.cluster.v1.ParticipantRecord
-	(*ChatRecord_Message)(nil),            // 6: galemeet.cluster.v1.ChatRecord.Message
-	(*BallotsRecord_Ballot)(nil),          // 7: galemeet.cluster.v1.BallotsRecord.Ballot
-	(*ParticipantRecord_Session)(nil),     // 8: galemeet.cluster.v1.ParticipantRecord.Session
-	(*ParticipantRecord_Wait)(nil),        // 9: galemeet.cluster.v1.ParticipantRecord.Wait
-	(*ParticipantRecord_RoomMove)(nil),    // 10: galemeet.cluster.v1.ParticipantRecord.RoomMove
-	(*ParticipantRecord_Restriction)(nil), // 11: galemeet.cluster.v1.ParticipantRecord.Restriction
-	(*ParticipantRecord_Caption)(nil),     // 12: galemeet.cluster.v1.ParticipantRecord.Caption
+	(*CaptionsRecord)(nil),                // 3: galemeet.cluster.v1.CaptionsRecord
+	(*PollRecord)(nil),                    // 4: galemeet.cluster.v1.PollRecord
+	(*BallotsRecord)(nil),                 // 5: galemeet.cluster.v1.BallotsRecord
+	(*ParticipantRecord)(nil),             // 6: galemeet.cluster.v1.ParticipantRecord
+	(*ChatRecord_Message)(nil),            // 7: galemeet.cluster.v1.ChatRecord.Message
+	(*CaptionsRecord_Caption)(nil),        // 8: galemeet.cluster.v1.CaptionsRecord.Caption
+	(*BallotsRecord_Ballot)(nil),          // 9: galemeet.cluster.v1.BallotsRecord.Ballot
+	(*ParticipantRecord_Session)(nil),     // 10: galemeet.cluster.v1.ParticipantRecord.Session
+	(*ParticipantRecord_Wait)(nil),        // 11: galemeet.cluster.v1.ParticipantRecord.Wait
+	(*ParticipantRecord_RoomMove)(nil),    // 12: galemeet.cluster.v1.ParticipantRecord.RoomMove
+	(*ParticipantRecord_Restriction)(nil), // 13: galemeet.cluster.v1.ParticipantRecord.Restriction
 }
 var file_galemeet_cluster_v1_roster_record_proto_depIdxs = []int32{
 	1,  // 0: galemeet.cluster.v1.RosterHeadRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
-	6,  // 1: galemeet.cluster.v1.ChatRecord.messages:type_name -> galemeet.cluster.v1.ChatRecord.Message
-	7,  // 2: galemeet.cluster.v1.BallotsRecord.ballots:type_name -> galemeet.cluster.v1.BallotsRecord.Ballot
-	8,  // 3: galemeet.cluster.v1.ParticipantRecord.session:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
-	8,  // 4: galemeet.cluster.v1.ParticipantRecord.ended_sessions:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
-	1,  // 5: galemeet.cluster.v1.ParticipantRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
-	9,  // 6: galemeet.cluster.v1.ParticipantRecord.waits:type_name -> galemeet.cluster.v1.ParticipantRecord.Wait
-	11, // 7: galemeet.cluster.v1.ParticipantRecord.restrictions:type_name -> galemeet.cluster.v1.ParticipantRecord.Restriction
-	10, // 8: galemeet.cluster.v1.ParticipantRecord.room_moves:type_name -> galemeet.cluster.v1.ParticipantRecord.RoomMove
-	12, // 9: galemeet.cluster.v1.ParticipantRecord.recent_captions:type_name -> galemeet.cluster.v1.ParticipantRecord.Caption
+	7,  // 1: galemeet.cluster.v1.ChatRecord.messages:type_name -> galemeet.cluster.v1.ChatRecord.Message
+	8,  // 2: galemeet.cluster.v1.CaptionsRecord.captions:type_name -> galemeet.cluster.v1.CaptionsRecord.Caption
+	9,  // 3: galemeet.cluster.v1.BallotsRecord.ballots:type_name -> galemeet.cluster.v1.BallotsRecord.Ballot
+	10, // 4: galemeet.cluster.v1.ParticipantRecord.session:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
+	10, // 5: galemeet.cluster.v1.ParticipantRecord.ended_sessions:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
+	1,  // 6: galemeet.cluster.v1.ParticipantRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
+	11, // 7: galemeet.cluster.v1.ParticipantRecord.waits:type_name -> galemeet.cluster.v1.ParticipantRecord.Wait
+	13, // 8: galemeet.cluster.v1.ParticipantRecord.restrictions:type_name -> galemeet.cluster.v1.ParticipantRecord.Restriction
+	12, // 9: galemeet.cluster.v1.ParticipantRecord.room_moves:type_name -> galemeet.cluster.v1.ParticipantRecord.RoomMove
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -1659,7 +1698,7 @@ func file_galemeet_cluster_v1_roster_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_roster_record_proto_rawDesc), len(file_galemeet_cluster_v1_roster_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

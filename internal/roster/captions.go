@@ -5,15 +5,16 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
 const (
-	// CaptionReplayMs covers a reconnection. A member who is absent for longer has expired.
-	CaptionReplayMs = 20_000
-	// maxRecentCaptionCount bounds Participant.RecentCaptions.
-	maxRecentCaptionCount = 8
+	// captionReplayMs covers a reconnection. A member who is absent for longer has expired.
+	captionReplayMs = 20_000
+	// maxRecentCaptionCount bounds the stored captions, except those of the latest commit.
+	maxRecentCaptionCount = 1000
 	// captionOverheadBytes bounds what the store adds to the texts of a caption.
 	captionOverheadBytes = 100
 )
@@ -59,13 +60,39 @@ func (r *Roster) CanReadCaption(reader *Participant, caption *Caption) bool {
 		caption.StartUnixMs >= reader.Session.JoinUnixMs && (caption.IsTeacherSpeech || r.head.Settings.Recording.Scope == signaling.ScopeEveryone)
 }
 
-// ListRecentCaptions returns the stored Participant.RecentCaptions in the order of their commits.
-func (r *Roster) ListRecentCaptions() (captions []Caption) {
-	for participant := range r.ListMembers() {
-		captions = append(captions, participant.RecentCaptions...)
+// ListRecentCaptions returns the captions that a resuming client may have missed, in the order of their commits.
+// The caller neither modifies nor keeps them.
+func (r *Roster) ListRecentCaptions(wallTime time.Time) []Caption {
+	recent := r.captions
+	for len(recent) > 0 && recent[0].UnixMs < wallTime.UnixMilli()-captionReplayMs {
+		recent = recent[1:]
 	}
-	slices.SortStableFunc(captions, func(a, b Caption) int { return cmp.Compare(a.Version, b.Version) })
-	return captions
+	return recent
+}
+
+// addCaptionWrites sets Commit.Captions and Commit.FirstCaptionVersion. Expired captions wait for a commit that writes anyway.
+func (d *draft) addCaptionWrites(commit *Commit) {
+	commit.Captions = d.captions
+	kept := d.roster.ListRecentCaptions(time.UnixMilli(d.unixMs))
+	switch excessCount := len(kept) + len(d.captions) - maxRecentCaptionCount; {
+	case commit.IsReadOnly():
+	case excessCount >= len(kept) || len(kept) == 0 || d.head.LessonNumber != d.roster.head.LessonNumber:
+		if len(d.roster.captions) > 0 {
+			commit.FirstCaptionVersion = commit.ExpectedVersion
+		}
+	case excessCount > 0:
+		commit.FirstCaptionVersion = kept[excessCount-1].Version + 1
+	case len(kept) < len(d.roster.captions):
+		commit.FirstCaptionVersion = kept[0].Version
+	}
+}
+
+// ApplyCaptions returns a roster's stored captions after the commit. It may modify the slice.
+func (c *Commit) ApplyCaptions(captions []Caption) []Caption {
+	if c.FirstCaptionVersion != 0 {
+		captions = slices.DeleteFunc(captions, func(caption Caption) bool { return caption.Version < c.FirstCaptionVersion })
+	}
+	return append(captions, c.Captions...)
 }
 
 // NeedsTranscription reports whether the commit of request, whose caption has audio, would add a caption now.
@@ -112,13 +139,7 @@ func (d *draft) applyCaption(sender *Participant, request *Request) *signaling.E
 
 func (d *draft) addMemberCaption(sender *Participant, requestID uint64, caption signaling.Caption) CaptionOutcome {
 	caption.SpeakerID = cmp.Or(caption.SpeakerID, sender.ID)
-	outcome := d.addCaption(formatRequestKey(sender.Index, requestID), sender.ID, &caption, sender.findRoomAt(d.roster.version))
-	if outcome == captionAccepted {
-		edited := d.editRecord(sender.ID)
-		recent := slices.DeleteFunc(slices.Clone(edited.RecentCaptions), func(older Caption) bool { return older.UnixMs < d.unixMs-CaptionReplayMs })
-		edited.RecentCaptions = append(recent[max(0, len(recent)+1-maxRecentCaptionCount):], d.captions[len(d.captions)-1])
-	}
-	return outcome
+	return d.addCaption(formatRequestKey(sender.Index, requestID), sender.ID, &caption, sender.findRoomAt(d.roster.version))
 }
 
 func (d *draft) applyOperatorCaption(request *Request) *signaling.Error {

@@ -16,7 +16,7 @@ func (w *writer) makeCaption(participantID string, caption signaling.Caption) *r
 }
 
 func (w *writer) listCaptionTexts(readerID string) (texts []string) {
-	for _, caption := range w.ListRecentCaptions() {
+	for _, caption := range w.ListRecentCaptions(w.wallTime) {
 		if w.CanReadCaption(w.FindParticipant(readerID), &caption) {
 			texts = append(texts, caption.Text)
 		}
@@ -38,22 +38,36 @@ func TestCaptionNeedsPermissionAndIsAppliedOnce(t *testing.T) {
 	require.Equal(t, []string{"first", "second"}, w.listCaptionTexts("b"))
 
 	w.leaveMeeting("a")
-	require.Empty(t, w.FindParticipant("a").RecentCaptions)
+	w.takeOver()
+	require.Equal(t, []string{"first", "second"}, w.listCaptionTexts("b"))
 	w.requireCode("", w.makeRejoin("a", "second"))
 	require.True(t, w.getReplica().Members["a"].Captioner)
 	w.moderate(signaling.ActionRevokeCaptions, "a")
 	require.False(t, w.getReplica().Members["a"].Captioner)
 }
 
-func TestRecordKeepsOnlyRecentCaptions(t *testing.T) {
+func TestStoreKeepsOnlyRecentCaptions(t *testing.T) {
 	w := startClass(t)
-	for index := range 20 {
-		w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: fmt.Sprint(index)}))
+	countStoredCaptions := func() int {
+		state, _ := w.store.ReadState()
+		return len(state.Captions)
 	}
-	require.Equal(t, []string{"12", "13", "14", "15", "16", "17", "18", "19"}, w.listCaptionTexts("a"))
-	w.wallTime = w.wallTime.Add(time.Minute)
+	var texts []string
+	for index := range 1002 {
+		texts = append(texts, fmt.Sprint(index))
+		w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: texts[index]}))
+	}
+	w.takeOver()
+	require.Equal(t, texts[2:], w.listCaptionTexts("a"))
+
+	w.wallTime = w.wallTime.Add(15 * time.Second)
 	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "late"}))
+	w.wallTime = w.wallTime.Add(15 * time.Second)
 	require.Equal(t, []string{"late"}, w.listCaptionTexts("a"))
+	w.moderate(signaling.ActionLock, "")
+	require.Equal(t, 1, countStoredCaptions())
+	w.moderate(signaling.ActionEnd, "")
+	require.Zero(t, countStoredCaptions())
 }
 
 func TestAudioIsTranscribedOnlyForPermittedSpeakers(t *testing.T) {

@@ -40,6 +40,9 @@ type Commit struct {
 	Polls        []*Poll
 	Ballots      []Ballot
 	DeletesPolls bool
+	// Captions has the new captions. The stored ones with a Version below FirstCaptionVersion are deleted.
+	Captions            []Caption
+	FirstCaptionVersion uint64
 }
 
 // IsReadOnly reports whether the commit only checks its guards. Its refusals depend on
@@ -89,7 +92,6 @@ type pendingCommit struct {
 	commit Commit
 	// outcomes hold if the commit applies. A zero Version stands for the commit's.
 	outcomes   []Outcome
-	captions   []Caption
 	deadline   time.Duration
 	isInFlight bool
 	// isPriorityRaised is set until TakeRaisedPriority.
@@ -152,7 +154,7 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 	pending.commit = Commit{ExpectedVersion: r.version, Events: d.events, MemberCount: d.memberCount}
 	d.addChatWrites(&pending.commit)
 	d.recordDeletedChat(pending.commit.FirstChatID)
-	pending.commit.Participants, pending.captions = d.edited, d.captions
+	pending.commit.Participants = d.edited
 	if d.head.LessonNumber == r.head.LessonNumber {
 		pending.commit.Polls, pending.commit.Ballots = d.polls.polls, d.polls.ballots
 	} else {
@@ -165,6 +167,7 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 	if d.head != r.head || (len(d.edited) == 0 && len(d.events) > 0) || r.chat.isGapUnwritten {
 		pending.commit.Head = &d.head
 	}
+	d.addCaptionWrites(&pending.commit)
 	pending.commit.Priority = r.computePriority(pending)
 	return pending
 }
@@ -214,7 +217,7 @@ func mayRestrictMedia(event Event) bool {
 func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version uint64) Update {
 	commit := &pending.commit
 	update := Update{Outcomes: pending.outcomes, HasModeration: slices.ContainsFunc(commit.Events, func(event Event) bool { return event.Kind == EventModerated })}
-	update.MayRestrictMedia, update.Captions = slices.ContainsFunc(commit.Events, mayRestrictMedia), pending.captions
+	update.MayRestrictMedia, update.Captions = slices.ContainsFunc(commit.Events, mayRestrictMedia), commit.Captions
 	r.presence.confirmedIDs = pending.unconfirmedIDs
 	if !commit.IsReadOnly() {
 		r.version = version
@@ -238,6 +241,7 @@ func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version 
 	}
 	r.chat.applyCommit(commit, version)
 	r.polls.applyCommit(commit)
+	r.captions = commit.ApplyCaptions(r.captions)
 	if slices.ContainsFunc(update.Changes, RecordChange.IsRoomChange) {
 		update.HasModeration, update.MayRestrictMedia = true, true
 	}

@@ -25,9 +25,6 @@ func (p *Participant) estimateRecordBytes() int {
 	for index := range p.EndedSessions {
 		byteCount += p.EndedSessions[index].estimateBytes()
 	}
-	for index := range p.RecentCaptions {
-		byteCount += p.RecentCaptions[index].estimateBytes()
-	}
 	return byteCount
 }
 

@@ -303,7 +303,7 @@ func (d *draft) endSession(participant *Participant, reason EndReason) {
 	ended.EndReason, ended.SlotLayers, ended.Refusal = reason, nil, Refusal{}
 	sessions := append(participant.EndedSessions, ended)
 	participant.EndedSessions = sessions[max(0, len(sessions)-maxEndedSessionCount):]
-	participant.Session, participant.RecentCaptions = Session{}, nil
+	participant.Session = Session{}
 	participant.Member = signaling.Member{
 		ID: participant.ID, Name: participant.Name, Role: participant.Role, Permission: participant.Permission, Captioner: participant.Captioner, Room: participant.Room,
 	}

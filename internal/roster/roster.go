@@ -48,6 +48,8 @@ type Roster struct {
 	isEndRequested bool
 	chat           chatLog
 	polls          pollLog
+	// captions has the stored captions, in the order of their commits.
+	captions []Caption
 	// roomParticipantCount is the number of records in breakout rooms.
 	roomParticipantCount int
 
@@ -76,6 +78,7 @@ func New(state State, options Options, now time.Duration) *Roster {
 		options:   options,
 		version:   state.Version,
 		head:      state.Head,
+		captions:  state.Captions,
 		records:   make(map[string]*list.Element, len(state.Participants)),
 		lastIndex: max(state.Head.IndexLimit, getFirstIndex(state.Version)),
 		presence:  newPresence(),

@@ -27,6 +27,8 @@ type State struct {
 	// Polls and Ballots are those of the running lesson, in the order of their commits.
 	Polls   []*Poll
 	Ballots []Ballot
+	// Captions has the recent captions, in the order of their commits.
+	Captions []Caption
 	// MayLackChat is set if the head was written before a restore of the store, or by a version that stored no chat.
 	MayLackChat bool
 }
@@ -76,8 +78,6 @@ type Participant struct {
 	LobbyEntry   LobbyEntry
 	// RoomMoves has the latest changes of Room, oldest first. Records share the array, so a change copies it.
 	RoomMoves []RoomMove
-	// RecentCaptions lets a new owner repeat what this session has sent. Records share the array.
-	RecentCaptions []Caption
 	// Stops has the actions on this participant.
 	Stops StopVersions
 	// LessonNumber is the Head.LessonNumber to which IsAdmitted, Restrictions, Permission and the rooms belong.

@@ -19,8 +19,6 @@ const (
 	// The students of a room share this rate of utterances, which is that of about 10 simultaneous speakers.
 	// It bounds their load on the speech-to-text server and on each member's link.
 	roomUtterancesPerSecond, roomUtteranceBurst = 2, 10
-	// maxReplayedCaptionCount bounds captionState.recent.
-	maxReplayedCaptionCount = 1000
 )
 
 var (
@@ -36,8 +34,6 @@ type Transcriber interface {
 }
 
 type captionState struct {
-	// recent has the captions that a resuming client may have missed, in the order of their commits.
-	recent       []roster.Caption
 	roomLimiters map[uint8]*rate.Limiter
 }
 
@@ -114,8 +110,6 @@ func (m *Meeting) broadcastCaptions(captions []roster.Caption) {
 	if len(captions) == 0 {
 		return
 	}
-	recent := append(m.captions.recent, captions...)
-	m.captions.recent = recent[max(0, len(recent)-maxReplayedCaptionCount):]
 	audiences := map[readMask][]*Client{}
 	for client := range m.clients {
 		if client.isJoined {
@@ -133,12 +127,8 @@ func (m *Meeting) broadcastCaptions(captions []roster.Caption) {
 
 // listMissedCaptions returns the recent captions of the session of client.
 func (m *Meeting) listMissedCaptions(client *Client) []signaling.CaptionMessage {
-	return selectCaptions(m.captions.recent, m.computeCaptionMask(client, m.captions.recent))
-}
-
-func (m *Meeting) expireCaptions() {
-	oldestUnixMs := m.services.System.ReadWallClock().UnixMilli() - roster.CaptionReplayMs
-	m.captions.recent = slices.DeleteFunc(m.captions.recent, func(caption roster.Caption) bool { return caption.UnixMs < oldestUnixMs })
+	recent := m.roster.ListRecentCaptions(m.services.System.ReadWallClock())
+	return selectCaptions(recent, m.computeCaptionMask(client, recent))
 }
 
 func (m *Meeting) computeCaptionMask(client *Client, captions []roster.Caption) readMask {

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 // fakeTranscriber returns the audio as its text.
@@ -92,12 +91,10 @@ func TestUtteranceBeforeCommitOfItsPermissionIsNotAcknowledgedWithoutCaption(t *
 }
 
 func TestNextOwnerRepeatsCaptionOfTheAPI(t *testing.T) {
-	knownbug.ExpectFailure(t, "api-caption-not-replayed", "the resume lacks the caption", func(t *testing.T) {
-		runMeeting(t, func(t *testing.T, c *fakeCluster) {
-			student := c.addStudent("a")
-			require.NotNil(t, c.owner.RunCall(&Call{CallerID: "portal", Caption: &signaling.Caption{Text: "typed"}}).Acknowledgement)
-			c.replaceOwner()
-			require.Len(t, student.resume().Captions, 1, "the resume lacks the caption")
-		})
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		student := c.addStudent("a")
+		require.NotNil(t, c.owner.RunCall(&Call{CallerID: "portal", Caption: &signaling.Caption{Text: "typed"}}).Acknowledgement)
+		c.replaceOwner()
+		require.Len(t, student.resume().Captions, 1, "the resume lacks the caption")
 	})
 }

@@ -179,7 +179,6 @@ func (m *Meeting) restoreState(state roster.State) {
 	m.forwarders = &forwarderDriver{executor: m.executor, ctx: m.ctx, services: m.services, media: m.media, listener: m}
 	m.forwarders.updateChannels(m.assignment)
 	m.chat = newChatRelay(m.services, m.roster)
-	m.captions.recent = m.roster.ListRecentCaptions()
 	m.broadcast = &broadcaster{executor: m.executor, services: m.services, roster: m.roster, clients: m.clients, chat: m.chat, speakers: map[uint8]speakerHistory{}}
 	if len(members) > 0 {
 		// The previous owner may have committed a moderation that no forwarder has confirmed.
@@ -210,7 +209,6 @@ func (m *Meeting) tick() {
 	m.redirectLobby()
 	m.reviewLobby()
 	m.expireRecorder()
-	m.expireCaptions()
 	m.checkEmptiness()
 }
 

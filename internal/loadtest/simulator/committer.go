@@ -130,7 +130,7 @@ func (c *committer) RaisePriority(meetingID string, priority commitqueue.Priorit
 // countOperations returns the size of commit in a store.Committer: its keys, and at least its three guards.
 func countOperations(commit *roster.Commit) int {
 	keyCount := 1 + len(commit.Participants) + len(commit.DeletedIDs) + min(len(commit.Events), 1)
-	for _, isWritten := range [...]bool{commit.Head != nil, commit.Chat != nil} {
+	for _, isWritten := range [...]bool{commit.Head != nil, commit.Chat != nil, len(commit.Captions) > 0} {
 		if isWritten {
 			keyCount++
 		}

@@ -136,7 +136,6 @@ func convertParticipant(participant *roster.Participant) *clusterpb.ParticipantR
 		LobbySessionId: participant.LobbyEntry.SessionID,
 		LobbyVersion:   participant.LobbyEntry.Version,
 		LobbyRejoin:    participant.LobbyEntry.IsRejoin,
-		RecentCaptions: convertCaptions(participant.RecentCaptions),
 	}
 	for _, wait := range participant.LobbyEntry.Waits {
 		record.Waits = append(record.Waits, &clusterpb.ParticipantRecord_Wait{StartVersion: wait.StartVersion, EndVersion: wait.EndVersion})
@@ -184,8 +183,7 @@ func decodeParticipant(participantID string, value []byte, version uint64) (*ros
 		Stops:        restoreStops(record.Stops),
 		LessonNumber: record.LessonNumber,
 
-		LobbyEntry:     roster.LobbyEntry{SessionID: record.LobbySessionId, Version: record.LobbyVersion, IsRejoin: record.LobbyRejoin},
-		RecentCaptions: restoreCaptions(record.RecentCaptions),
+		LobbyEntry: roster.LobbyEntry{SessionID: record.LobbySessionId, Version: record.LobbyVersion, IsRejoin: record.LobbyRejoin},
 	}
 	for _, wait := range record.Waits {
 		participant.LobbyEntry.Waits = append(participant.LobbyEntry.Waits, roster.Wait{StartVersion: wait.StartVersion, EndVersion: wait.EndVersion})

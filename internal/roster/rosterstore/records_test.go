@@ -40,6 +40,7 @@ func TestRecordsKeepEveryField(t *testing.T) {
 		Head        roster.Head
 		Participant roster.Participant
 		Chat        roster.ChatBatch
+		Captions    []roster.Caption
 	}
 	populateFields(reflect.ValueOf(&expected).Elem(), new(int))
 
@@ -60,4 +61,10 @@ func TestRecordsKeepEveryField(t *testing.T) {
 	chat, err := decodeChat(fmt.Sprintf("%x", expected.Chat.ID), []byte(value), expected.Chat.Version)
 	require.NoError(t, err)
 	require.Equal(t, &expected.Chat, chat)
+
+	value, err = store.EncodeRecord(convertCaptions(expected.Captions))
+	require.NoError(t, err)
+	captions, err := appendDecodedCaptions(nil, []byte(value))
+	require.NoError(t, err)
+	require.Equal(t, expected.Captions, captions)
 }

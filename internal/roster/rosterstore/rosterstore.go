@@ -1,7 +1,7 @@
 // Package rosterstore keeps rosters in the store, and writes their events (package events) with them.
 //
-// A roster is a head record, one record per participant, one per commit with chat, and its polls. Every commit
-// also writes the meeting's member count key, whose store version is therefore the roster version.
+// A roster is a head record, one record per participant, one per commit with chat or recent captions, and its polls.
+// Every commit also writes the meeting's member count key, whose store version is therefore the roster version.
 //
 // A commit is guarded by the owner epoch and the roster version. The store omits both
 // comparisons while no write has raised its barrier. Three kinds of write can falsify them:
@@ -115,6 +115,8 @@ func (s *Store) readRecords(ctx context.Context, meetingID string, result store.
 			state.Chat = append(state.Chat, batch)
 		} else if strings.HasPrefix(suffix, votingPrefix) {
 			err = decodeVotingRecord(&state, suffix, entry.Value)
+		} else if strings.HasPrefix(suffix, captionsPrefix) {
+			state.Captions, err = appendDecodedCaptions(state.Captions, entry.Value)
 		} else if suffix == headSuffix {
 			var headGeneration uint64
 			state.Head, headGeneration, err = decodeHead(entry.Value, version)
@@ -224,6 +226,7 @@ func (s *Store) buildOperations(meetingID string, ownerEpoch uint64, commit *ros
 		batch.operations = append(batch.operations, clientv3.OpDelete(prefix+chatPrefix, clientv3.WithRange(prefix+formatChatSuffix(commit.FirstChatID))))
 	}
 	batch.addPolls(prefix, commit)
+	batch.addCaptions(prefix, commit)
 	for _, participant := range commit.Participants {
 		batch.addRecord(prefix+participantPrefix+participant.ID, convertParticipant(participant))
 	}

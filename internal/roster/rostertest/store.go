@@ -21,6 +21,7 @@ type Store struct {
 	events       []roster.Event
 	polls        []*roster.Poll
 	ballots      []roster.Ballot
+	captions     []roster.Caption
 }
 
 // NewStore returns a store with an empty roster and no owner.
@@ -50,7 +51,7 @@ func (s *Store) SetVersion(version uint64) {
 func (s *Store) ReadState() (roster.State, uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	state := roster.State{Version: s.version, Head: s.head, Chat: slices.Clone(s.chat), Polls: slices.Clone(s.polls), Ballots: slices.Clone(s.ballots)}
+	state := roster.State{Version: s.version, Head: s.head, Chat: slices.Clone(s.chat), Polls: slices.Clone(s.polls), Ballots: slices.Clone(s.ballots), Captions: slices.Clone(s.captions)}
 	for _, participant := range ordered.Entries(s.participants) {
 		state.Participants = append(state.Participants, participant)
 	}
@@ -112,6 +113,7 @@ func (s *Store) Apply(ownerEpoch uint64, commit *roster.Commit) (roster.CommitSt
 	}
 	s.chat = commit.ApplyChat(s.chat, s.version)
 	s.polls, s.ballots = commit.ApplyPolls(s.polls, s.ballots)
+	s.captions = commit.ApplyCaptions(s.captions)
 	s.events = append(s.events, commit.Events...)
 	return roster.StatusApplied, s.version
 }
