@@ -27,7 +27,13 @@ Both platforms send `record=false` by default. It can be neither refused nor ign
 
 ## `join`
 
-The response is the meeting page with the token in it, because a browser's history keeps the targets of redirects. The signed URL cannot be single-use: both platforms sign the same one when a student returns.
+The response is the meeting page with the token in it, because a browser's history keeps the targets of redirects. The signed URL cannot be single-use: both platforms sign the same one when a student returns. The browser's history keeps it. These options were compared by reading:
+
+| Option | Result |
+|---|---|
+| Bind the URL to its first browser with a cookie | The computer's next user has that browser, and a student who changes devices is refused |
+| Refuse a navigation that no platform page has started (`Sec-Fetch-Site: none`) | It would stop a click in the history, but also the platforms' mobile apps, which open the system's browser. Any other page with the link passes |
+| Require `createTime` | It is optional in BigBlueButton's API, so other clients would stop working |
 
 ## LTI's nonces
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 // requireJoin joins with a link that names no lesson. Teachers' IDs start with "t".
@@ -112,5 +113,21 @@ func TestScheduleAddedAfterTeacherEnteredLaterLessonKeepsClassTogether(t *testin
 		r.startSession(*teacher.modelSession, added, signaling.Join{})
 		r.advanceAndCompare(4 * time.Second)
 		require.Contains(r.t, student.client.replica.Members, "t1")
+	})
+}
+
+func TestScheduleAddedAfterClassBeganInLaterLessonKeepsClassTogether(t *testing.T) {
+	knownbug.ExpectFailure(t, "added-lesson-splits-class", "the late student is not with the class", func(t *testing.T) {
+		runWithModel(t, 0, func(r *modelRun) {
+			r.addLessonAfter(24 * time.Hour)
+			teacher := r.requireJoin("t1", "joined")
+			r.requireJoin("s1", "joined")
+			added := r.addLessonAfter(0)
+			r.advanceAndCompare(time.Second)
+			require.Equal(r.t, added.label, r.getActualView(teacher).EarlierOpenLesson)
+			r.startSession(modelSession{participantID: "s2"}, nil, signaling.Join{})
+			r.advanceAndCompare(4 * time.Second)
+			require.Contains(r.t, teacher.client.replica.Members, "s2", "the late student is not with the class")
+		})
 	})
 }
