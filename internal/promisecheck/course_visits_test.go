@@ -108,6 +108,11 @@ func (c *course) checkAttendance() {
 	for id := range c.members {
 		c.require(countMatches(stored.Sessions, func(s attendedSession) bool { return s.ParticipantID == id }) == 1, "stored attendance", "%s of %s has not one session", id, c.meetingID)
 	}
+	stored.Sessions = slices.DeleteFunc(stored.Sessions, func(s attendedSession) bool {
+		isKnown := c.members[s.ParticipantID] != nil || slices.ContainsFunc(c.visits, func(v *visit) bool { return v.value == s.ParticipantID })
+		c.require(isKnown, "attendance has only members", "%s has %+v", c.meetingID, s)
+		return !isKnown
+	})
 	var events []webhookEvent
 	countEvents := func(kind string, s attendedSession) int {
 		return countMatches(events, func(event webhookEvent) bool {

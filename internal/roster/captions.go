@@ -163,7 +163,7 @@ func (d *draft) addCaption(captionID, authorID string, caption *signaling.Captio
 		ID: captionID, SpeakerID: caption.SpeakerID, Text: caption.Text, Automatic: caption.AudioFormat != "", Room: room,
 		StartUnixMs: min(cmp.Or(caption.StartUnixMs, d.unixMs), d.unixMs-caption.DurationMs), DurationMs: caption.DurationMs,
 	}}
-	if speaker := d.findRecord(caption.SpeakerID); speaker.isListed() && speaker.findRoomAt(d.roster.version) == room {
+	if speaker := d.findRecord(caption.SpeakerID); speaker.IsListed() && speaker.findRoomAt(d.roster.version) == room {
 		added.Name, added.IsTeacherSpeech = speaker.Name, speaker.isTeacher()
 	} else if caption.SpeakerID != "" {
 		return captionOfAbsentSpeaker

@@ -87,7 +87,7 @@ func (d *draft) listMembers() []*Participant {
 		}
 	}
 	for _, participant := range d.edited {
-		if participant.isListed() {
+		if participant.IsListed() {
 			members = append(members, participant)
 		}
 	}
@@ -291,7 +291,7 @@ func (d *draft) endSession(participant *Participant, reason EndReason) {
 	if !participant.IsMember() {
 		return
 	}
-	if participant.isListed() {
+	if participant.IsListed() {
 		d.logSessionEvent(EventLeft, participant, reason)
 		d.memberCount--
 	}

@@ -14,8 +14,8 @@ var (
 	errNoRecording       = &signaling.Error{Code: signaling.CodeInvalidRequest, Message: "action pause_recording requires a started recording"}
 )
 
-// isListed reports whether the participant is a member other than the recorder. p may be nil.
-func (p *Participant) isListed() bool { return p.IsMember() && p.ID != signaling.RecorderID }
+// IsListed reports whether the participant is a member other than the recorder. p may be nil.
+func (p *Participant) IsListed() bool { return p.IsMember() && p.ID != signaling.RecorderID }
 
 // FindRecorder returns the committed record of the recorder, or nil if it has no session.
 func (r *Roster) FindRecorder() *Participant {

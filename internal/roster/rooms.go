@@ -65,12 +65,12 @@ func validateRoomParameters(moderate *signaling.Moderate) error {
 	case len(plan.Groups) > plan.Count:
 		return fmt.Errorf("rooms.groups has %d entries; rooms.count is %d", len(plan.Groups), plan.Count)
 	}
-	isListed := map[string]bool{}
+	IsListed := map[string]bool{}
 	for _, participantID := range slices.Concat(plan.Groups...) {
-		if isListed[participantID] {
+		if IsListed[participantID] {
 			return fmt.Errorf("rooms.groups has the participant ID %.40q twice", participantID)
 		}
-		isListed[participantID] = true
+		IsListed[participantID] = true
 	}
 	return nil
 }

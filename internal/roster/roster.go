@@ -142,7 +142,7 @@ func (r *Roster) listRecords() iter.Seq[*Participant] {
 func (r *Roster) ListMembers() iter.Seq[*Participant] {
 	return func(yield func(*Participant) bool) {
 		for participant := range r.listRecords() {
-			if participant.isListed() && !yield(participant) {
+			if participant.IsListed() && !yield(participant) {
 				return
 			}
 		}
@@ -238,7 +238,7 @@ func (r *Roster) deleteRecord(participantID string) *Participant {
 }
 
 func (r *Roster) countRecord(participant *Participant, increment int) {
-	if participant.isListed() {
+	if participant.IsListed() {
 		r.memberCount += increment
 	}
 	if participant.isTeacher() {

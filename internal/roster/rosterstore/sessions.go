@@ -10,7 +10,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
-// ListSessions returns a join event for each member of every roster at one version, and that version.
+// ListSessions returns a join event for each member but the recorder of every roster at one version, and that version.
 func ListSessions(ctx context.Context, client *store.Client) ([]events.StoredEvent, uint64, error) {
 	snapshot, err := client.Read(ctx, store.RosterPrefix)
 	if err != nil {
@@ -29,7 +29,7 @@ func ListSessions(ctx context.Context, client *store.Client) ([]events.StoredEve
 		if err != nil {
 			return nil, 0, fmt.Errorf("roster record of version %d: %w", entry.Version, err)
 		}
-		if participant.IsMember() {
+		if participant.IsListed() {
 			joinUnixMs := participant.Session.JoinUnixMs
 			joins = append(joins, events.StoredEvent{RosterKey: rosterKey, RosterVersion: entry.Version, Event: roster.Event{
 				Kind: roster.EventJoined, UnixMs: joinUnixMs, JoinUnixMs: joinUnixMs, LessonID: lessonIDs[rosterKey],
