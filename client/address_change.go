@@ -13,8 +13,8 @@ import (
 const (
 	// statisticsDelay is the mean time in which the browser client, which polls its statistics, sees a sender report.
 	statisticsDelay = 125 * time.Millisecond
-	// A sender report has its packet count at packetCountOffset, and at least senderReportBytes.
-	packetCountOffset, senderReportBytes = 20, 28
+	// A sender report has its counts at these offsets, and at least senderReportBytes.
+	packetCountOffset, octetCountOffset, senderReportBytes = 20, 24, 28
 )
 
 var errAddressChanged = errors.New("client: the local address has changed")
@@ -56,6 +56,7 @@ func (t *transport) observeSenderReport(now time.Duration, packet []byte) {
 	if t.media.config.ReportSenderClocks {
 		t.reportSenderClock(now, packet)
 	}
+	t.observeSlotStatus(now, binary.BigEndian.Uint32(packet[rtcpHeaderBytes:])-t.receiver.ssrcBase, binary.BigEndian.Uint32(packet[octetCountOffset:]))
 	if packetCount := binary.BigEndian.Uint32(packet[packetCountOffset:]); signaling.HasLaterAddress(packetCount, t.receiver.reportedPacketCount) {
 		t.receiver.reportedPacketCount = packetCount
 		t.media.scheduleReconnection(now)

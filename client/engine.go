@@ -132,13 +132,11 @@ func (e *Engine) applyNotifications(now time.Duration, message *signaling.Server
 	if message.Speaker != nil {
 		e.environment.emitEvent(now, SpeakerEvent{*message.Speaker})
 	}
-	if status := message.ViewerStatus; status != nil {
-		e.media.viewerStatus = *status
-		e.environment.emitEvent(now, ViewerStatusEvent{status})
+	if message.ViewerStatus != nil {
+		e.media.applyViewerStatus(now, message.ViewerStatus)
 	}
-	if demand := message.LayerDemand; demand != nil {
-		e.media.applyLayerDemand(*demand)
-		e.environment.emitEvent(now, LayerDemandEvent{*demand})
+	if message.LayerDemand != nil {
+		e.media.applyLayerDemand(now, *message.LayerDemand)
 	}
 	if message.UplinkTimeout != nil {
 		e.media.applyUplinkTimeout(now, *message.UplinkTimeout)

@@ -70,6 +70,7 @@ type mediaConnection struct {
 	// lastAdoptableID is the highest ID with the keys of adoptable. An adoption that never connected raises it too.
 	lastAdoptableID uint16
 	slots           slotMap
+	slotStatus      slotStatusReader
 	gateway         mediaSignaling
 	meeting         *meetingReplica
 }
@@ -250,6 +251,9 @@ func (m *mediaConnection) runTimers(now time.Duration) {
 	if m.pollDeadline(now, m.recoveryDeadline) {
 		m.recoveryDeadline = never
 		m.gateway.handlePathRecovery(now)
+	}
+	if m.slotStatus.deadline != 0 && m.pollDeadline(now, m.slotStatus.deadline) {
+		m.applySlotStatus(now)
 	}
 	if m.pollDeadline(now, m.offerDeadline) {
 		m.offerTransport(now)

@@ -174,7 +174,7 @@ func (m *membership) completeJoin(now time.Duration, request *signaling.Join, jo
 	m.joinTime, m.joinDeadline, m.requests.renewalTime = now, never, never
 	m.meeting.memberIndex, m.meeting.lessonID, m.meeting.isResyncPending = joined.MemberIndex, joined.LessonID, false
 	m.connection.markJoined(joined.GatewayURLs, joined.GatewayZones)
-	if request.Resume {
+	if m.media.forgetSlotStatus(); request.Resume {
 		m.media.resendChangedTiles(request.Subscribe.Tiles)
 		m.media.renewSilenceReports(now)
 	}

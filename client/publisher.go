@@ -56,10 +56,11 @@ func (m *mediaConnection) checkVideoSender(kind signaling.SourceKind) error {
 	return m.config.checkSender(kind)
 }
 
-func (m *mediaConnection) applyLayerDemand(demand signaling.LayerDemand) {
+func (m *mediaConnection) applyLayerDemand(now time.Duration, demand signaling.LayerDemand) {
 	if kind := demand.SourceID.GetKind(); m.checkVideoSender(kind) == nil {
 		m.getPublisher().sources[getVideoIndex(kind)].demandedLayerCount = min(int(demand.LayerCount), signaling.LayerCount)
 	}
+	m.emitEvent(now, LayerDemandEvent{demand})
 }
 
 // SetLayerRates declares the cumulative IP rates of a video source's layers, from which

@@ -15,12 +15,16 @@ type Subscription struct {
 	// FollowsSpeaker lets the forwarder replace the source with the dominant speaker's camera while it has no gateway.
 	// A SpeakerEvent precedes that camera's packets.
 	FollowsSpeaker bool
+	// Spare says how the other subscriptions change then.
+	Spare signaling.SpareTile
 }
 
 // slotMap keeps each subscribed source in its slot, because a slot changes its source only at a keyframe.
 type slotMap struct {
 	// tiles is replaced and never modified, because sent messages share it.
 	tiles []signaling.Tile
+	// reportedSlots has the forwarder's own assignment while no gateway runs. Adopting it keeps the tiles playing at the resume.
+	reportedSlots map[signaling.SourceID]uint8
 }
 
 // Subscribe replaces the watched video sources, given with the highest priority first.
@@ -52,6 +56,8 @@ func validateSubscriptions(subscriptions []Subscription, slotCount int) error {
 			return fmt.Errorf("client: source %d is not a camera or a screen", source)
 		case subscription.MaxLayer >= signaling.LayerCount:
 			return fmt.Errorf("client: MaxLayer of source %d is %d, expected less than %d", source, subscription.MaxLayer, signaling.LayerCount)
+		case subscription.Spare.SourceID != 0 && subscription.Spare.SourceID.GetKind() != signaling.SourceCamera:
+			return fmt.Errorf("client: Spare.SourceID of source %d is %d, expected a camera", source, subscription.Spare.SourceID)
 		case slices.ContainsFunc(subscriptions[:index], func(other Subscription) bool { return other.SourceID == source }):
 			return fmt.Errorf("client: source %d is subscribed twice", source)
 		}
@@ -61,22 +67,38 @@ func validateSubscriptions(subscriptions []Subscription, slotCount int) error {
 
 // assignSlots gives each new source the lowest slot that no remaining source has.
 func (m *slotMap) assignSlots(subscriptions []Subscription) {
+	tiles := make([]signaling.Tile, len(subscriptions))
+	for index, subscription := range subscriptions {
+		tiles[index] = signaling.Tile{SourceID: subscription.SourceID, MaxLayer: subscription.MaxLayer, FollowsSpeaker: subscription.FollowsSpeaker, Spare: subscription.Spare}
+	}
+	m.replaceTiles(tiles)
+}
+
+// replaceTiles sets the slots of tiles, and keeps it.
+func (m *slotMap) replaceTiles(tiles []signaling.Tile) {
 	var isUsed [signaling.MaxVideoSlotCount]bool
-	for _, subscription := range subscriptions {
-		if slot, isPresent := m.findSlot(subscription.SourceID); isPresent {
+	for _, tile := range tiles {
+		if slot, isKept := m.findKeptSlot(tile.SourceID); isKept {
 			isUsed[slot] = true
 		}
 	}
-	tiles := make([]signaling.Tile, len(subscriptions))
-	for index, subscription := range subscriptions {
-		slot, isPresent := m.findSlot(subscription.SourceID)
-		if !isPresent {
+	for index, tile := range tiles {
+		slot, isKept := m.findKeptSlot(tile.SourceID)
+		if !isKept {
 			slot = uint8(slices.Index(isUsed[:], false))
 			isUsed[slot] = true
 		}
-		tiles[index] = signaling.Tile{Slot: slot, SourceID: subscription.SourceID, MaxLayer: subscription.MaxLayer, FollowsSpeaker: subscription.FollowsSpeaker}
+		tiles[index].Slot = slot
 	}
 	m.tiles = tiles
+}
+
+func (m *slotMap) findKeptSlot(source signaling.SourceID) (slot uint8, isKept bool) {
+	if m.reportedSlots == nil {
+		return m.findSlot(source)
+	}
+	slot, isKept = m.reportedSlots[source]
+	return slot, isKept
 }
 
 func (m *slotMap) findSlot(source signaling.SourceID) (slot uint8, isPresent bool) {

@@ -51,7 +51,9 @@ One run with real browsers against a mock server on loopback, on a loaded VM:
 
 The guess that Chromium would fail after 1 s was wrong. It evidently repeats the TLS handshake once after the alert, so an overloaded gateway refuses twice as many connections per attempt as the load generator makes it. The generator does not model that.
 
-Only the browser replaces an expired session, and only its host discounts a pause of the process. The media path's timers are not shared: the browser polls statistics every 250 ms, and the Go client sees each packet.
+Only the browser replaces an expired session, and only its host discounts a pause of the process.
+
+The media path's eight timeouts are generated from `api/signaling` too. The browser polls statistics every 250 ms and the Go client sees each packet, so their traces give each output a window of one poll. The traces found one difference: a keepalive that fell into the start of a silence let the Go client report up to 625 ms earlier, which a page cannot. It now waits as the browser does. Chromium's own rule for a lost uplink is [gone](bugs/forwarder-without-ingress.md).
 
 ## The traces
 

@@ -1160,8 +1160,12 @@ type Tile struct {
 	SourceId       uint32                 `protobuf:"varint,2,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
 	MaxLayer       uint32                 `protobuf:"varint,3,opt,name=max_layer,json=maxLayer,proto3" json:"max_layer,omitempty"`
 	FollowsSpeaker bool                   `protobuf:"varint,4,opt,name=follows_speaker,json=followsSpeaker,proto3" json:"follows_speaker,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The fields of signaling.SpareTile.
+	SpareSourceId   uint32 `protobuf:"varint,5,opt,name=spare_source_id,json=spareSourceId,proto3" json:"spare_source_id,omitempty"`
+	SpareIndex      uint32 `protobuf:"varint,6,opt,name=spare_index,json=spareIndex,proto3" json:"spare_index,omitempty"`
+	SurplusSourceId uint32 `protobuf:"varint,7,opt,name=surplus_source_id,json=surplusSourceId,proto3" json:"surplus_source_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Tile) Reset() {
@@ -1220,6 +1224,27 @@ func (x *Tile) GetFollowsSpeaker() bool {
 		return x.FollowsSpeaker
 	}
 	return false
+}
+
+func (x *Tile) GetSpareSourceId() uint32 {
+	if x != nil {
+		return x.SpareSourceId
+	}
+	return 0
+}
+
+func (x *Tile) GetSpareIndex() uint32 {
+	if x != nil {
+		return x.SpareIndex
+	}
+	return 0
+}
+
+func (x *Tile) GetSurplusSourceId() uint32 {
+	if x != nil {
+		return x.SurplusSourceId
+	}
+	return 0
 }
 
 // HandOver ends the downlink of a transport in a planned move. The forwarder requests keyframes, stops each
@@ -2358,12 +2383,16 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x19repaired_rid_extension_id\x18\a \x01(\rR\x16repairedRidExtensionId\"\x83\x01\n" +
 	"\tSubscribe\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12/\n" +
-	"\x05tiles\x18\x02 \x03(\v2\x19.galemeet.cluster.v1.TileR\x05tilesJ\x04\b\x03\x10\x04\"}\n" +
+	"\x05tiles\x18\x02 \x03(\v2\x19.galemeet.cluster.v1.TileR\x05tilesJ\x04\b\x03\x10\x04\"\xf2\x01\n" +
 	"\x04Tile\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1b\n" +
 	"\tsource_id\x18\x02 \x01(\rR\bsourceId\x12\x1b\n" +
 	"\tmax_layer\x18\x03 \x01(\rR\bmaxLayer\x12'\n" +
-	"\x0ffollows_speaker\x18\x04 \x01(\bR\x0efollowsSpeaker\"\x9f\x01\n" +
+	"\x0ffollows_speaker\x18\x04 \x01(\bR\x0efollowsSpeaker\x12&\n" +
+	"\x0fspare_source_id\x18\x05 \x01(\rR\rspareSourceId\x12\x1f\n" +
+	"\vspare_index\x18\x06 \x01(\rR\n" +
+	"spareIndex\x12*\n" +
+	"\x11surplus_source_id\x18\a \x01(\rR\x0fsurplusSourceId\"\x9f\x01\n" +
 	"\bHandOver\x12?\n" +
 	"\ttransport\x18\x01 \x01(\v2!.galemeet.cluster.v1.TransportKeyR\ttransport\x12!\n" +
 	"\fis_immediate\x18\x02 \x01(\bR\visImmediate\x12/\n" +

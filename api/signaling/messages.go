@@ -283,8 +283,21 @@ type Tile struct {
 	SourceID SourceID `json:"source_id"`
 	MaxLayer uint8    `json:"max_layer"`
 	// FollowsSpeaker lets the forwarder put the dominant speaker's camera into this slot while it has no gateway.
-	// See SourceSelectedCamera. If that camera had a slot, the two exchange their sources. The next Subscribe ends this.
+	// See SourceSelectedCamera. The next Subscribe ends this.
 	FollowsSpeaker bool `json:"follows_speaker,omitempty"`
+	// Spare says how the other tiles change then.
+	Spare SpareTile `json:"spare,omitzero"`
+}
+
+// SpareTile is a further candidate for the tiles beside one that follows the speaker.
+// Those show all candidates except the speaker or, if that is none of them, except SurplusID.
+type SpareTile struct {
+	// SourceID is by default that of the tile that follows the speaker.
+	SourceID SourceID `json:"source_id,omitempty"`
+	// Index is its position among the candidates, which are in the order of priority.
+	Index uint8 `json:"index,omitempty"`
+	// SurplusID is by default the spare source.
+	SurplusID SourceID `json:"surplus_id,omitempty"`
 }
 
 // Speaker names the dominant speaker and the one before it by member index. Zero is nobody.

@@ -3,6 +3,8 @@ package forwarder
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/budget"
 	"github.com/galewood-learning/galemeet/internal/forwarder/engine"
@@ -177,7 +179,8 @@ func reduceTiles(tiles []*clusterpb.Tile, limit budget.Cost) (reduced []*cluster
 		for layers[index] = tile.MaxLayer; layers[index] > 0 && !isWithinLimit(); {
 			layers[index]--
 		}
-		reduced = append(reduced, &clusterpb.Tile{Slot: tile.Slot, SourceId: tile.SourceId, MaxLayer: layers[index], FollowsSpeaker: tile.FollowsSpeaker})
+		reduced = append(reduced, proto.CloneOf(tile))
+		reduced[index].MaxLayer = layers[index]
 	}
 	return reduced
 }

@@ -72,6 +72,8 @@ func validateSubscription(tiles []*clusterpb.Tile, videoSlotCount uint32) error 
 			return fmt.Errorf("tile %d has max_layer %d; expected less than %d", index, tile.MaxLayer, signaling.LayerCount)
 		case signaling.SourceID(tile.SourceId).GetKind() == signaling.SourceMicrophone:
 			return fmt.Errorf("tile %d has the audio source %d", index, tile.SourceId)
+		case tile.SpareSourceId != 0 && signaling.SourceID(tile.SpareSourceId).GetKind() != signaling.SourceCamera:
+			return fmt.Errorf("tile %d has spare_source_id %d, which is no camera", index, tile.SpareSourceId)
 		case slices.ContainsFunc(tiles[:index], overlaps):
 			return fmt.Errorf("tile %d repeats slot %d or source %d", index, tile.Slot, tile.SourceId)
 		}

@@ -10,7 +10,12 @@
 
 **Test.** `TestMeetingsLeaveUnreachedForwarderOfFullFleet`.
 
-**Open.** In one more run of three faults on that overloaded fleet, every meeting that was on the forwarder moved, most after 8.5 s. Two cases took longer, and neither has a test:
+**Slow moves.** In one more run of three faults on that overloaded fleet, most meetings moved after 8.5 s, and two cases took longer.
 
-- A class with many rejoins waited 16 s. By reading, newcomers who never connect count against the majority of timed-out transports.
-- A healthy class was consolidated onto the forwarder 1 s after another had left it, and had no media until the fault ended.
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| 8.5 s | A client reported once, which counted for 2 s, and the leader waits for 2.5 s | Both clients repeat the report every 2 s | `traces/media_path` |
+| A class with many rejoins waited 16 s | By reading, newcomers who never connect counted against the majority | Those admitted since the first report abstain | `TestNewcomersWhoNeverConnectDoNotOutvoteTimedOutMembers` |
+| A healthy class was consolidated onto the forwarder 1 s after another had left it | A forwarder was avoided only once all its meetings were leaving | For 30 s it gets no optional move, and other planned moves only if nothing else fits | `TestOptionalMovesAvoidUnreachedForwarder`, `TestDrainPrefersForwardersThatAllMeetingsReach` |
+
+**A failed attempt.** At first every transport that had never connected abstained. Three tests showed that one report is then a majority while the owner has not yet heard of the others' connections.

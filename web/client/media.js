@@ -10,6 +10,7 @@ import { PLANNED_MOVE_TIMEOUT_MS, REHOME_TIMEOUT_MS, RESUMED_PATH_TIMEOUT_MS, TR
 import { QualityMonitor } from './quality.js';
 import { QualityReporter } from './quality_reporter.js';
 import { SlotHistory } from './slot_history.js';
+import { SlotStatusReader } from './slot_status.js';
 import { assignSlots, getMemberIndex, getSourceID, getSourceKind, isSelectedCamera } from './sources.js';
 import { IS_FIREFOX, Transport } from './transport.js';
 import { TURNPolicy } from './turn_policy.js';
@@ -65,6 +66,7 @@ export class MediaConnection {
   /** A page that resumes a session sets it before the first offer. */
   lastTransportID = 0;
   #slotHistory = new SlotHistory();
+  #slotStatus = new SlotStatusReader();
   /** @type {number | undefined} The source ID of the camera that the forwarder has selected. */
   #selectedID;
   /** The transport whose forwarder reported suspendedSourceIDs. */
@@ -120,8 +122,10 @@ export class MediaConnection {
   /** @param {TileRequest[]} requests */
   setTiles(requests) {
     this.#requests = requests;
+    // Adopting the slots of a forwarder without a gateway keeps the tiles playing at the resume.
+    const previousTiles = this.#slotStatus.slots.size > 0 ? [...this.#slotStatus.slots.values()] : this.tiles;
     // A subscription applies to both transports of a planned move.
-    const tiles = assignSlots(requests, this.tiles, Math.min(this.#slotCount, ...this.#getTransports().map((transport) => transport.videoSlotCount)));
+    const tiles = assignSlots(requests, previousTiles, Math.min(this.#slotCount, ...this.#getTransports().map((transport) => transport.videoSlotCount)));
     if (JSON.stringify(tiles) === JSON.stringify(this.tiles)) return;
     this.tiles = tiles;
     this.#slotHistory.recordTiles(tiles);
@@ -183,6 +187,7 @@ export class MediaConnection {
   /** @param {ServerMessage} message */
   handleMessage({ joined, assignment, answer, rehome, adopt, viewer_status: status, layer_demand: demand, uplink_timeout: uplinkTimeout }) {
     if (joined) this.#turnPolicy.credentials = joined.turn;
+    if (joined) this.#slotStatus.reset();
     if (assignment && assignment.epoch >= (this.#assignment?.epoch ?? 0)) this.#applyAssignment(assignment);
     if (answer) this.#applyAnswer(answer);
     if (rehome) this.#applyRehome(rehome.transport_id, rehome.planned ?? false);
@@ -346,6 +351,7 @@ export class MediaConnection {
       queueMicrotask(this.#listener.onChange);
     }
     if (monitor.observeAddressChange(statistics)) this.#handleAddressChange();
+    if (this.#slotStatus.observeStatistics(statistics, this.#listener.getJoinedDurationMs() > 0)) this.#applySlotStatus(transport);
     const canReplace = this.#listener.getJoinedDurationMs() > RESUMED_PATH_TIMEOUT_MS;
     const previousQuality = JSON.stringify(this.getQuality());
     const action = monitor.observe(statistics, canReplace);
@@ -356,6 +362,17 @@ export class MediaConnection {
     if (action === 'replace' || (this.#isIdleAndLost(transport) && canReplace)) this.#replaceTransport(false);
     else if (action === 'recovered') this.#listener.onPathRecovered();
     else if (action === 'restart') this.#findPath(transport).catch(() => this.#abandonTransport(transport));
+  }
+
+  /** @param {Transport} transport */
+  #applySlotStatus(transport) {
+    for (const { source_id: sourceID, isSuspended, isReduced } of this.#slotStatus.slots.values()) {
+      this.suspendedSourceIDs[isSuspended ? 'add' : 'delete'](sourceID);
+      this.reducedSourceIDs[isReduced ? 'add' : 'delete'](sourceID);
+    }
+    transport.setCameraLayerCount(this.#slotStatus.cameraLayerCount);
+    this.setTiles(this.#requests);
+    queueMicrotask(this.#listener.onChange);
   }
 
   /**

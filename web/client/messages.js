@@ -528,6 +528,11 @@
  */
 
 /**
+ * SlotStatus stands for ViewerStatus and LayerDemand while the forwarder has no gateway. It replaces the octet count in each slot's sender report, which a browser reads from bytesSent of remote-outbound-rtp. A client that is joined ignores it.
+ * @typedef {object} SlotStatus
+ */
+
+/**
  * SourceID identifies a source within a meeting. It is the CSRC of forwarded packets.
  * @typedef {number} SourceID
  */
@@ -535,6 +540,14 @@
 /**
  * SourceKind distinguishes the sources of one member.
  * @typedef {number} SourceKind
+ */
+
+/**
+ * SpareTile is a further candidate for the tiles beside one that follows the speaker. Those show all candidates except the speaker or, if that is none of them, except SurplusID.
+ * @typedef {object} SpareTile
+ * @property {SourceID} [source_id] SourceID is by default that of the tile that follows the speaker.
+ * @property {number} [index] Index is its position among the candidates, which are in the order of priority.
+ * @property {SourceID} [surplus_id] SurplusID is by default the spare source.
  */
 
 /**
@@ -574,7 +587,8 @@
  * @property {number} slot
  * @property {SourceID} source_id
  * @property {number} max_layer
- * @property {boolean} [follows_speaker] FollowsSpeaker lets the forwarder put the dominant speaker's camera into this slot while it has no gateway. See SourceSelectedCamera. If that camera had a slot, the two exchange their sources. The next Subscribe ends this.
+ * @property {boolean} [follows_speaker] FollowsSpeaker lets the forwarder put the dominant speaker's camera into this slot while it has no gateway. See SourceSelectedCamera. The next Subscribe ends this.
+ * @property {SpareTile} [spare] Spare says how the other tiles change then.
  */
 
 /**

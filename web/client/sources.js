@@ -6,6 +6,7 @@
  * @property {number} sourceID
  * @property {number} maxLayer 0 is 180p, 1 is 360p and 2 is 720p.
  * @property {boolean} [followsSpeaker] While no gateway runs, the forwarder then replaces the source with each new speaker's camera.
+ * @property {import('./messages.js').SpareTile} [spare] How the other tiles change then.
  */
 
 /**
@@ -50,16 +51,20 @@ export function validateSource(kind, track) {
 
 /** @param {TileRequest[]} requests A gateway ends the session at a subscription that it cannot decode. */
 export function validateTileRequests(requests) {
-  for (const { sourceID, maxLayer } of requests) {
+  for (const { sourceID, maxLayer, spare } of requests) {
     if (sourceID !== sourceID >>> 0) throw new TypeError(`sourceID is the ${typeof sourceID} ${sourceID}; expected a result of getSourceID`);
     if (![0, 1, 2].includes(maxLayer)) throw new TypeError(`maxLayer is ${JSON.stringify(maxLayer)}; expected 0, 1 or 2`);
+    const { source_id: spareID = 1, surplus_id: surplusID = 1, index = 0 } = spare ?? {};
+    if (index !== (index & 0xff) || [spareID, surplusID].some((id) => id !== id >>> 0 || getSourceKind(id) !== 'camera')) {
+      throw new TypeError(`spare is ${JSON.stringify(spare)}; expected source IDs of cameras and an index from 0 to 255`);
+    }
   }
 }
 
 /**
  * Maps requests to slots. A source keeps its slot, because changing it costs a keyframe.
  * @param {TileRequest[]} requests Duplicates, and requests beyond slotCount, are dropped.
- * @param {import('./messages.js').Tile[]} previousTiles
+ * @param {{slot: number, source_id: number}[]} previousTiles
  * @param {number} slotCount
  * @returns {import('./messages.js').Tile[]}
  */
@@ -76,6 +81,7 @@ export function assignSlots(requests, previousTiles, slotCount) {
     source_id: request.sourceID,
     max_layer: request.maxLayer,
     ...(request.followsSpeaker && { follows_speaker: true }),
+    ...(request.spare && { spare: request.spare }),
   }));
 }
 

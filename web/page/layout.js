@@ -1,6 +1,6 @@
 // Chooses what the stage shows. It has no I/O.
 
-/** @import { Member } from '../client/messages.js' */
+/** @import { Member, SpareTile } from '../client/messages.js' */
 
 import { getSourceID } from '../client/sources.js';
 
@@ -22,6 +22,7 @@ import { getSourceID } from '../client/sources.js';
  * @property {number} maxLayer
  * @property {boolean} isSelf
  * @property {boolean} [followsSpeaker]
+ * @property {SpareTile} [spare]
  */
 
 /**
@@ -107,17 +108,29 @@ export function computeLayout({ members, self, speaker }, view, limits, isFullSc
   const pageCount = Math.max(Math.ceil(remaining.length / pageSize), 1);
   const pageIndex = Math.min(view.pageIndex, pageCount - 1);
   const page = remaining.slice(pageIndex * pageSize, (pageIndex + 1) * pageSize);
+  const spare = followsSpeaker ? selectSpareTile(candidates.slice(pageIndex * pageSize, (pageIndex + 1) * pageSize + 1), page) : undefined;
   /** @type {(tiles: StageTile[], layer: number) => StageTile[]} */
   const assignLayer = (tiles, layer) => tiles.map((tile) => ({ ...tile, maxLayer: Math.min(layer, limits.mainLayer) }));
   return {
     mode,
-    main: assignLayer(main, getGridLayer(main.length)).map((tile) => ({ ...tile, followsSpeaker })),
+    main: assignLayer(main, getGridLayer(main.length)).map((tile) => ({ ...tile, followsSpeaker, spare })),
     side: assignLayer(side, 1),
     others: assignLayer(page, main.length > 0 ? 0 : getGridLayer(page.length)),
     presentedKeys,
     pageIndex,
     pageCount,
   };
+}
+
+/**
+ * @param {StageTile[]} candidates The tiles that the page can have for any speaker.
+ * @param {StageTile[]} page
+ * @returns {SpareTile | undefined}
+ */
+function selectSpareTile(candidates, page) {
+  const cameras = candidates.filter((tile) => !tile.isSelf && tile.kind === 'camera' && tile.member.camera);
+  const index = cameras.findIndex((tile) => !page.includes(tile));
+  return index < 0 ? undefined : { source_id: cameras[index].sourceID, index, surplus_id: cameras.at(-1)?.sourceID };
 }
 
 /**

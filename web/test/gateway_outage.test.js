@@ -1,5 +1,5 @@
 import { test } from 'node:test';
-import { joinMeeting, launchChromium, waitForVideo } from './support/browser.js';
+import { getStatistics, joinMeeting, launchChromium, waitForVideo, waitUntil } from './support/browser.js';
 import { startCluster } from './support/cluster.js';
 
 // Muting needs a gateway, so the test disables the microphone's track.
@@ -14,11 +14,11 @@ function installMicrophoneSwitch() {
   globalThis.setSpeaking = (isSpeaking) => tracks.forEach((track) => (track.enabled = isSpeaking));
 }
 
-test('the main tile follows the speaker while no gateway runs, and afterwards', async (context) => {
+test('the main tile and its layers follow the speaker while no gateway runs, and afterwards', async (context) => {
   const cluster = await startCluster(context);
   const browser = await launchChromium(context, [], 10);
   const speakers = new Map();
-  for (const id of ['first', 'second']) {
+  for (const id of ['first', 'second', 'third']) {
     speakers.set(id, await joinMeeting(browser, cluster.createLink({ id, role: 'teacher' }), (page) => page.evaluateOnNewDocument(installMicrophoneSwitch)));
   }
   const viewer = await joinMeeting(browser, cluster.createLink({ id: 'viewer', role: 'viewer' }));
@@ -28,10 +28,16 @@ test('the main tile follows the speaker while no gateway runs, and afterwards', 
     for (const id of speakers.keys()) await waitForVideo(viewer, id);
   };
   await letSpeak('first');
+  // Nobody watches the third camera as the main tile, so it falls to its base layer.
+  const getSentHeight = async () => (await getStatistics(speakers.get('third'), 'outbound-rtp')).find((entry) => entry.frameHeight)?.frameHeight;
+  await letSpeak('second');
+  await letSpeak('first');
+  await waitUntil('the third camera sends 180p', async () => (await getSentHeight()) === 180);
   await cluster.runWhilePaused('gateway', async () => {
     await letSpeak('second');
     await letSpeak('first');
-    await letSpeak('second');
+    await letSpeak('third');
+    await waitForVideo(viewer, 'third', { isExpected: ({ height }) => height > 180 });
   });
   await viewer.waitForFunction(() => session.state === 'joined');
   await letSpeak('first');

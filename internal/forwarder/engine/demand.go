@@ -110,6 +110,7 @@ func (u *uplink) reportDemand(layerCount int, isMinimum bool) {
 		return
 	}
 	demand.layerCount, demand.isMinimum, demand.isReported = layerCount, isMinimum, true
+	u.session.slotStatus.announceChange()
 	u.session.meeting.state.EmitEvent(&clusterpb.Event{Kind: &clusterpb.Event_LayerDemand{LayerDemand: &clusterpb.LayerDemand{
 		Transport:  u.session.config.Key.ConvertToProto(),
 		SourceId:   u.stream.id.SourceID,

@@ -130,7 +130,7 @@ func (m *meeting) runMaintenance() {
 	for _, session := range m.listSessions() {
 		session.checkSilence()
 		session.feedbackMonitor.checkFeedbackTimeout()
-		if isOwnerless {
+		if session.slotStatus.setActive(isOwnerless); isOwnerless {
 			session.viewing.followSpeaker()
 		}
 		session.succession.checkHandOver()

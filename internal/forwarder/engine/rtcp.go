@@ -198,6 +198,7 @@ func (r *rtcpChannel) appendRTCP(compound []byte) []byte {
 	if now >= s.nextReportTime {
 		s.nextReportTime = now + senderReportInterval
 		s.connection.repeatAnnouncement()
+		s.slotStatus.repeatAnnouncement()
 		for index := 0; index < len(s.slots) && len(compound) < maxCompoundBytes; index++ {
 			compound = s.slots[index].appendSenderReport(compound)
 		}
@@ -210,11 +211,13 @@ func (s *slot) appendSenderReport(compound []byte) []byte {
 	if s.source == nil {
 		return compound
 	}
+	// A suspended tile has no log, and needs a report only for its status.
+	acceptsAnyStream := s.session.slotStatus.isActive && s.cursor.GetLog() == nil
 	for _, stream := range s.source.streams {
-		if mapping := stream.clockMapping; stream.log == s.cursor.GetLog() && mapping.NTPTime != 0 {
+		if mapping := stream.clockMapping; (stream.log == s.cursor.GetLog() || acceptsAnyStream) && mapping.NTPTime != 0 {
 			mapping.Timestamp += s.cursor.GetTimestampOffset()
 			packetCount := signaling.EncodePacketCount(s.cursor.GetSentCount(), s.session.connection.addressChangeCount)
-			return rtcppacket.AppendSenderReport(compound, s.ssrc, mapping, packetCount, s.octetCount)
+			return rtcppacket.AppendSenderReport(compound, s.ssrc, mapping, packetCount, s.session.slotStatus.encodeOctetCount(s))
 		}
 	}
 	return compound

@@ -63,6 +63,7 @@ type session struct {
 	connection      connection
 	association     association
 	feedbackMonitor feedbackMonitor
+	slotStatus      slotStatusReporter
 	config          SessionConfig
 	// contexts is the storage of sendContext and receiveContext.
 	contexts  struct{ send, receive srtp.Context }
@@ -100,7 +101,7 @@ func (s *session) initializeComponents() {
 	s.sendQueue = sendQueue{session: s}
 	s.connection.session, s.connection.consent.session, s.association.session, s.rtcp.session = s, s, s, s
 	s.viewing.session, s.succession.session, s.status.session, s.feedbackMonitor.session = s, s, s, s
-	s.batching.session, s.bandwidth.session, s.repair.session = s, s, s
+	s.batching.session, s.bandwidth.session, s.repair.session, s.slotStatus.session = s, s, s, s
 }
 
 func (s *session) isConnected() bool { return s.sendContext != nil && !s.isSilent && !s.isClosed }

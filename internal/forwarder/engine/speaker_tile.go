@@ -22,22 +22,54 @@ func (v *viewing) followSpeaker() {
 	if shownID := cmp.Or(v.selectedCameraID, v.requestedTiles[tileIndex].SourceId); shownID != camera.id {
 		v.selectedCameraID = camera.id
 		v.applySubscriptions()
+		v.session.slotStatus.announceChange()
 	}
 }
 
-// listTiles returns the requested tiles with the selected camera. If that has a tile of its own, the two exchange their sources.
+// listTiles returns the requested tiles with the selected camera. It uses only the requested slots, and adds only a base layer, so the admitted cost holds.
 func (v *viewing) listTiles() []*clusterpb.Tile {
 	if v.selectedCameraID == 0 {
 		return v.requestedTiles
 	}
-	speakerTile := v.requestedTiles[slices.IndexFunc(v.requestedTiles, (*clusterpb.Tile).GetFollowsSpeaker)]
-	tiles := make([]*clusterpb.Tile, len(v.requestedTiles))
-	for index, tile := range v.requestedTiles {
-		if tiles[index] = (&clusterpb.Tile{Slot: tile.Slot, SourceId: tile.SourceId, MaxLayer: tile.MaxLayer}); tile == speakerTile {
-			tiles[index].SourceId = v.selectedCameraID
-		} else if tile.SourceId == v.selectedCameraID {
-			tiles[index].SourceId = speakerTile.SourceId
+	speakerIndex := slices.IndexFunc(v.requestedTiles, (*clusterpb.Tile).GetFollowsSpeaker)
+	speakerTile, requested := v.requestedTiles[speakerIndex], slices.Delete(slices.Clone(v.requestedTiles), speakerIndex, speakerIndex+1)
+	tiles := selectOtherTiles(speakerTile, requested, v.selectedCameraID)
+	v.assignSlots(tiles, requested)
+	return slices.Insert(tiles, speakerIndex, &clusterpb.Tile{Slot: speakerTile.Slot, SourceId: v.selectedCameraID, MaxLayer: speakerTile.MaxLayer})
+}
+
+// selectOtherTiles applies signaling.SpareTile. It returns as many tiles as requested has, without their slots.
+func selectOtherTiles(speakerTile *clusterpb.Tile, requested []*clusterpb.Tile, selectedID uint32) (tiles []*clusterpb.Tile) {
+	for _, tile := range requested {
+		tiles = append(tiles, &clusterpb.Tile{SourceId: tile.SourceId, MaxLayer: tile.MaxLayer})
+	}
+	findTile := func(sourceID uint32) int {
+		return slices.IndexFunc(tiles, func(tile *clusterpb.Tile) bool { return tile.SourceId == sourceID })
+	}
+	spareID := speakerTile.SpareSourceId
+	if spareID == 0 || findTile(spareID) >= 0 {
+		spareID = speakerTile.SourceId
+	}
+	tiles = slices.Insert(tiles, int(min(speakerTile.SpareIndex, uint32(len(tiles)))), &clusterpb.Tile{SourceId: spareID})
+	omittedIDs := []uint32{selectedID, speakerTile.SurplusSourceId, spareID}
+	omittedIndex := findTile(omittedIDs[slices.IndexFunc(omittedIDs, func(sourceID uint32) bool { return findTile(sourceID) >= 0 })])
+	return slices.Delete(tiles, omittedIndex, omittedIndex+1)
+}
+
+// assignSlots distributes the slots of requested. A source keeps its current one, because a change costs a keyframe.
+func (v *viewing) assignSlots(tiles, requested []*clusterpb.Tile) {
+	var freeSlots []uint32
+	unassigned := slices.Clone(tiles)
+	for _, tile := range requested {
+		source := v.session.slots[tile.Slot].source
+		if index := slices.IndexFunc(unassigned, func(other *clusterpb.Tile) bool { return source != nil && other.SourceId == source.id }); index >= 0 {
+			unassigned[index].Slot = tile.Slot
+			unassigned = slices.Delete(unassigned, index, index+1)
+		} else {
+			freeSlots = append(freeSlots, tile.Slot)
 		}
 	}
-	return tiles
+	for index, tile := range unassigned {
+		tile.Slot = freeSlots[index]
+	}
 }

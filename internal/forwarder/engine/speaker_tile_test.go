@@ -49,3 +49,27 @@ func TestTileFollowsTheSpeakerOnlyWithoutAnOwner(t *testing.T) {
 	session.viewing.setTiles(tiles)
 	require.Equal(t, [2]uint32{cameras[0].id, cameras[1].id}, letSpeak(2, true))
 }
+
+func TestOtherTilesAreTheCandidatesWithoutTheSpeaker(t *testing.T) {
+	requested := []*clusterpb.Tile{{SourceId: 5}, {SourceId: 13}}
+	for _, c := range []struct {
+		speakerTile *clusterpb.Tile
+		selectedID  uint32
+		expectedIDs []uint32
+	}{
+		{&clusterpb.Tile{SourceId: 9, SpareIndex: 1, SurplusSourceId: 13}, 9, []uint32{5, 13}},
+		{&clusterpb.Tile{SourceId: 9, SpareIndex: 1, SurplusSourceId: 13}, 5, []uint32{9, 13}},
+		{&clusterpb.Tile{SourceId: 9, SpareIndex: 1, SurplusSourceId: 13}, 21, []uint32{5, 9}},
+		{&clusterpb.Tile{SourceId: 21, SpareSourceId: 17, SpareIndex: 2}, 5, []uint32{13, 17}},
+		{&clusterpb.Tile{SourceId: 21, SpareSourceId: 17, SpareIndex: 2}, 17, []uint32{5, 13}},
+		// A client may name a source twice, and an index or a surplus that does not exist.
+		{&clusterpb.Tile{SourceId: 21, SpareSourceId: 13, SpareIndex: 200, SurplusSourceId: 1}, 5, []uint32{13, 21}},
+		{&clusterpb.Tile{SourceId: 21, SpareSourceId: 13, SpareIndex: 200, SurplusSourceId: 1}, 25, []uint32{5, 13}},
+	} {
+		var sourceIDs []uint32
+		for _, tile := range selectOtherTiles(c.speakerTile, requested, c.selectedID) {
+			sourceIDs = append(sourceIDs, tile.SourceId)
+		}
+		require.Equal(t, c.expectedIDs, sourceIDs, "%v with selectedID %d", c.speakerTile, c.selectedID)
+	}
+}

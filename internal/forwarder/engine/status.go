@@ -73,6 +73,7 @@ func (r *statusReporter) reportStatus(estimateKbps, allocatedKbps int) {
 	*r = statusReporter{s, append([]uint32(nil), suspended...), append([]uint32(nil), reduced...), estimateKbps, layerSum, roundTripTime, s.loop.now, false, true, r.tiles, r.tileReportTime}
 	if isUrgent {
 		r.emitStatus()
+		s.slotStatus.announceChange()
 	}
 }
 

@@ -221,7 +221,10 @@ func (c *Coordinator) sendSubscription(t *transport, subscription *signaling.Sub
 
 func convertTiles(subscription *signaling.Subscribe) (tiles []*clusterpb.Tile) {
 	for _, tile := range subscription.Tiles {
-		tiles = append(tiles, &clusterpb.Tile{Slot: uint32(tile.Slot), SourceId: uint32(tile.SourceID), MaxLayer: uint32(tile.MaxLayer), FollowsSpeaker: tile.FollowsSpeaker})
+		tiles = append(tiles, &clusterpb.Tile{
+			Slot: uint32(tile.Slot), SourceId: uint32(tile.SourceID), MaxLayer: uint32(tile.MaxLayer), FollowsSpeaker: tile.FollowsSpeaker,
+			SpareSourceId: uint32(tile.Spare.SourceID), SpareIndex: uint32(tile.Spare.Index), SurplusSourceId: uint32(tile.Spare.SurplusID),
+		})
 	}
 	return tiles
 }

@@ -175,6 +175,8 @@ func validateSubscribe(subscribe *signaling.Subscribe) error {
 				index, tile.Slot, tile.MaxLayer, signaling.MaxVideoSlotCount-1, signaling.LayerCount-1)
 		case kind != signaling.SourceCamera && kind != signaling.SourceScreen:
 			return fmt.Errorf("tile %d has source_id %d, which is no video source", index, tile.SourceID)
+		case tile.Spare.SourceID != 0 && tile.Spare.SourceID.GetKind() != signaling.SourceCamera:
+			return fmt.Errorf("tile %d has spare.source_id %d, which is no camera", index, tile.Spare.SourceID)
 		case slices.ContainsFunc(subscribe.Tiles[:index], func(other signaling.Tile) bool { return other.Slot == tile.Slot || other.SourceID == tile.SourceID }):
 			return fmt.Errorf("tile %d repeats the slot or source_id of an earlier tile", index)
 		}

@@ -18,9 +18,10 @@ const renderDeadline = 400 * time.Millisecond
 // viewer is the receiving side of a session.
 type viewer struct {
 	decoder synthetic.Decoder
-	// tiles and watchedScreenID, which may be 0, are the current subscription.
+	// tiles, spare and watchedScreenID, which may be 0, are the current subscription.
 	tiles           []scenario.Tile
 	watchedScreenID signaling.SourceID
+	spare           signaling.SpareTile
 	// canPause is set in first_frame mode. isPaused means that such a viewer has its picture.
 	canPause, isPaused bool
 	streams            map[signaling.SourceID]*history.StreamRecorder
@@ -92,9 +93,7 @@ func (s *session) updateTiles(now time.Duration) {
 			// The meeting page shows the teacher. Only a meeting without audio follows the schedule.
 			speaker = host
 		}
-		tiles = s.plan.Participant.SelectTiles(now, speaker, func(source *scenario.Session) bool {
-			return s.cameras[source.Participant].session == source
-		})
+		tiles = s.plan.Participant.SelectTiles(now, speaker, s.isPublishing)
 	}
 	if len(tiles) > 0 && s.getMediaMode() == scenario.MediaFirstFrame {
 		tiles = []scenario.Tile{{Source: tiles[0].Source}}
@@ -103,10 +102,24 @@ func (s *session) updateTiles(now time.Duration) {
 	if s.plan.Participant.IsWatchingScreen(now) {
 		screenID = s.screenID
 	}
-	if !slices.Equal(tiles, s.tiles) || screenID != s.watchedScreenID {
-		s.watchedScreenID = screenID
+	var spare signaling.SpareTile
+	if len(tiles) > 1 && screenID == 0 {
+		spare = s.selectSpareTile(now, tiles)
+	}
+	if !slices.Equal(tiles, s.tiles) || screenID != s.watchedScreenID || spare != s.spare {
+		s.watchedScreenID, s.spare = screenID, spare
 		s.subscribeToTiles(now, tiles)
 	}
+}
+
+func (s *session) isPublishing(source *scenario.Session) bool {
+	return s.cameras[source.Participant].session == source
+}
+
+func (s *session) selectSpareTile(now time.Duration, tiles []scenario.Tile) signaling.SpareTile {
+	candidates, surplus := s.plan.Participant.ListThumbnailCandidates(now, s.isPublishing)
+	index := slices.IndexFunc(candidates, func(candidate scenario.Tile) bool { return !slices.Contains(tiles[1:], candidate) })
+	return signaling.SpareTile{SourceID: s.getCameraSourceID(candidates[index].Source), Index: uint8(index), SurplusID: s.getCameraSourceID(surplus.Source)}
 }
 
 func (s *session) subscribeToTiles(now time.Duration, tiles []scenario.Tile) {
@@ -116,7 +129,9 @@ func (s *session) subscribeToTiles(now time.Duration, tiles []scenario.Tile) {
 		subscriptions[index] = client.Subscription{SourceID: s.getCameraSourceID(tile.Source), MaxLayer: uint8(tile.MaxLayer), FollowsSpeaker: index == 0 && s.watchedScreenID == 0}
 		record.Tiles[index] = history.Tile{Source: tile.Source.ID, MaxLayer: tile.MaxLayer}
 	}
-	s.writeRecord(&record)
+	if s.writeRecord(&record); len(tiles) > 0 {
+		subscriptions[0].Spare = s.spare
+	}
 	if s.watchedScreenID != 0 {
 		subscriptions = slices.Insert(subscriptions, 0, client.Subscription{SourceID: s.watchedScreenID, MaxLayer: uint8(s.plan.Participant.Layout.MainMaxLayer)})
 	}

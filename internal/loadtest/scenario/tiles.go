@@ -46,9 +46,7 @@ func (p *Participant) SelectTiles(at time.Duration, speaker *Participant, isPubl
 	if speaker == nil || meeting.Breakout.Contains(at) {
 		speaker = p.GetRoomSpeaker(at)
 	}
-	isEligible := func(publisher *Participant) bool {
-		return publisher != nil && publisher != p && p.SharesRoomWith(publisher, at) && publisher.Camera.Contains(at) && isPublishing(publisher.FindSession(at))
-	}
+	isEligible := func(publisher *Participant) bool { return p.canWatch(publisher, at, isPublishing) }
 	main := speaker
 	if !isEligible(main) {
 		main = meeting.findPreviousSpeaker(speaker, at)
@@ -60,19 +58,42 @@ func (p *Participant) SelectTiles(at time.Duration, speaker *Participant, isPubl
 		}
 		main = meeting.Publishers[index]
 	}
-	tiles := []Tile{{main.FindSession(at), p.Layout.MainMaxLayer}}
-	first := p.firstThumbnail + countThrough(p.PageChanges, at)*p.Layout.ThumbnailCount
-	for offset := 0; offset < len(meeting.Publishers) && len(tiles) <= p.Layout.ThumbnailCount; offset++ {
-		if publisher := meeting.Publishers[(first+offset)%len(meeting.Publishers)]; publisher != main && isEligible(publisher) {
-			tiles = append(tiles, Tile{Source: publisher.FindSession(at)})
-		}
-	}
-	slices.SortFunc(tiles[1:], func(a, b Tile) int { return a.Source.Participant.MemberIndex - b.Source.Participant.MemberIndex })
+	tiles := p.appendThumbnails([]Tile{{main.FindSession(at), p.Layout.MainMaxLayer}}, at, func(publisher *Participant) bool { return publisher != main && isEligible(publisher) })
+	slices.SortFunc(tiles[1:], compareMemberIndexes)
 	if p.IsWatchingScreen(at) {
 		tiles[0].MaxLayer = 0
 		return tiles[:min(len(tiles), p.Layout.ThumbnailCount)]
 	}
 	return tiles
+}
+
+func (p *Participant) canWatch(publisher *Participant, at time.Duration, isPublishing func(*Session) bool) bool {
+	return publisher != nil && publisher != p && p.SharesRoomWith(publisher, at) && publisher.Camera.Contains(at) && isPublishing(publisher.FindSession(at))
+}
+
+// appendThumbnails adds the eligible publishers from the start of the viewer's page, until tiles has one more than ThumbnailCount.
+func (p *Participant) appendThumbnails(tiles []Tile, at time.Duration, isEligible func(*Participant) bool) []Tile {
+	publishers := p.Meeting.Publishers
+	first := p.firstThumbnail + countThrough(p.PageChanges, at)*p.Layout.ThumbnailCount
+	for offset := 0; offset < len(publishers) && len(tiles) <= p.Layout.ThumbnailCount; offset++ {
+		if publisher := publishers[(first+offset)%len(publishers)]; isEligible(publisher) {
+			tiles = append(tiles, Tile{Source: publisher.FindSession(at)})
+		}
+	}
+	return tiles
+}
+
+func compareMemberIndexes(a, b Tile) int {
+	return a.Source.Participant.MemberIndex - b.Source.Participant.MemberIndex
+}
+
+// ListThumbnailCandidates returns, in priority order, the thumbnails that SelectTiles can return for any speaker.
+// It omits the speaker or, if that is not among them, surplus. The arguments are those of a call that returned tiles.
+func (p *Participant) ListThumbnailCandidates(at time.Duration, isPublishing func(*Session) bool) (candidates []Tile, surplus Tile) {
+	candidates = p.appendThumbnails(nil, at, func(publisher *Participant) bool { return p.canWatch(publisher, at, isPublishing) })
+	surplus = candidates[len(candidates)-1]
+	slices.SortFunc(candidates, compareMemberIndexes)
+	return candidates, surplus
 }
 
 // IsWatchingScreen reports whether the host's screen is scheduled for the participant at a time.

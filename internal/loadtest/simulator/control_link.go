@@ -96,6 +96,13 @@ func (l *controlLink) deliverEvents(events []*clusterpb.Event) {
 	}
 }
 
+// closeStream follows the end of the gateway's process.
+func (l *controlLink) closeStream() {
+	if l.forwarder != nil {
+		l.forwarder.Post(l.latency, l.stream.Close)
+	}
+}
+
 // reset follows the end of the forwarder's process.
 func (l *controlLink) reset() {
 	l.forwarder, l.stream = nil, production.ControlStream{}

@@ -12,6 +12,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 	"github.com/galewood-learning/galemeet/internal/loadtest/virtual"
+	"github.com/galewood-learning/galemeet/internal/ordered"
 	"github.com/galewood-learning/galemeet/internal/provision"
 )
 
@@ -192,5 +193,8 @@ func (n *node) endProcess() {
 	} else {
 		n.zone.gateways = slices.DeleteFunc(n.zone.gateways, func(other *gateway) bool { return other == n.gateway })
 		n.cluster.connections.breakConnections(n.gateway)
+		for _, link := range ordered.Entries(n.gateway.links) {
+			link.closeStream()
+		}
 	}
 }

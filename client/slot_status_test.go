@@ -1,0 +1,34 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pion/rtcp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+func TestSlotStatusAppliesOnlyWithoutAGateway(t *testing.T) {
+	h, forwarder := startConnected(t)
+	require.Equal(t, signaling.LayerCount, h.engine.GetEncoderTarget(h.now, signaling.SourceCamera).DemandedLayerCount)
+	sendStatus := func() {
+		status := signaling.SlotStatus{SourceID: teacherCamera, IsSuspended: true, CameraLayerCount: 2}
+		forwarder.sendRTCP(&rtcp.SenderReport{SSRC: signaling.GetVideoSlotSSRC(1), OctetCount: status.Encode()})
+		h.advanceTime(statisticsDelay)
+	}
+	sendStatus()
+	require.Empty(t, h.events)
+
+	h.isGatewaySilent = true
+	h.engine.HandleConnectionClosed(h.now, h.connection, ErrNoAnswer)
+	h.advanceTime(time.Millisecond)
+	resume := h.takeMessage()
+	sendStatus()
+	require.Equal(t, []ViewerStatusEvent{{&signaling.ViewerStatus{TransportID: 1, Suspended: []signaling.SourceID{teacherCamera}}}}, filterEvents[ViewerStatusEvent](h.events))
+	require.Equal(t, 2, h.engine.GetEncoderTarget(h.now, signaling.SourceCamera).DemandedLayerCount)
+	h.messages = nil
+	h.receive(buildJoined(resume))
+	require.Equal(t, []signaling.Tile{{Slot: 1, SourceID: teacherCamera, MaxLayer: 2}}, h.messages[0].Subscribe.Tiles, "the source keeps the forwarder's slot")
+}
