@@ -76,6 +76,8 @@ type sessionBatching struct {
 	// paddingShare of the sent bytes is added to paddingCredit, the number of bytes that the session may still pad.
 	paddingShare  float32
 	paddingCredit int32
+	// linkPaddingShare is the upper bound of paddingShare that the estimate sets.
+	linkPaddingShare float32
 }
 
 // updateBatching follows each allocation.
@@ -87,7 +89,8 @@ func (b *sessionBatching) updateBatching(estimateKbps, allocatedKbps int) {
 		return
 	}
 	headroom := float64(estimateKbps) / float64(max(allocatedKbps, 1))
-	b.paddingShare = float32(min(max(1-1/(paddedEstimateShare*headroom), 0)*paddedSpareShare, s.loop.config.MaxPaddingShare))
+	b.linkPaddingShare = float32(max(1-1/(paddedEstimateShare*headroom), 0) * paddedSpareShare)
+	b.paddingShare = min(b.linkPaddingShare, float32(s.loop.config.MaxPaddingShare))
 	if controller := &s.bandwidth.controller; controller.HasShallowQueue() && controller.HasOverflowed(s.loop.now) {
 		b.instabilityEndTime = s.loop.now + instabilityDuration
 	}
@@ -128,16 +131,10 @@ func (b *sessionBatching) endsDeferral(now time.Duration) bool {
 
 // computeMessageCost returns the padding that the session's next burst may spend for each message that it saves.
 func (b *sessionBatching) computeMessageCost() int {
-	s := b.session
-	costBytes := s.loop.batching.messageCostBytes
-	switch {
-	case b.paddingShare == 0:
+	if b.paddingShare == 0 {
 		return minMessageCostBytes
-	case s.loop.governor.IsShedding() && s.bandwidth.hasSpareCapacity:
-		// Padding takes the egress of the withheld layers, and makes the base layers cheaper.
-	default:
-		costBytes = min(int(b.paddingCredit)/paddingCreditRatio, costBytes)
 	}
+	costBytes := min(int(b.paddingCredit)/paddingCreditRatio, b.session.loop.batching.messageCostBytes)
 	// With only two significant bits, viewers often have the same cost and share a plan.
 	costBytes = max(costBytes, minMessageCostBytes)
 	return costBytes &^ (1<<(bits.Len(uint(costBytes))-2) - 1)
@@ -149,7 +146,12 @@ func (b *sessionBatching) chargePadding(ipBytes, paddingBytes int) {
 		b.paddingCredit = 0
 		return
 	}
-	b.paddingCredit = min(b.paddingCredit+int32(float32(ipBytes)*b.paddingShare)-int32(paddingBytes), maxPaddingCredit)
+	share := b.paddingShare
+	if s := b.session; s.loop.governor.IsShedding() && s.bandwidth.hasSpareCapacity {
+		// Padding takes the egress of the withheld layers, and makes the base layers cheaper.
+		share = b.linkPaddingShare
+	}
+	b.paddingCredit = min(b.paddingCredit+int32(float32(ipBytes)*share)-int32(paddingBytes), maxPaddingCredit)
 }
 
 // countDeferredPictures returns how many pictures of the meeting's viewers wait for a later one.

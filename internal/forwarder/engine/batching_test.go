@@ -147,3 +147,30 @@ func TestWideLinkKeepsItsDeferralAfterRandomLossInALongBurst(t *testing.T) {
 	}
 	require.Greater(t, shallowTickCount, 1000)
 }
+
+// The credit of a wide link stayed unspent while the loop was shedding. After a fall of the capacity, padding then displaced the base layers.
+func TestSheddingLoopPadsWithinEachLinksCapacity(t *testing.T) {
+	const tickCount = 5000
+	for _, capacityKbps := range []int{1100, 1500} {
+		s := newSimulation(1, 1, 4)
+		s.warmUp()
+		viewer := s.viewers[0]
+		runWhileShedding := func(tickCount int) {
+			for range tickCount {
+				s.receiveTick()
+				s.loop.governor.SetLimits(0, 0)
+				s.loop.sendOutput()
+			}
+		}
+		runWhileShedding(1000)
+		viewer.capacityKbps = capacityKbps
+		runWhileShedding(tickCount)
+		s.loop.counters = Counters{}
+		runWhileShedding(tickCount)
+		require.Less(t, float64(s.loop.counters.SentBytes*8/tickCount), paddedEstimateShare*float64(capacityKbps))
+		for _, tile := range viewer.session.viewing.tileSlots {
+			require.Zero(t, tile.cursor.GetLayer())
+			require.Less(t, tile.cursor.MeasureBacklog(s.getTime()), oldestFirstBacklog)
+		}
+	}
+}

@@ -134,9 +134,7 @@ func (b *burstBuilder) sendBurst() {
 		message, order = b.appendDatagram(message, last, b.sizes[last].Bytes), order[run.PacketCount:]
 		ipBytes += loop.commitMessage(message, s.address, run.SegmentBytes, run.PacketCount)
 	}
-	if !loop.governor.IsShedding() {
-		s.batching.chargePadding(ipBytes, plan.PaddingBytes)
-	}
+	s.batching.chargePadding(ipBytes, plan.PaddingBytes)
 	s.hasNarrowLink = !s.bandwidth.controller.HasHeadroom(narrowLinkHeadroom)
 	s.meeting.clientBytes += uint64(ipBytes)
 	loop.mediaBytes += uint64(ipBytes - plan.PaddingBytes)
