@@ -102,6 +102,10 @@ func (b *sessionBatching) updateBatching(estimateKbps, allocatedKbps int) {
 		// Without RED, only a prompt retransmission repairs audio.
 		return
 	}
+	if s.bandwidth.controller.IsFeedbackOverdue(s.loop.now) {
+		// A service causes one feedback packet. With sparse services, a short loss burst on the uplink would look like an outage.
+		return
+	}
 	// The link carries the pictures of one service within one pictureInterval.
 	maxPictureCount := max(int(headroom*float64(1-b.paddingShare)), 1)
 	b.deferral = time.Duration(min(s.meeting.countDeferredPictures(), maxPictureCount-1)) * pictureInterval

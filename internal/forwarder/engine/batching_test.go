@@ -174,3 +174,19 @@ func TestSheddingLoopPadsWithinEachLinksCapacity(t *testing.T) {
 		}
 	}
 }
+
+func TestDeferredViewerKeepsItsVideoThroughALossBurstOnItsUplink(t *testing.T) {
+	s := newSimulation(1, 1, 0)
+	s.warmUp()
+	viewer := s.viewers[0]
+	require.Equal(t, 2*pictureInterval, viewer.session.batching.deferral)
+	viewer.lostFeedbackCount = 12
+	for range 3000 {
+		s.runTicks(1)
+		cursor := &viewer.session.mainSlot.cursor
+		require.Equal(t, packetlog.TopLayer, cursor.GetLayer())
+		require.Less(t, cursor.MeasureBacklog(s.getTime()), oldestFirstBacklog)
+	}
+	require.Zero(t, viewer.lostFeedbackCount)
+	require.Equal(t, 2*pictureInterval, viewer.session.batching.deferral)
+}

@@ -89,6 +89,8 @@ type simulatedViewer struct {
 	lastArrivalAt time.Duration
 	// capacityKbps is zero for an ideal link.
 	capacityKbps int
+	// lostFeedbackCount is the number of further feedback packets that the uplink loses.
+	lostFeedbackCount int
 }
 
 func (v *simulatedViewer) computeSerializationTime(datagramBytes int) time.Duration {
@@ -199,6 +201,9 @@ func (s *simulation) receiveTick() {
 		if viewer.feedback = viewer.recorder.AppendFeedback(viewer.feedback[:0], 7, 0); len(viewer.feedback) > 0 {
 			viewer.rtcpIndex++
 			viewer.feedback = s.feedbackSealer.SealRTCP(viewer.feedback, viewer.rtcpIndex)
+			if viewer.lostFeedbackCount > 0 {
+				viewer.feedback, viewer.lostFeedbackCount = viewer.feedback[:0], viewer.lostFeedbackCount-1
+			}
 		}
 	}
 	startTime := time.Now()

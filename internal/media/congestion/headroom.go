@@ -12,3 +12,8 @@ func (c *Controller) HasHeadroom(ratio float32) bool {
 func (c *Controller) HasOverflowed(now time.Duration) bool {
 	return c.queue.isOverflowing(now) || now < c.pacingLimit.expiry
 }
+
+// IsFeedbackOverdue reports whether feedback has been lost or delayed for longer than its interval and jitter explain.
+func (c *Controller) IsFeedbackOverdue(now time.Duration) bool {
+	return c.measureOverdueTime(now) > shortQueueDelay
+}
