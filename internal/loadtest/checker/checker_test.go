@@ -564,6 +564,12 @@ func TestBaseLayerLossUnderLoadIsReported(t *testing.T) {
 			f.Manifest.ForwarderCoreCount, f.Run.NodeSamples[20].CPUTime = 1, time.Second
 		}},
 		{name: "no load is measured", check: CheckBaseLayer, message: "froze for 1033 ms on unimpaired links, with no fault or move", edit: freeze},
+		{name: "violation counts the pictures", check: CheckBaseLayer, message: "0 of 30 pictures arrived", edit: freeze},
+		{name: "violation names the load and the overruled cause", sections: "link_changes: [{type: step, at_s: 20.3, downlink_kbps: 3000}]",
+			check: CheckBaseLayer, message: "at 1.00 cores, possible cause: link change in flight", edit: func(f *fixture) {
+				freeze(f)
+				f.Manifest.ForwarderCoreCount, f.Run.NodeSamples[19].CPUTime = 1, time.Second
+			}},
 		{name: "reference tile is suspended", check: CheckBaseLayer, message: "was suspended", edit: func(f *fixture) {
 			freeze(f)
 			session := f.GetSession(viewer)

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -150,19 +151,33 @@ func (c *Checker) checkBaseLayers(summary *score.Summary) {
 		case index >= 0 && freeze.IsDegradedInOrder:
 			explainedCounts["announced degradation"]++
 		case index >= 0:
-			c.reportViolation(CheckBaseLayer, freeze.Start, subject, "the tile of session %d froze for %d ms on unimpaired links while forwarder %s was loaded", freeze.Source, milliseconds, freeze.Forwarders[index])
+			c.reportViolation(CheckBaseLayer, freeze.Start, subject, "the tile of session %d froze for %d ms on unimpaired links while forwarder %s was loaded: %s", freeze.Source, milliseconds, freeze.Forwarders[index], describeFreeze(&freeze, loads))
 		case freeze.IndirectCause != "":
 			explainedCounts[freeze.IndirectCause]++
 		case freeze.IsSuspended:
-			c.reportViolation(CheckBaseLayer, freeze.Start, subject, "the reference tile of session %d was suspended for %d ms on unimpaired links, with no fault or move, on forwarders %v", freeze.Source, milliseconds, freeze.Forwarders)
+			c.reportViolation(CheckBaseLayer, freeze.Start, subject, "the reference tile of session %d was suspended for %d ms on unimpaired links, with no fault or move, on forwarders %v: %s", freeze.Source, milliseconds, freeze.Forwarders, describeFreeze(&freeze, loads))
 		default:
-			c.reportViolation(CheckBaseLayer, freeze.Start, subject, "the tile of session %d froze for %d ms on unimpaired links, with no fault or move, on forwarders %v", freeze.Source, milliseconds, freeze.Forwarders)
+			c.reportViolation(CheckBaseLayer, freeze.Start, subject, "the tile of session %d froze for %d ms on unimpaired links, with no fault or move, on forwarders %v: %s", freeze.Source, milliseconds, freeze.Forwarders, describeFreeze(&freeze, loads))
 		}
 		if !summary.Sessions[freeze.Session].IsFaulted && !freeze.IsSourceFaulted {
 			unaffectedCount += c.getResult(CheckBaseLayer).ViolationCount - previousCount
 		}
 	}
 	summary.Metrics["unaffected_base_layer_freeze_count"] = float64(unaffectedCount)
+}
+
+// describeFreeze adds the CPU use of its forwarders, and a cause that load has overruled, to the context of freeze.
+func describeFreeze(freeze *score.UnexplainedFreeze, loads map[string]*score.ForwarderLoad) string {
+	parts, second := []string{freeze.Context}, int(freeze.Start/time.Second)
+	for _, name := range freeze.Forwarders {
+		if load := loads[name]; load != nil && second < len(load.CPUCores) {
+			parts = append(parts, fmt.Sprintf("%s at %.2f cores", name, load.CPUCores[second]))
+		}
+	}
+	if freeze.IndirectCause != "" {
+		parts = append(parts, "possible cause: "+freeze.IndirectCause)
+	}
+	return strings.Join(parts, ", ")
 }
 
 // checkDownshifts runs check 10 for capacity reductions.

@@ -34,6 +34,8 @@ type UnexplainedFreeze struct {
 	// IsSourceFaulted means that a target of an earlier fault served the source, even if the tile
 	// appeared only afterwards.
 	IsSourceFaulted bool
+	// Context describes the meeting, the link, the pictures and recent changes, for diagnosis.
+	Context string
 }
 
 // listUnexplainedFreezes adds each of the other freezes to explainedCounts, under the name of its cause.
@@ -61,6 +63,7 @@ func (v *viewer) listUnexplainedFreezes(freezes []Freeze, explainedCounts map[st
 				return fault.Type != scenario.FaultDelayLoadReports && fault.At <= freeze.Start && source.isServedByTarget(fault, makeInterval(fault.At, freeze.End))
 			}),
 			IndirectCause: v.findIndirectCause(source, freeze), IsDegradedInOrder: v.isDegradedInOrder(source, freeze),
+			Context: v.describeFreezeContext(source, freeze),
 		})
 	}
 	return unexplained
