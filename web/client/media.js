@@ -355,6 +355,8 @@ export class MediaConnection {
     const canReplace = this.#listener.getJoinedDurationMs() > RESUMED_PATH_TIMEOUT_MS;
     const previousQuality = JSON.stringify(this.getQuality());
     const action = monitor.observe(statistics, canReplace);
+    // A new relay takes six round trips, so a relayed session does not also wait for the phase of its polls.
+    if (this.#turnPolicy.getServer()) this.#advancePathPoll(monitor.computeInterruptionDelayMs(statistics));
     this.#observeQuality(transport, statistics);
     if (JSON.stringify(this.getQuality()) !== previousQuality) queueMicrotask(this.#listener.onChange);
     if (monitor.isInterrupted()) this.#listener.sendWhileResuming({ report_silence: transport.getReference() });
@@ -362,6 +364,16 @@ export class MediaConnection {
     if (action === 'replace' || (this.#isIdleAndLost(transport) && canReplace)) this.#replaceTransport(false);
     else if (action === 'recovered') this.#listener.onPathRecovered();
     else if (action === 'restart') this.#findPath(transport).catch(() => this.#abandonTransport(transport));
+  }
+
+  /** @param {number} delayMs The time of the next poll, from which the later ones count. */
+  #advancePathPoll(delayMs) {
+    if (delayMs >= PATH_POLL_INTERVAL_MS) return;
+    clearInterval(this.#pathTimer);
+    this.#pathTimer = setTimeout(() => {
+      this.#pathTimer = setInterval(() => this.#pollPath(), PATH_POLL_INTERVAL_MS);
+      this.#pollPath();
+    }, delayMs);
   }
 
   /** @param {Transport} transport */

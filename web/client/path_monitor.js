@@ -52,6 +52,17 @@ export class PathMonitor {
     return isDue;
   }
 
+  /**
+   * @param {any[]} statistics Those of the last call of observe.
+   * @returns {number} The earliest time for the poll that may find an interruption, or Infinity if the next one cannot.
+   */
+  computeInterruptionDelayMs(statistics) {
+    if (this.#flowPollCount < FLOW_POLL_COUNT || this.#silentPollCount !== FLOW_POLL_COUNT - 1) return Infinity;
+    const pairs = statistics.filter((entry) => entry.type === 'candidate-pair' && entry.lastPacketReceivedTimestamp);
+    const silenceMs = Math.min(...pairs.map((pair) => pair.timestamp - pair.lastPacketReceivedTimestamp));
+    return pairs.length > 0 ? Math.max(FLOW_POLL_COUNT * PATH_POLL_INTERVAL_MS - silenceMs, 0) : Infinity;
+  }
+
   /** Starts again, for a new path. */
   reset() {
     this.#silentPollCount = this.#flowPollCount = 0;

@@ -52,6 +52,16 @@ test('each change of address that the sender reports count is noticed once', () 
   assert.deepEqual(polls.map(observeCounts), [false, true, false, false, true, true, true, false]);
 });
 
+test('the poll that finds an interruption is due 500 ms after the last packet', () => {
+  const monitor = new PathMonitor();
+  const delaysMs = [[1000, 0], [2000, 0], [3000, 180], [3000, 430], [3000, 500]].map(([bytesReceived, silenceMs]) => {
+    const statistics = [{ id: 'pair', type: 'candidate-pair', bytesReceived, timestamp: 9000, lastPacketReceivedTimestamp: 9000 - silenceMs }];
+    monitor.observe(statistics);
+    return monitor.computeInterruptionDelayMs(statistics);
+  });
+  assert.deepEqual(delaysMs, [Infinity, Infinity, Infinity, 70, Infinity]);
+});
+
 // Returns the outputs of a trace's lines that follow one `start`. The first poll is at phaseMs.
 function runTrace(lines, phaseMs) {
   const [monitor, outputs] = [new PathMonitor(), []];
