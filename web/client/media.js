@@ -357,7 +357,6 @@ export class MediaConnection {
     const action = monitor.observe(statistics, canReplace);
     // A new relay takes six round trips, so a relayed session does not also wait for the phase of its polls.
     if (this.#turnPolicy.getServer()) this.#advancePathPoll(monitor.computeInterruptionDelayMs(statistics));
-    if (!IS_FIREFOX && !monitor.isInterrupted()) transport.prepareRestart(this.#turnPolicy.getNextServer());
     this.#observeQuality(transport, statistics);
     if (JSON.stringify(this.getQuality()) !== previousQuality) queueMicrotask(this.#listener.onChange);
     if (monitor.isInterrupted()) this.#listener.sendWhileResuming({ report_silence: transport.getReference() });

@@ -16,7 +16,7 @@ import { limitSendRate, UPLINK_POLL_INTERVAL_MS, UplinkProber } from './uplink.j
 /** Firefox has its own ICE agent. It accepts a successor's credentials only in answer to an ICE restart. */
 export const IS_FIREFOX = globalThis.navigator?.userAgent?.includes('Firefox/') ?? false;
 /** @type {RTCConfiguration} */
-const CONFIGURATION = { bundlePolicy: 'max-bundle', iceCandidatePoolSize: 1 };
+const CONFIGURATION = { bundlePolicy: 'max-bundle' };
 /** An ICE restart discards unfinished allocations, which need about six round trips. */
 const TURN_RESTART_INTERVAL_MS = 3000;
 const MICROPHONE_BITRATE = 32_000;
@@ -53,7 +53,6 @@ export class Transport {
   #stopCameraRepetition;
   #hasConnected = false;
   #turnRestartTimeMs = -Infinity;
-  #preparedServer = '';
   #camera;
   #uplinkProber = new UplinkProber();
   #uplinkProbeTimer;
@@ -180,13 +179,6 @@ export class Transport {
       this.peerConnection.setConfiguration({ ...this.peerConnection.getConfiguration(), iceServers: [turnServer] });
     }
     await this.#renegotiate(this.#answerSDP, true);
-  }
-
-  /** @param {RTCIceServer} [turnServer] Refills the candidate pool with the allocations of the next ICE restart. */
-  prepareRestart(turnServer) {
-    if (!turnServer || JSON.stringify(turnServer) === this.#preparedServer) return;
-    this.#preparedServer = JSON.stringify(turnServer);
-    this.peerConnection.setConfiguration({ ...this.peerConnection.getConfiguration(), iceServers: [turnServer] });
   }
 
   /**

@@ -27,13 +27,6 @@ export class TURNPolicy {
     return { ...this.credentials, urls: [...this.credentials.urls].sort((first, second) => this.#demotedURLs.indexOf(first) - this.#demotedURLs.indexOf(second)) };
   }
 
-  /** @returns {RTCIceServer | undefined} The result of getServer after an interruption of the relayed path. */
-  getNextServer() {
-    const server = this.getServer();
-    const rankURL = (/** @type {string} */ url) => Number(this.#selectedURL.startsWith(url.toLowerCase().split('?')[0]));
-    return server && this.#selectedURL ? { ...server, urls: [server.urls].flat().sort((first, second) => rankURL(first) - rankURL(second)) } : undefined;
-  }
-
   /** Starts the timeout for the forwarder of an answer or adoption. */
   expectResponse() {
     this.#remainingPollCount = this.#needsTURN ? RELAYED_PATH_POLL_COUNT : DIRECT_PATH_POLL_COUNT;
