@@ -121,7 +121,7 @@ func (l *loop) runPlan() error {
 		if err := l.ctx.Err(); err != nil {
 			return err
 		}
-		if err := l.network.receiveDatagrams(now); err != nil {
+		if err := l.network.receiveDatagrams(l.readClock); err != nil {
 			return err
 		}
 		l.runDueEvents(now)

@@ -61,7 +61,7 @@ func openNetwork(oneWayDelay time.Duration) (*network, error) {
 		downlink: delayLine{delay: oneWayDelay}, uplink: delayLine{delay: oneWayDelay},
 	}
 	for range socketCount {
-		socket, err := udp.Listen(udp.Options{Address: netip.AddrPortFrom(netip.IPv4Unspecified(), 0), PacketInfo: true, BufferBytes: socketBufferBytes})
+		socket, err := udp.Listen(udp.Options{Address: netip.AddrPortFrom(netip.IPv4Unspecified(), 0), PacketInfo: true, Timestamps: true, BufferBytes: socketBufferBytes})
 		if err != nil {
 			n.closeSockets()
 			return nil, err
@@ -83,16 +83,18 @@ func (n *network) assignAddress(t *transport) {
 	n.transports[n.nextAddress], n.nextAddress = t, n.nextAddress.Next()
 }
 
-func (n *network) receiveDatagrams(now time.Duration) error {
+// receiveDatagrams dates each datagram by the kernel's timestamp, so that a late loop does not count against the server.
+func (n *network) receiveDatagrams(readClock func() time.Duration) error {
 	for _, socket := range n.sockets {
 		for isFull := true; isFull; {
 			messages, err := socket.Receive()
 			if err != nil {
 				return err
 			}
+			now := readClock()
 			for _, message := range messages {
 				if owner := n.transports[message.Local]; owner != nil {
-					n.downlink.enqueueDatagram(now, owner, message.Remote, message.Payload)
+					n.downlink.enqueueDatagram(now-message.Age, owner, message.Remote, message.Payload)
 				}
 			}
 			isFull = len(messages) == udp.BatchSize
