@@ -67,6 +67,13 @@ func (r *webhookReceiver) ServeHTTP(writer http.ResponseWriter, request *http.Re
 	}
 }
 
+func (r *webhookReceiver) startServer(t testing.TB) (url, secretPath string) {
+	server, secretPath := httptest.NewServer(r), filepath.Join(t.TempDir(), "webhook.secret")
+	t.Cleanup(server.Close)
+	require.NoError(t, os.WriteFile(secretPath, []byte(webhookSecret+"\n"), 0o600))
+	return server.URL, secretPath
+}
+
 func (r *webhookReceiver) listEvents(meetingID string) (lines []string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -107,14 +114,11 @@ func startCluster(t testing.TB, options localcluster.Options) *testCluster {
 // startWebhookCluster starts three gateways that post to the receiver of the result.
 func startWebhookCluster(t *testing.T, configure func(*config.Cluster)) *testCluster {
 	receiver := &webhookReceiver{events: map[string]events.Event{}}
-	receiverServer, secretPath := httptest.NewServer(receiver), filepath.Join(t.TempDir(), "webhook.secret")
-	t.Cleanup(receiverServer.Close)
-	require.NoError(t, os.WriteFile(secretPath, []byte(webhookSecret+"\n"), 0o600))
 	c := startCluster(t, localcluster.Options{
 		Zones: []localcluster.Zone{{Name: "north", ForwarderCount: 1, GatewayCount: 3}},
 		Configure: func(cluster *config.Cluster) {
 			cluster.Lease.NodeDuration = 1500 * time.Millisecond
-			cluster.Gateway.WebhookURL, cluster.Gateway.WebhookSecretFile = receiverServer.URL, secretPath
+			cluster.Gateway.WebhookURL, cluster.Gateway.WebhookSecretFile = receiver.startServer(t)
 			configure(cluster)
 		},
 	})

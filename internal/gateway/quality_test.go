@@ -20,9 +20,13 @@ import (
 
 func startPlainCluster(t testing.TB) (*testCluster, func(auth.Claims) string) {
 	c := startCluster(t, localcluster.Options{Zones: []localcluster.Zone{{Name: "north", ForwarderCount: 2, GatewayCount: 2}}, PlainHTTP: true})
+	return c, c.newTokenIssuer(t)
+}
+
+func (c *testCluster) newTokenIssuer(t testing.TB) func(auth.Claims) string {
 	keyring, err := auth.LoadClusterKeyring(c.SecretsDirectory)
 	require.NoError(t, err)
-	return c, func(claims auth.Claims) string {
+	return func(claims auth.Claims) string {
 		claims.ExpiresAt = time.Now().Add(time.Hour)
 		token, err := keyring.IssueToken(claims)
 		require.NoError(t, err)

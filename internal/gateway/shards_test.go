@@ -93,7 +93,7 @@ func (c *shardedCluster) restartGlobalLeader(t *testing.T) {
 	startAndWait(t, leader)
 }
 
-func startAndWait(t *testing.T, processes ...*localcluster.Process) {
+func startAndWait(t testing.TB, processes ...*localcluster.Process) {
 	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
 	defer cancel()
 	for _, process := range processes {

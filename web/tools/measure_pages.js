@@ -1,7 +1,7 @@
-// Times the meeting page and the dashboard in Chromium, and prints one table row per member count:
+// Times the meeting page, the dashboard and the connection test in Chromium, and prints one table row per member count:
 //   make build && node --experimental-websocket web/tools/measure_pages.js 30 3000
 // One teacher publishes, and the other members have a WebSocket but no media. A join lasts from the click until the
-// teacher's first picture, without loading the page. journal/browser-client.md has results.
+// teacher's first picture, without loading the page. journal/interface-timing.md has results.
 
 import { once } from 'node:events';
 import { setTimeout as sleep } from 'node:timers/promises';
@@ -90,6 +90,34 @@ async function measureMeetingPage(cluster, browser, meeting, teacher, studentSoc
   return { joinMs, changeMs, openPeopleMs, changeWithPeopleMs: await measureChange() };
 }
 
+async function measureLoad(browser, link, readySelector) {
+  return measureMedian(async () => {
+    const page = await openPage(browser, link);
+    await page.waitForSelector(readySelector, { visible: true });
+    const durationMs = await page.evaluate(() => performance.now());
+    await page.browserContext().close();
+    return durationMs;
+  });
+}
+
+// Returns the milliseconds until the teacher's open chat shows a message of each of the first 300 students.
+async function measureChat(teacher, studentSockets) {
+  const senders = studentSockets.slice(0, 300);
+  await teacher.click('#chat');
+  const startTime = performance.now();
+  senders.forEach((socket) => socket.send(JSON.stringify({ request_id: 1000, chat: { text: 'Good morning' } })));
+  await teacher.waitForFunction((count) => document.querySelector('#chat-log').textContent.split('Good morning').length > count, {}, senders.length);
+  return performance.now() - startTime;
+}
+
+async function measureConnectionTest(cluster, browser) {
+  const link = cluster.runCommand('connection-test-link', cluster.gateway_urls[0]);
+  const testLoadMs = await measureLoad(browser, link, '#gateway[data-state]');
+  const page = await openPage(browser, link);
+  await page.waitForSelector('#gateway[data-state]');
+  return { testLoadMs, testMs: await measureClick(page, '#start', '#start[aria-disabled="false"]') };
+}
+
 async function measureDashboard(cluster, browser, meeting) {
   const page = await openPage(browser, cluster.dashboard_link);
   const loadMs = await measureMedian(async () => {
@@ -113,7 +141,13 @@ async function measurePages(context, memberCount) {
   const sockets = await addStudents(cluster, meeting, memberCount - 1);
   context.after(() => sockets.forEach((socket) => socket.close()));
   await teacher.waitForFunction((expectedCount) => session.members.length === expectedCount, {}, memberCount);
-  return { ...(await measureMeetingPage(cluster, browser, meeting, teacher, sockets.at(-1))), ...(await measureDashboard(cluster, browser, meeting)) };
+  return {
+    loadMs: await measureLoad(browser, cluster.createLink({ meeting, id: 'visitor', role: 'viewer' }), '#join'),
+    ...(await measureMeetingPage(cluster, browser, meeting, teacher, sockets.at(-1))),
+    chatMs: await measureChat(teacher, sockets),
+    ...(await measureDashboard(cluster, browser, meeting)),
+    ...(await measureConnectionTest(cluster, browser)),
+  };
 }
 
 const rows = {};
