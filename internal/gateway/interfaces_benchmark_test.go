@@ -51,7 +51,7 @@ func BenchmarkInterfaces(b *testing.B) {
 	timer := &interfaceTimer{b: b, scale: *interfaceScale, testCluster: startCluster(b, localcluster.Options{
 		Zones: []localcluster.Zone{{Name: "north", ForwarderCount: 3, GatewayCount: 2}}, PlainHTTP: true, DeferredShardCount: 2, SpareControllerCount: 1,
 		Configure: func(cluster *config.Cluster) {
-			cluster.Recording.Directory = "recordings"
+			cluster.Recording.Directory, cluster.Lease.OutageDuration = "recordings", 10*time.Second
 			cluster.Gateway.WebhookURL, cluster.Gateway.WebhookSecretFile = receiver.startServer(b)
 			if *usesPostgreSQL {
 				cluster.History = databasetest.StartPostgreSQL(b, "shared_buffers=1GB").GetCluster().History

@@ -241,3 +241,20 @@ func TestSessionsAreJoinedWithMarkedGapsAndExported(t *testing.T) {
 	expectedGaps := []recording.Gap{{Cause: recording.GapRecorder, TimeMs: 4020, DurationMs: 5980}, {Cause: recording.GapPause, TimeMs: 8040, DurationMs: 5980}}
 	require.Equal(t, expectedGaps, openMedia(t, objects).Gaps)
 }
+
+func TestExportShowsEachTurnOfTheSecondCamera(t *testing.T) {
+	const turnPictureCount, turnCount = 15, 12
+	objects, path := storage.Directory(t.TempDir()), filepath.Join(t.TempDir(), "lesson.mp4")
+	storeLesson(t, objects, "id", turnCount*turnPictureCount*time.Second/30, turnPictureCount)
+	media := openMedia(t, objects)
+	// The picture is then black between the turns.
+	media.FindTrack(recording.TrackScreen).Spans, media.FindTrack(recording.TrackFirstCamera).Spans = nil, nil
+	require.NoError(t, media.ExportMP4(t.Context(), path))
+	brightness := runProgram(t, "ffmpeg", "-i", path, "-vf", "scale=2:2,format=gray", "-f", "rawvideo", "-")
+	for frameIndex := range turnCount * turnPictureCount {
+		// A picture at the boundary belongs to both turns.
+		if frameIndex%turnPictureCount > 0 {
+			require.Equal(t, frameIndex/turnPictureCount%2 == 1, brightness[4*frameIndex] > 8, "frame %d", frameIndex)
+		}
+	}
+}

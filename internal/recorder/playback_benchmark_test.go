@@ -23,9 +23,8 @@ import (
 
 var playbackDuration = flag.Duration("playback.duration", 45*time.Minute, "length of the recording in BenchmarkPlayback")
 
-// storeLesson stores continuous speech, a camera, a screen of 5 pictures per second, and a second camera for 6 s of every 12.
-func storeLesson(t testing.TB, objects storage.Storage, recordingID string, duration time.Duration) {
-	const turnPictureCount = 180
+// storeLesson stores continuous speech, a camera, a screen of 5 pictures per second, and in every other turn a second camera.
+func storeLesson(t testing.TB, objects storage.Storage, recordingID string, duration time.Duration, turnPictureCount int) {
 	pictures, c := loadTestPattern(t), newCapture(signaling.ScopeEveryone, 1, time.Now())
 	storeSegment := func(header *recording.SegmentHeader) {
 		content, _, err := recording.EncodeSegment(header)
@@ -44,6 +43,7 @@ func storeLesson(t testing.TB, objects storage.Storage, recordingID string, dura
 		}
 		picture := makePicture(pictures, signaling.SourceCamera, index, 3, uint32(3000*index))
 		c.addPicture(now, picture)
+		picture = makePicture(pictures, signaling.SourceCamera, index%turnPictureCount, 3, uint32(3000*index))
 		picture.SourceID = signaling.MakeSourceID(2, signaling.SourceCamera)
 		c.addPicture(now, picture)
 		if index%6 == 0 {
@@ -65,7 +65,7 @@ func BenchmarkPlayback(b *testing.B) {
 	cluster, err := config.Load(c.ConfigPath)
 	require.NoError(b, err)
 	recordingID, objects := recording.MakeID("north.math", 1, 1), storage.Directory(filepath.Join(filepath.Dir(c.ConfigPath), "recordings"))
-	storeLesson(b, objects, recordingID, *playbackDuration)
+	storeLesson(b, objects, recordingID, *playbackDuration, 180)
 	startTime := time.Now()
 	stored, err := recording.WriteIndex(b.Context(), objects, recordingID)
 	require.NoError(b, err)

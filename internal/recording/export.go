@@ -14,12 +14,6 @@ import (
 	"github.com/galewood-learning/galemeet/internal/captions"
 )
 
-const (
-	exportFrameRate = 30
-	// A camera beside a larger picture has 1/insetDivisor of its width.
-	insetDivisor = 5
-)
-
 // ExportMP4 composes all tracks into a new H.264 and AAC file with subtitles at outputPath, with the ffmpeg on PATH.
 func (m *Media) ExportMP4(ctx context.Context, outputPath string) error {
 	ffmpegPath, err := exec.LookPath("ffmpeg")
@@ -50,8 +44,12 @@ func (m *Media) ExportMP4(ctx context.Context, outputPath string) error {
 		}
 		arguments = append(arguments, "-i", subtitlesName, "-c:s", "mov_text")
 	}
+	videoFilters, commands := m.buildVideoFilters()
+	if err := os.WriteFile(filepath.Join(workDirectory, commandsName), commands, 0o600); err != nil {
+		return err
+	}
 	const resultName = "result.mp4"
-	command := exec.CommandContext(ctx, ffmpegPath, append(arguments, "-filter_complex", m.buildVideoFilters()+m.buildAudioFilter(), "-t", formatSeconds(m.DurationMs),
+	command := exec.CommandContext(ctx, ffmpegPath, append(arguments, "-filter_complex", videoFilters+m.buildAudioFilter(), "-t", formatSeconds(m.DurationMs),
 		"-c:v", "libx264", "-preset", "veryfast", "-pix_fmt", "yuv420p", "-c:a", "aac", "-movflags", "+faststart", resultName)...)
 	command.Dir = workDirectory
 	if output, err := command.CombinedOutput(); err != nil {
@@ -85,48 +83,6 @@ func (m *Media) copyTrack(ctx context.Context, track *IndexedTrack, path string)
 }
 
 func formatSeconds(timeMs int64) string { return fmt.Sprintf("%.3f", float64(timeMs)/1000) }
-
-// formatPresence returns an ffmpeg expression that is not zero while the track with name has a source.
-func (x *Index) formatPresence(name TrackName) string {
-	terms := []string{"0"}
-	if track := x.FindTrack(name); track != nil {
-		for _, span := range track.Spans {
-			terms = append(terms, fmt.Sprintf("between(t,%s,%s)", formatSeconds(span.StartMs), formatSeconds(span.EndMs)))
-		}
-	}
-	return "(" + strings.Join(terms, "+") + ")"
-}
-
-// buildVideoFilters gives the whole frame to the first of screen and cameras that has a source, and a corner to each later one.
-func (x *Index) buildVideoFilters() string {
-	width, height := 1280, 720
-	if screen := x.FindTrack(TrackScreen); screen != nil && screen.Height > height {
-		width, height = 1920, 1080
-	}
-	var graph strings.Builder
-	fmt.Fprintf(&graph, "color=size=%dx%d:rate=%d", width, height, exportFrameRate)
-	overlayCount := 0
-	addOverlay := func(inputIndex, divisor, left, top int, condition string) {
-		overlayCount++
-		fmt.Fprintf(&graph, "[base%[1]d];[%[2]d:v]setpts=PTS+%[3]s/TB,scale=%[4]d:%[5]d:force_original_aspect_ratio=decrease:force_divisible_by=2:eval=frame,"+
-			"pad=%[4]d:%[5]d:-1:-1:eval=frame[top%[1]d];[base%[1]d][top%[1]d]overlay=%[6]d:%[7]d:enable='%[8]s'",
-			overlayCount, inputIndex, formatSeconds(x.Tracks[inputIndex].OffsetMs), width/divisor, height/divisor, left, top, condition)
-	}
-	earlierPresence, insetTop := "0", height
-	for _, name := range []TrackName{TrackScreen, TrackFirstCamera, TrackSecondCamera} {
-		inputIndex, presence := slices.Index(x.Tracks, x.FindTrack(name)), x.formatPresence(name)
-		if inputIndex < 0 {
-			continue
-		}
-		addOverlay(inputIndex, 1, 0, 0, presence+"*not("+earlierPresence+")")
-		if overlayCount > 1 {
-			insetTop -= height / insetDivisor
-			addOverlay(inputIndex, insetDivisor, width-width/insetDivisor, insetTop, presence+"*("+earlierPresence+")")
-		}
-		earlierPresence += "+" + presence
-	}
-	return graph.String() + ";"
-}
 
 func (x *Index) buildAudioFilter() string {
 	var inputs []string
