@@ -77,7 +77,12 @@ func (t *interfaceTimer) measure(name string, callCount int, call func(index int
 		byteCount = len(call(index))
 		durations[index] = time.Since(startTime)
 	}
+	t.printDurations(name, durations, byteCount)
+}
+
+func (*interfaceTimer) printDurations(name string, durations []time.Duration, byteCount int) {
 	slices.Sort(durations)
+	callCount := len(durations)
 	fmt.Printf("%9.1f ms, at most %9.1f ms, %9d bytes: %s\n", durations[callCount/2].Seconds()*1000, durations[callCount-1].Seconds()*1000, byteCount, name)
 }
 
@@ -324,24 +329,30 @@ func (t *interfaceTimer) timeFleet() {
 		require.NoError(t.b, err, "%s", output)
 		return ""
 	})
-	measureRecovery := func(name string) {
-		t.measure("first list of schedules after "+name, 1, func(int) string { return t.sendRequest("GET /v1/schedules?limit=100", "") })
-		t.measure("first join after that", 1, func(int) string {
-			joinWithSocket(t.b, t.GetGatewayURLs("")[0], t.issueToken(auth.Claims{MeetingID: rand.Text(), ParticipantID: "student", Role: signaling.RoleStudent}))
-			return ""
-		})
+	joinNewMeeting := func() {
+		joinWithSocket(t.b, t.GetGatewayURLs("")[0], t.issueToken(auth.Claims{MeetingID: rand.Text(), ParticipantID: "student", Role: signaling.RoleStudent, DeclaredSize: 1}))
 	}
 	t.measure("start after the restore, until every node is ready", 1, func(int) string {
 		startAndWait(t.b, running...)
 		return ""
 	})
-	measureRecovery("the restore")
+	t.measure("the first join after that, with a lease.outage_duration of 10 s", 1, func(int) string {
+		joinNewMeeting()
+		return ""
+	})
 	for shardCount := 1; shardCount <= 2; shardCount++ {
 		t.measure(fmt.Sprint("galemeet shard add, shard ", shardCount), 1, func(int) string {
-			require.NoError(t.b, t.AddShards(t.b.Context(), shardCount))
+			added, longestJoin := make(chan error, 1), time.Duration(0)
+			go func() { added <- t.AddShards(t.b.Context(), shardCount) }()
+			for ; len(added) == 0; time.Sleep(100 * time.Millisecond) {
+				startTime := time.Now()
+				joinNewMeeting()
+				longestJoin = max(longestJoin, time.Since(startTime))
+			}
+			require.NoError(t.b, <-added)
+			t.printDurations("the longest join during the following", []time.Duration{longestJoin}, 0)
 			return ""
 		})
-		measureRecovery("the addition")
 	}
 	t.measureRequests("GET /v1/schedules?limit=100", "GET /v1/schedules?meeting_prefix=school-1", "GET /v1/status")
 	t.measure("galemeet cluster apply, moving a global controller", 1, func(int) string {

@@ -81,7 +81,8 @@ func BenchmarkPlayback(b *testing.B) {
 	link := runCommand(b, "recording", "share", recordingID, "--link", c.GetGatewayURLs("")[0])
 	_, token, _ := strings.Cut(strings.Fields(link)[0], "#token=")
 	for _, download := range []struct{ name, file, byteRange string }{
-		{"first-manifest", "manifest.json", ""}, {"manifest", "manifest.json", ""}, {"seek", "camera-1.webm", "bytes=-100000"}, {"track", "camera-1.webm", ""},
+		{"first-manifest", "manifest.json", ""}, {"manifest", "manifest.json", ""},
+		{"first-seek", "camera-1.webm", "bytes=-100000"}, {"seek", "camera-1.webm", "bytes=-100000"}, {"track", "camera-1.webm", ""},
 	} {
 		b.Run(download.name, func(b *testing.B) {
 			request, err := http.NewRequestWithContext(b.Context(), http.MethodGet, c.GetGatewayURLs("")[0]+"/playback/"+token+"/"+download.file, nil)

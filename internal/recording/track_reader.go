@@ -4,36 +4,59 @@ import (
 	"context"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/galewood-learning/galemeet/internal/recording/storage"
 	"github.com/galewood-learning/galemeet/internal/recording/webm"
 )
 
-// Media gives access to the tracks of a finished recording.
+// Media gives access to the tracks of a finished recording. It is safe for concurrent use.
 type Media struct {
 	*Index
 	RecordingID string
 	Objects     storage.Storage
+
+	// layouts has the *trackLayout of each *IndexedTrack that was opened, because encoding the cues of an hour takes milliseconds.
+	layouts sync.Map
+}
+
+// trackLayout describes the WebM file of a track. It is immutable.
+type trackLayout struct {
+	header []byte
+	// extentOffsets has the offset in the file of each extent.
+	extentOffsets []int64
+	byteCount     int64
 }
 
 // trackReader presents a WebM header and the extents of a track as one file. It holds one extent in memory.
 type trackReader struct {
-	ctx    context.Context
-	media  *Media
-	track  *IndexedTrack
-	header []byte
-	// extentOffsets has the offset in the file of each extent.
-	extentOffsets []int64
-	loaded        []byte
-	loadedIndex   int
+	ctx   context.Context
+	media *Media
+	track *IndexedTrack
+	*trackLayout
+	loaded      []byte
+	loadedIndex int
 }
 
 // OpenTrack returns the WebM file of one of m.Tracks. It is not safe for concurrent use.
 func (m *Media) OpenTrack(ctx context.Context, track *IndexedTrack) (io.ReadSeeker, error) {
-	reader := &trackReader{ctx: ctx, media: m, track: track, loadedIndex: -1}
+	layout, isKnown := m.layouts.Load(track)
+	if !isKnown {
+		var err error
+		if layout, err = computeLayout(track); err != nil {
+			return nil, err
+		}
+		m.layouts.Store(track, layout)
+	}
+	reader := &trackReader{ctx: ctx, media: m, track: track, trackLayout: layout.(*trackLayout), loadedIndex: -1}
+	return io.NewSectionReader(reader, 0, reader.byteCount), nil
+}
+
+func computeLayout(track *IndexedTrack) (*trackLayout, error) {
+	layout := &trackLayout{}
 	header, byteCount := webm.Header{Width: track.Width, Height: track.Height, DurationMs: track.DurationMs}, int64(0)
 	for _, extent := range track.Extents {
-		reader.extentOffsets = append(reader.extentOffsets, byteCount)
+		layout.extentOffsets = append(layout.extentOffsets, byteCount)
 		for _, cluster := range extent.Clusters {
 			if cluster.IsKeyframe {
 				header.Cues = append(header.Cues, webm.Cue{TimeMs: cluster.TimeMs - track.OffsetMs, Offset: byteCount})
@@ -42,11 +65,12 @@ func (m *Media) OpenTrack(ctx context.Context, track *IndexedTrack) (io.ReadSeek
 		}
 	}
 	var err error
-	reader.header, err = header.Encode()
-	for index := range reader.extentOffsets {
-		reader.extentOffsets[index] += int64(len(reader.header))
+	layout.header, err = header.Encode()
+	for index := range layout.extentOffsets {
+		layout.extentOffsets[index] += int64(len(layout.header))
 	}
-	return io.NewSectionReader(reader, 0, int64(len(reader.header))+byteCount), err
+	layout.byteCount = int64(len(layout.header)) + byteCount
+	return layout, err
 }
 
 // ReadAt relies on io.SectionReader to stay within the file.

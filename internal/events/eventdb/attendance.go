@@ -50,14 +50,19 @@ func (t *Tables) ListSessions(ctx context.Context, filter Filter, after *Session
 		order = sessionKeyColumns + ", discriminator"
 	}
 	var minMeetingID string
+	var minJoinUnixMs int64
 	if after != nil {
 		values := []any{after.JoinUnixMs, after.ParticipantID, after.MeetingID, after.LessonID, after.Discriminator}
 		if isByMeeting {
 			values[0], values[1], values[2], minMeetingID = after.MeetingID, after.JoinUnixMs, after.ParticipantID, after.MeetingID
 		} else {
-			condition += arguments.bindValues(" AND joined_ms >= %s", after.JoinUnixMs)
+			minJoinUnixMs = after.JoinUnixMs
 		}
 		condition += arguments.bindValues(" AND ("+order+") > (%s, %s, %s, %s, %s)", values...)
+	}
+	if !isByMeeting {
+		// Without any bound, SQLite sorts the whole table for the first page.
+		condition += arguments.bindValues(" AND joined_ms >= %s", minJoinUnixMs)
 	}
 	suffix := fmt.Sprintf(" ORDER BY %s LIMIT %d", order, limit)
 	var selections []string

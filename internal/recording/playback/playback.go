@@ -3,6 +3,7 @@ package playback
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -26,8 +28,10 @@ const (
 	Pattern      = "GET /playback/{token}/{file}"
 	manifestName = "manifest.json"
 	captionsName = "captions.vtt"
-	// maxRequestCount bounds the memory of a gateway's playbacks. Each request holds an index and one segment.
+	// maxRequestCount bounds the memory of a gateway's playbacks. Each request holds one segment, and at most one index.
 	maxRequestCount = 1024
+	// cachedIndexCount indexes stay parsed, because a player sends one request per track and seek. One takes about 1 MB per hour.
+	cachedIndexCount = 32
 	// stallTimeout frees the request of a player whose buffer is full. The player continues with another.
 	stallTimeout = 30 * time.Second
 )
@@ -39,11 +43,14 @@ type Handler struct {
 	checkRevocation func(*auth.Claims) *signaling.Error
 	logger          *slog.Logger
 	requestSlots    *semaphore.Weighted
+	// mediaByIndex is keyed by recording ID and index name, whose content never changes. Requests do not modify its values.
+	mediaByIndex *lru.Cache[[2]string, *recording.Media]
 }
 
 // NewHandler returns the handler for Pattern. checkRevocation is admin.Revocations.CheckMeetingToken.
 func NewHandler(client *admin.Client, keyring *auth.Keyring, checkRevocation func(*auth.Claims) *signaling.Error, logger *slog.Logger) *Handler {
-	return &Handler{client, keyring, checkRevocation, logger, semaphore.NewWeighted(maxRequestCount)}
+	mediaByIndex, _ := lru.New[[2]string, *recording.Media](cachedIndexCount) // It fails only for a size below 1.
+	return &Handler{client, keyring, checkRevocation, logger, semaphore.NewWeighted(maxRequestCount), mediaByIndex}
 }
 
 // Manifest is what the playback page needs besides the tracks.
@@ -108,6 +115,18 @@ func (h *Handler) findRecording(request *http.Request) (*eventdb.Recording, erro
 	return found, err
 }
 
+func (h *Handler) openMedia(ctx context.Context, found *eventdb.Recording) (*recording.Media, error) {
+	key := [2]string{found.ID, found.IndexName}
+	if media, isCached := h.mediaByIndex.Get(key); isCached {
+		return media, nil
+	}
+	media, err := h.client.OpenRecording(ctx, found)
+	if err == nil {
+		h.mediaByIndex.Add(key, media)
+	}
+	return media, err
+}
+
 func (h *Handler) serveFile(writer http.ResponseWriter, request *http.Request) error {
 	if !h.requestSlots.TryAcquire(1) {
 		return errUnavailable
@@ -117,7 +136,7 @@ func (h *Handler) serveFile(writer http.ResponseWriter, request *http.Request) e
 	if err != nil {
 		return err
 	}
-	media, err := h.client.OpenRecording(request.Context(), found)
+	media, err := h.openMedia(request.Context(), found)
 	if err != nil {
 		return err
 	}
@@ -127,12 +146,12 @@ func (h *Handler) serveFile(writer http.ResponseWriter, request *http.Request) e
 		return err
 	}
 	if request.PathValue("file") == manifestName {
-		media.Captions = nil
+		index := &recording.Index{DurationMs: media.DurationMs, Gaps: media.Gaps}
 		for _, track := range media.Tracks {
-			track.Extents = nil
+			index.Tracks = append(index.Tracks, &recording.IndexedTrack{Track: track.Track, OffsetMs: track.OffsetMs, DurationMs: track.DurationMs})
 		}
 		writer.Header().Set("Content-Type", "application/json")
-		return json.NewEncoder(writer).Encode(Manifest{cmp.Or(found.Metadata["title"], found.MeetingID), found.StartTime, media.Index})
+		return json.NewEncoder(writer).Encode(Manifest{cmp.Or(found.Metadata["title"], found.MeetingID), found.StartTime, index})
 	}
 	track := media.FindTrack(recording.TrackName(strings.TrimSuffix(request.PathValue("file"), ".webm")))
 	if track == nil {
