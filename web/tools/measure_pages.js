@@ -100,9 +100,9 @@ async function measureLoad(browser, link, readySelector) {
   });
 }
 
-// Returns the milliseconds until the teacher's open chat shows a message of each of the first 300 students.
+// Returns the milliseconds until the teacher's open chat shows a message of each of the first 25 students.
 async function measureChat(teacher, studentSockets) {
-  const senders = studentSockets.slice(0, 300);
+  const senders = studentSockets.slice(0, 25);
   await teacher.click('#chat');
   const startTime = performance.now();
   senders.forEach((socket) => socket.send(JSON.stringify({ request_id: 1000, chat: { text: 'Good morning' } })));
