@@ -14,14 +14,17 @@ import (
 
 const (
 	// cpuShare is the part of the CPU that is capacity. A loop with less idle time withholds enhancement layers.
-	cpuShare = 0.95
+	cpuShare = 0.98
 	// Base costs may fill these parts of the CPU and of the egress limit. Nothing can be
 	// shed beyond them, so the rest must hold keyframes, repairs, handshakes and a CPU that becomes slower.
-	// After one failure and with the default Options.FailoverReserve, base costs fit a CPU that is 30% slower.
+	// After one failure and with the default Options.FailoverReserve, the active base costs fit a CPU that is 30% slower.
 	baseCPUShare, baseEgressShare = 0.85, 0.85
 	// surgeSlack is kept free per unit of idle CPU time. When all cameras come on at once,
 	// their first keyframes and subscriptions exceed their steady cost for some seconds.
 	surgeSlack = 0.17
+	// Idle costs may use the CPU time beyond baseCPUShare. A larger surge needs more of that time for its keyframes,
+	// so this credit falls to zero at an idle share of uncreditedIdleShare.
+	uncreditedIdleShare = 0.75
 	// minBaseReserve is kept from joins in a fleet of any size.
 	minBaseReserve = 0.15
 	// maxBaseReserve bounds the reserve for several failures, each of which counts as that of the largest forwarder.
@@ -102,6 +105,8 @@ type Budget struct {
 	previousActiveCPUTime time.Duration
 	// joinCostFactor is the cost factor of base costs at the latest join, when the Reserve was last known to be free.
 	joinCostFactor float64
+	// joinIdleCredit is the result of computeIdleCredit at that join.
+	joinIdleCredit float64
 	// speakerCPUTime is the part of committed.Base that receives enhancement layers.
 	speakerCPUTime time.Duration
 	isBaseOnly     bool
@@ -133,7 +138,7 @@ func (b *Budget) Admit(kind Kind, cost Cost) error {
 		return err
 	}
 	if b.committed = total; kind.isJoin() && cost.Base.CPUTime > 0 && !b.reserve.isInUse() {
-		b.joinCostFactor = b.base.costFactor
+		b.joinCostFactor, b.joinIdleCredit = b.base.costFactor, b.computeIdleCredit()
 	}
 	return nil
 }
@@ -160,30 +165,33 @@ func (b *Budget) GetCommitted() Cost { return b.committed }
 func (b *Budget) computeLimit(kind Kind) Cost {
 	// The reserve was promised at the speed of the latest join. If the CPU has become slower since, that takes the slack.
 	slowdownFactor := max(b.base.costFactor/b.joinCostFactor, 1)
-	rehomingCPUShare, joinCPUShare := min(baseCPUShare*slowdownFactor, 1), baseCPUShare
+	// The same holds for cameras that have come on since.
+	idleCredit := b.computeIdleCredit()
+	rehomingCPUShare, joinCPUShare := min(baseCPUShare*slowdownFactor/(1-max(idleCredit, b.joinIdleCredit)), 1), baseCPUShare/(1-idleCredit)
 	usableShare, joinLevel := 1-b.options.FailoverReserve, 1.0
 	switch kind {
 	case KindRunningMeeting:
 		usableShare, joinLevel = ComputeRunningShare(b.options.FailoverReserve), 1+b.reserve.ExtraShare
 		if b.reserve.isInUse() {
 			// The load of a failover raises the cost factor by 5 to 15%. That must not refuse the population that was admitted before it.
-			joinCPUShare = min(rehomingCPUShare, baseCPUShare/(1-b.options.FailoverReserve))
+			joinCPUShare = min(rehomingCPUShare, joinCPUShare/(1-b.options.FailoverReserve))
 		}
 	case KindRehoming:
 		return Cost{Base: b.computeBaseLimit(rehomingCPUShare/b.computeSurgeFactor(), baseEgressShare)}
 	case KindPreemptible:
-		return Cost{Base: b.computeBaseLimit(rehomingCPUShare, baseEgressShare)}
+		return Cost{Base: b.computeBaseLimit(min(baseCPUShare*slowdownFactor, 1), baseEgressShare)}
 	}
 	computeBaseShare := func(keptShare float64) float64 {
 		return (1 - b.options.FailoverReserve) * min(joinLevel*(1-keptShare), 1)
 	}
 	keptCPUShare, fullShare := b.reserve.GetKeptBaseShare(), usableShare*joinLevel
+	fullIdleCredit := min(float64(b.idle.Full.CPUTime)/float64(max(b.committed.Full.CPUTime, 1)), idleCredit)
 	if b.reserve.IsSingleForwarder {
 		keptCPUShare *= b.computeIdleShare()
 	}
 	return Cost{
 		Base: b.computeBaseLimit(computeBaseShare(keptCPUShare)*joinCPUShare/b.computeSurgeFactor(), computeBaseShare(b.reserve.GetKeptBaseShare())*baseEgressShare),
-		Full: b.scaleSupply(b.full, fullShare*cpuShare, fullShare),
+		Full: b.scaleSupply(b.full, fullShare*cpuShare/(1-fullIdleCredit), fullShare),
 	}
 }
 
@@ -193,6 +201,13 @@ func ComputeRunningShare(failoverReserve float64) float64 { return 1 - failoverR
 // computeSurgeFactor returns the CPU time of the base layers during a surge of cameras, as a multiple of their cost.
 func (b *Budget) computeSurgeFactor() float64 {
 	return 1 + surgeSlack*b.computeIdleShare()
+}
+
+// computeIdleCredit returns the share of the committed base cost that the CPU limits omit because it is idle. The
+// slack beyond baseCPUShare then holds either these cameras or a slower CPU. After both and a failure, members re-home as KindPreemptible.
+func (b *Budget) computeIdleCredit() float64 {
+	slackShare := (1 - baseCPUShare) * max(1-b.computeIdleShare()/uncreditedIdleShare, 0)
+	return min(float64(b.idle.Base.CPUTime)/float64(max(b.committed.Base.CPUTime, 1)), slackShare)
 }
 
 // computeIdleShare returns the share of the committed base cost that has recently been idle.

@@ -243,3 +243,52 @@ func TestSingleForwarderKeepsTheBaseReserveOnlyForIdleCosts(t *testing.T) {
 		require.InEpsilon(t, expectedRatio*float64(countAdmissions(Reserve{})), countAdmissions(Reserve{IsSingleForwarder: true}), 0.01)
 	}
 }
+
+// fillWithIdleShare admits galleries of which idleShare is idle, and returns their count.
+func fillWithIdleShare(b *Budget, kind Kind, idleShare float64) (count int) {
+	idleCPUTime := time.Duration(idleShare * float64(galleryCost.Base.CPUTime))
+	for ; b.Admit(kind, galleryCost) == nil; count++ {
+		b.ReplaceIdleCost(Cost{}, Cost{Base: Resources{CPUTime: idleCPUTime}, Full: Resources{CPUTime: idleCPUTime}})
+	}
+	return count
+}
+
+func TestReserveWithIdleCostsHoldsASurgeOrASlowerCPU(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		idleShare, survivorCount := rapid.Float64Range(0, 1).Draw(t, "idleShare"), rapid.IntRange(2, 9).Draw(t, "survivorCount")
+		fillSurvivor := func() (b *Budget, displacedCount int) {
+			b = newTestBudget(8, 0)
+			b.SetReserve(Reserve{BaseShare: 1 / float64(survivorCount+1)})
+			return b, fillWithIdleShare(b, KindRunningMeeting, idleShare) / survivorCount
+		}
+		surged, displacedCount := fillSurvivor()
+		runLoops(surged, time.Second, 0.01, 1, false)
+		surged.ReplaceIdleCost(surged.idle, Cost{})
+		for range displacedCount {
+			require.NoError(t, surged.Admit(KindRehoming, galleryCost), "with every camera on")
+		}
+		require.Less(t, surged.GetCommitted().Base.CPUTime.Seconds()/8/saturatingWorkCores, 0.88)
+
+		slowed, _ := fillSurvivor()
+		runLoops(slowed, time.Minute, 0.4, 1.3, false)
+		require.GreaterOrEqual(t, fillWithIdleShare(slowed, KindPreemptible, min(idleShare, 0.9)), displacedCount, "on a CPU that is 30% slower")
+	})
+}
+
+func TestOnlyASmallIdleShareRaisesTheBaseLimit(t *testing.T) {
+	activeCount := fillBudget(newTestBudget(8, 0), KindRunningMeeting, galleryCost)
+	for idleShare, expectedRatio := range map[float64]float64{0.12: 1.114, 0.75: 1 / (1 + 0.75*surgeSlack), 1: 1 / (1 + surgeSlack)} {
+		count := fillWithIdleShare(newTestBudget(8, 0), KindRunningMeeting, idleShare)
+		require.InEpsilon(t, expectedRatio*float64(activeCount), count, 0.002, "idle share %v", idleShare)
+	}
+}
+
+func TestTransientWorkLowersOnlyTheFullCostFactor(t *testing.T) {
+	b, loop := newTestBudget(1, 0), LoopSample{WorkCores: 0.6, TransientCores: 0.1}
+	b.ReplaceCost(Cost{}, Cost{Full: Resources{CPUTime: 600 * time.Millisecond}})
+	for range 100 {
+		b.Calibrate(Sample{Duration: time.Second, UsedCores: loop.ComputeUsedCores(1), CoreCount: 1, Loops: []LoopSample{loop}})
+	}
+	require.InDelta(t, 1, b.base.costFactor, 0.001)
+	require.InDelta(t, 0.5/0.6, b.full.costFactor, 0.001)
+}

@@ -44,6 +44,8 @@ type Sample struct {
 type LoopSample struct {
 	// WorkCores is Work.ComputeCPUTime per second.
 	WorkCores float64
+	// TransientCores is the part of WorkCores that a full loop does not have: handshakes and proactive retransmissions.
+	TransientCores float64
 	// Utilization is the share of time in which the loop was working or was denied the CPU.
 	Utilization float64
 	// IsShedding means that the loop withholds enhancement layers.
@@ -128,10 +130,11 @@ func (b *Budget) Calibrate(sample Sample) {
 
 // addSample learns from a sample in which the subscribed tiles and their sources had a full cost of reservedCores.
 func (p *processor) addSample(sample Sample, reservedCores float64) {
-	var workCores, busyCores float64
+	var workCores, steadyCores, busyCores float64
 	var isShedding, isSaturated, isConfirmed bool
 	for _, loop := range sample.Loops {
 		workCores, busyCores = workCores+loop.WorkCores, busyCores+loop.Utilization
+		steadyCores += loop.WorkCores - loop.TransientCores
 		isShedding = isShedding || loop.IsShedding
 		isConfirmed = isConfirmed || !loop.MayHaveStalled
 		isSaturated = isSaturated || loop.IsShedding && loop.Utilization > saturatedUtilization
@@ -160,7 +163,7 @@ func (p *processor) addSample(sample Sample, reservedCores float64) {
 	if weight := time.Duration((load - minLoad) * float64(sample.Duration)); weight > 0 {
 		p.base.addSample(costFactor, weight)
 		// With shedding, the sample is only a lower bound.
-		if fullFactor := costFactor * workCores / max(reservedCores, workCores); !isShedding || fullFactor > p.full.costFactor {
+		if fullFactor := costFactor * steadyCores / max(reservedCores, steadyCores); steadyCores > 0 && (!isShedding || fullFactor > p.full.costFactor) {
 			p.full.addSample(fullFactor, weight)
 		}
 	}

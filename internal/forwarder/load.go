@@ -47,6 +47,8 @@ func (w *workMeter) measureWork(interval, cpuTime time.Duration, loops []*engine
 				RelayBytes:        int64(current.RelayBytes - previous.RelayBytes),
 				Handshakes:        int64(current.CompletedHandshakes - previous.CompletedHandshakes),
 			}
+			transient := budget.Work{SentDatagrams: int64(current.Copies - previous.Copies), Handshakes: work.Handshakes}
+			measured.TransientCores = float64(transient.ComputeCPUTime()) / float64(duration)
 			measured.WorkCores, *previous = float64(work.ComputeCPUTime())/float64(duration), *current
 		}
 	}

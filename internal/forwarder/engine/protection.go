@@ -44,6 +44,7 @@ func (q *sendQueue) collectCopies(now time.Duration, budgetBytes int) (isComplet
 			}
 			packet.slot = slot
 			s.loop.counters.Retransmissions++
+			s.loop.counters.Copies++
 			budgetBytes -= builder.commitPacket(burst.Packet{Bytes: rtpOverheadBytes + rtxHeaderBytes + len(packet.output.Packet.Payload), Lane: retransmissionLane})
 		}
 	}

@@ -11,7 +11,8 @@ type Counters struct {
 	SentMessages, SentDatagrams, SentBytes uint64
 	// PaddingBytes were added to equalize segment sizes. ProbeBytes measured a viewer's link.
 	PaddingBytes, ProbeBytes uint64
-	Retransmissions          uint64
+	// Copies is the part of Retransmissions that no viewer has requested.
+	Retransmissions, Copies uint64
 	// KeyframeRequests, RepairRequests and RateLimitRequests were sent to publishers.
 	KeyframeRequests, RepairRequests, RateLimitRequests uint64
 	// RelayBytes went to other forwarders.
