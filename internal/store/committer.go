@@ -29,8 +29,6 @@ const (
 	minEfficientCount    = 4
 	smallGroupInterval   = 30 * time.Millisecond
 	smallGroupBurstCount = 30
-	// Groups of under groupCostCount transactions are also one commit apart, up to congestedGroupInterval. They would slow a busy store further.
-	groupCostCount = 20
 	// DefaultMaxQueueLength is about half a second of work for a saturated store.
 	DefaultMaxQueueLength = 20_000
 )
@@ -121,8 +119,6 @@ type shardCommitter struct {
 	// barrierVersion is the last version of BarrierKey that a group saw, or zero. An
 	// outdated value costs one round trip.
 	barrierVersion atomic.Uint64
-	// commitDuration is the time.Duration that the last finished group took.
-	commitDuration atomic.Int64
 
 	mutex    sync.Mutex
 	queue    *commitqueue.Queue[*submission]
@@ -199,13 +195,11 @@ func (c *shardCommitter) dispatchGroups(ctx context.Context) {
 			continue
 		}
 		c.workers.Go(func() { c.commitGroup(ctx, group) })
-		switch commitDuration := time.Duration(c.commitDuration.Load()); {
+		switch {
 		case group.IsFull:
 			c.wakeDispatcher()
 		case c.options.IsCongested != nil && c.options.IsCongested():
 			clock.Sleep(ctx, congestedGroupInterval)
-		case c.options.PacesSmallGroups && len(group.Values) < groupCostCount && commitDuration > smallGroupInterval:
-			clock.Sleep(ctx, min(commitDuration, congestedGroupInterval))
 		case c.options.PacesSmallGroups && len(group.Values) < minEfficientCount:
 			clock.Sleep(ctx, max(smallGroups.Reserve().Delay(), c.options.GroupInterval))
 		default:
@@ -216,9 +210,7 @@ func (c *shardCommitter) dispatchGroups(ctx context.Context) {
 
 func (c *shardCommitter) commitGroup(ctx context.Context, group *commitqueue.Group[*submission]) {
 	stack.Grow()
-	startTime := clock.ReadBootTime()
 	results, err := c.sendGroup(ctx, group.Values)
-	c.commitDuration.Store(int64(clock.ReadBootTime() - startTime))
 	if errors.Is(err, errShardAdded) {
 		for _, refused := range group.Values {
 			if err := c.router.Submit(refused.Transaction, refused.handleResult); err != nil {
