@@ -33,7 +33,18 @@ The gateway may be behind a load balancer, and a client could name any address. 
 | Forwarder killed and TURN server paused | 867 / 1,183 / 1,617 | 826 / 971 / 1,320 |
 | Time from the click on Join to the relay | 1,408 / 1,880 / 2,813 | 1,336 / 2,056 / 2,709 |
 
-An earlier run had at most 1,877 ms at 150 ms. Three simultaneous runs on the same four cores reached 1,883 ms at 50 ms and 2,417 ms at 150 ms. A paused server costs 500 to 750 ms of detection and six round trips, so the limit of 2 s holds up to a round trip of about 150 ms. The next idea is a second peer connection that stays connected through another server.
+An earlier run had at most 1,877 ms at 150 ms. Three simultaneous runs on the same four cores reached 1,883 ms at 50 ms and 2,417 ms at 150 ms. A paused server costs 500 to 750 ms of detection and six round trips, so the limit of 2 s holds up to a round trip of about 150 ms.
+
+Two changes were then measured at 150 ms, with five or six pauses per cell:
+
+| A paused server | Chromium | Firefox |
+|---|---|---|
+| Before | 1,717 to 1,867 | 1,515 to 1,870 |
+| **A relayed session polls 500 ms after its last packet, whatever the phase** | 1,583 to 1,700 | 1,409 to 1,610 |
+| The candidate pool holds the next restart's allocations (606b4df9) | 1,083 to 1,350 | Not applied |
+| Both | 983 to 1,267 | 1,326 to 1,541 |
+
+The first was kept. In its run the longest freeze of any fault was 1,773 ms, for Firefox at a killed server, which took 2,085 and 1,921 ms in two runs without it. The pool saves four round trips but was removed, for two reasons from memory of libwebrtc that were not run. Changing the servers' order makes the next renegotiation an ICE restart, so each uplink probe of a publisher would change its server. And after a NAT's address change the pooled allocations are dead too. It would suit viewers who publish nothing. From a round trip of about 200 ms the freeze still exceeds 2 s, by extrapolation.
 
 The Go client, in three runs on loopback: 36 ms for a killed server, 1.23 s for a paused one, and 1.4 s for a killed forwarder at a lease of 1.5 s.
 

@@ -1,4 +1,4 @@
-# firefox-uplink-lip-sync (open)
+# firefox-uplink-lip-sync
 
 **Found by** a model tester, with a tone and a gray level that change each second.
 
@@ -24,6 +24,20 @@ The first guess was that the forwarder's NACKs, one per 50 ms, cause the retrans
 
 An earlier attempt without any NACK for the upper encodings had freezes of 2.4 and 3.5 s and 9 and 12 unsynchronized seconds, at a load average of about 100.
 
-**Next idea.** During such a collapse, leave the lost packets out of the transport-wide feedback, so that only the delay lowers Firefox's estimate. For the second phase, lower the maximum of the playout delay extension from 10 s to about 1 s.
+**Fix.** Every attempt above had left one of the two causes of retransmissions in place. When a simulcast sender loses most packets of 300 ms, in several gaps, the forwarder now does three things for 1 s: its transport-wide feedback lists only runs of received packets, it sends no NACK for the camera, and it sends a REMB of 85% of the received rate. The limit then rises by 8% every 500 ms.
 
-**State at 3360fe69.** When Firefox's uplink falls to 300 kbps, its video is up to 4 s late for about 8 s.
+Real processes and browsers on four cores of a loaded 32-vCPU VM. The last four rows are one run each, with 16 s under the limit instead of 25.
+
+| Variant | Longest freeze | Largest offset | Unsynchronized seconds |
+|---|---|---|---|
+| All three, in three runs of the tester's script | 1.3, 1.5, 1.6 s | 1.2, 0.4, 0.9 s | 1, 0, 1 |
+| Losses in the feedback | 3.8 s | 3.2 s | 15 |
+| With NACKs | 2.9 s | 1.5 s | 13 |
+| With NACKs for the base encoding only, and an earlier trigger | 2.1 s | 0.5 s | 2 |
+| Without the REMB | 1.6 s | 0.7 s | 1 |
+
+So Firefox does repeat what the feedback reports as lost. The REMB gained nothing on this link, whose queue the sender notices. It stays because a link without a queue would leave the sender no signal at all; that case was not run. The viewer's lasting delay went with the backlog.
+
+**Costs.** A false detection costs a keyframe and some seconds of lower layers. In the unit test, ten minutes each of 20% random loss, and of outages of 0.1 to 2 s with 3% loss, cause none. Two short outages within 300 ms can. A successor does not know the limit, so it raises that of every adopted simulcast transport to the maximum.
+
+**Tests.** `TestOverflowLimitsTheSenderToItsLinkForAWhile`, `TestRandomLossAndOutagesAreNoOverflow`, `TestOnlySimulcastSenderGetsRateLimitInsteadOfLossesOfAnOverflow`.
