@@ -534,20 +534,6 @@ func TestBaseLayerLossUnderLoadIsReported(t *testing.T) {
 		loadForwarder(f, historytest.FirstForwarder, 15)
 		f.DropPictures(viewer, 1, makePeriod(startSeconds, 16))
 	}
-	freezeBeforeAddressChange := func(id history.SessionID, changeTime time.Duration) func(*fixture) {
-		return func(f *fixture) {
-			participant := f.GetSession(id).Participant
-			participant.Addresses = append(participant.Addresses, scenario.AddressPhase{Start: changeTime})
-			freeze(f)
-			loadForwarder(f, historytest.FirstForwarder, 20)
-		}
-	}
-	freezeBeforeQueueDrop := func(f *fixture) {
-		freeze(f)
-		loadForwarder(f, historytest.FirstForwarder, 20)
-		session := f.GetSession(viewer)
-		session.LinkSamples = append(session.LinkSamples, history.LinkSample{Interval: makePeriod(20.35, 21.35), Downlink: history.LinkCounters{DroppedPacketCount: 1}})
-	}
 	const gatewayPause = "faults: [{at_s: %d, type: pause, target: gateway_with_most_meetings, duration_s: 22}]"
 	freezeWithoutGateway := func(f *fixture) {
 		f.InjectFault(0, "north-gateway-1")
@@ -603,18 +589,6 @@ func TestBaseLayerLossUnderLoadIsReported(t *testing.T) {
 			edit: func(f *fixture) { freezeBeforeKill(f, 15.5, historytest.FirstForwarder) }},
 		{name: "another forwarder is killed before the pictures' deadline", sections: kill, check: CheckBaseLayer, message: "was loaded",
 			edit: func(f *fixture) { freezeBeforeKill(f, 15.7, historytest.SecondForwarder) }},
-		{name: "a loaded forwarder's viewer changes its address before the pictures' deadline", edit: freezeBeforeAddressChange(viewer, 20300*time.Millisecond)},
-		{name: "a loaded forwarder's viewer changes its address after the first picture's deadline", check: CheckBaseLayer, message: "was loaded",
-			edit: freezeBeforeAddressChange(viewer, 20600*time.Millisecond)},
-		{name: "a loaded forwarder's publisher changes its address before the pictures' deadline", check: CheckBaseLayer, message: "was loaded",
-			edit: freezeBeforeAddressChange(1, 20300*time.Millisecond)},
-		{name: "a loaded forwarder's viewer loses capacity and packets before the pictures' deadline",
-			sections: "link_changes: [{type: step, at_s: 20.3, downlink_kbps: 3000}]", edit: freezeBeforeQueueDrop},
-		{name: "a loaded forwarder's viewer loses capacity but no packet before the pictures' deadline", check: CheckBaseLayer, message: "was loaded",
-			sections: "link_changes: [{type: step, at_s: 20.3, downlink_kbps: 3000}]", edit: func(f *fixture) {
-				freeze(f)
-				loadForwarder(f, historytest.FirstForwarder, 20)
-			}},
 		{name: "another forwarder is killed", sections: kill, check: CheckBaseLayer, message: "no fault or move", edit: func(f *fixture) {
 			f.InjectFault(0, historytest.SecondForwarder.Name)
 			freeze(f)

@@ -76,8 +76,6 @@ func (v *viewer) findDirectCause(source *viewer, freeze Freeze) string {
 		return "media link"
 	case v.isLostInFlight(source, freeze.Interval):
 		return "forwarder lost in flight"
-	case v.isLostOnChangedDownlink(source, freeze.Interval):
-		return "downlink changed in flight"
 	case slices.ContainsFunc(append(v.listMoves(), source.listMoves()...), func(m move) bool { return m.addMargins().Contains(freeze.Start) && m.addMargins().Contains(freeze.End) }):
 		return "planned move"
 	case v.isUnsubscribedUntilKeyframe(source, freeze), v.isRenderedAsThumbnail(freeze):
@@ -169,15 +167,6 @@ func (v *viewer) isLostInFlight(source *viewer, freeze interval) bool {
 		return (fault.Type == scenario.FaultKill || fault.Type == scenario.FaultPause) && makeInterval(freeze.End, v.getFirstDeadline(source, freeze.Start)).Contains(fault.At) &&
 			(v.isServedByTarget(fault, period) || source.isServedByTarget(fault, period))
 	})
-}
-
-// isLostOnChangedDownlink is isLostInFlight for a change of the viewer's address, of which no forwarder is told,
-// and for a reduction of its capacity after which its queue is congested.
-func (v *viewer) isLostOnChangedDownlink(source *viewer, freeze interval) bool {
-	inFlight := makeInterval(freeze.End, v.getFirstDeadline(source, freeze.Start))
-	isInFlight := func(change interval) bool { return inFlight.Contains(change.Start) }
-	return slices.ContainsFunc(listAddressChanges(v.Participant), isInFlight) || slices.ContainsFunc(v.link.reductions, isInFlight) &&
-		slices.ContainsFunc(v.LinkSamples, func(sample history.LinkSample) bool { return sample.Overlaps(inFlight) && isCongested(sample.Downlink) })
 }
 
 // hasOversizedKeyframe reports whether a short freeze starts with a keyframe whose base layer needs more than renderDeadline

@@ -67,7 +67,6 @@
 //   - A planned move of either: The freeze lies within 2 s of the move.
 //   - A kill or pause of a forwarder on the path: It comes after the capture and before the deadline of every missing
 //     picture.
-//   - A change of the viewer's address, or a reduction of its downlink that fills the queue: Likewise.
 //   - The client's own subscription: As in the next item, if the freeze starts before the client requests the tile
 //     again, and the forwarder skips no later keyframe. Or the main tile's source renders as a thumbnail throughout,
 //     until at most 2 s after a scheduled change.
