@@ -120,7 +120,7 @@ func (t *transport) handleDatagram(now time.Duration, remote netip.AddrPort, dat
 	case t.state == TransportClosed:
 	case protocol == ice.ProtocolRTCP && t.receiver != nil:
 		t.handleRTCP(now, datagram)
-	case protocol == ice.ProtocolSTUN && t.answerConsentCheck(remote, datagram):
+	case ice.IsBindingRequest(datagram) && t.answerConsentCheck(remote, datagram):
 	case protocol == ice.ProtocolSTUN:
 		if t.handleCheckResponse(now, remote, datagram); t.predecessor != nil && t.remote.IsValid() {
 			t.completeAdoption(now)

@@ -7,14 +7,7 @@ import (
 )
 
 // ReadProcessCPUTime returns the CPU time that all threads of this process have used. It costs a system call.
-func ReadProcessCPUTime() time.Duration { return readCPUClock(unix.CLOCK_PROCESS_CPUTIME_ID) }
+func ReadProcessCPUTime() time.Duration { return readClock(unix.CLOCK_PROCESS_CPUTIME_ID) }
 
 // ReadThreadCPUTime is ReadProcessCPUTime for the calling thread.
-func ReadThreadCPUTime() time.Duration { return readCPUClock(unix.CLOCK_THREAD_CPUTIME_ID) }
-
-func readCPUClock(clockID int32) time.Duration {
-	var used unix.Timespec
-	// The call fails only for an unknown clock.
-	_ = unix.ClockGettime(clockID, &used)
-	return time.Duration(used.Nano())
-}
+func ReadThreadCPUTime() time.Duration { return readClock(unix.CLOCK_THREAD_CPUTIME_ID) }
