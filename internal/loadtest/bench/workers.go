@@ -11,10 +11,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/loadtest/generator"
+	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
 )
 
@@ -23,6 +25,8 @@ const (
 	maxOpenFileCount = 20_000
 	// maxLoopsPerWorker keeps a worker's heap, and so the length of its garbage collections, small.
 	maxLoopsPerWorker = 4
+	// cpusPerIdleLoop bounds the loops of a generator that has no full media and shares all CPUs with the servers.
+	cpusPerIdleLoop = 2
 	// defaultMaxReservedHeapBytes applies where the size of the memory is unknown.
 	defaultMaxReservedHeapBytes = 512 << 20
 	// workerStopTimeout is how long a worker may take to close its history before it is killed.
@@ -71,6 +75,10 @@ func (r *run) startWorkers(ctx context.Context) (_ *workerPool, err error) {
 		coreCount = runtime.NumCPU()
 	}
 	neededLoopCount := settings.EstimateLoopCount(participants)
+	if r.cluster != nil && r.cores.harness == nil && !slices.ContainsFunc(participants, hasFullMedia) {
+		// These loops are mostly idle, and their polls take CPU time from the servers.
+		neededLoopCount = min(neededLoopCount, max(coreCount/cpusPerIdleLoop, 1))
+	}
 	settings.Worker.Count, settings.LoopCount = planWorkers(descriptorCount, neededLoopCount, getOpenFileLimit(), coreCount)
 	workerCPUs := r.cores.divideHarnessCPUs(max(settings.Worker.Count, min(neededLoopCount, coreCount)))
 	if workerCPUs != nil {
@@ -115,6 +123,10 @@ func (r *run) startWorkers(ctx context.Context) (_ *workerPool, err error) {
 	}
 	r.printProgress("Generator: %d worker processes with %d event loops each", settings.Worker.Count, settings.LoopCount)
 	return pool, nil
+}
+
+func hasFullMedia(participant *scenario.Participant) bool {
+	return participant.Meeting.Group.MediaMode == scenario.MediaFull
 }
 
 // prioritizeWorkers makes the servers wait for the CPUs that they share with the workers. A late client
