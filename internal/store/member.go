@@ -79,10 +79,15 @@ func LaunchMember(options MemberOptions) (*Member, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	member := &Member{etcd: etcd, dataDirectory: options.DataDirectory, logger: options.Logger, cancel: cancel}
 	member.client = newClient([]*clientv3.Client{v3client.New(etcd.Server)}, ClientOptions{RequestTimeout: options.RequestTimeout})
-	if err := errors.Join(enableStreamTimeout(etcd.Server), installSnapshotTransport(etcd.Server, options.BuildSnapshot)); err != nil {
+	deadline, err := newElectionDeadline(etcd.Server)
+	if err == nil {
+		err = errors.Join(enableStreamTimeout(etcd.Server, deadline), installSnapshotTransport(etcd.Server, options.BuildSnapshot))
+	}
+	if err != nil {
 		member.Close()
 		return nil, fmt.Errorf("start store member %q: %w", options.Name, err)
 	}
+	member.tasks.Go(func() { deadline.runTicks(ctx, etcd.Server) })
 	member.tasks.Go(func() { member.runMaintenance(ctx) })
 	member.tasks.Go(func() { member.followDatabaseGrowth(ctx) })
 	return member, nil
