@@ -6,9 +6,9 @@ import (
 
 const (
 	// maxStepsPerCall bounds the time for which one call works on the backlog to a few milliseconds.
-	maxStepsPerCall = 1000
+	maxStepsPerCall = 250
 	// maxBacklogWriteCount pending writes keep the store busy, and leave room below maxPendingWriteCount for new meetings.
-	maxBacklogWriteCount = 4 * maxStepsPerCall
+	maxBacklogWriteCount = 4000
 )
 
 // bulkChange is a change of more meetings than one call may handle, such as those of a lost zone.
@@ -26,6 +26,7 @@ func (l *Leader) startBulkChange(now time.Duration, change *bulkChange) {
 }
 
 // advanceBacklog continues the bulk changes in the order of their start. Each completed write calls it, so the store sets the pace.
+// So does each tick, because a step may request no write.
 func (l *Leader) advanceBacklog(now time.Duration) {
 	for stepCount := 0; len(l.backlog) > 0 && stepCount < maxStepsPerCall && l.countPendingWrites() < maxBacklogWriteCount; stepCount++ {
 		change := l.backlog[0]

@@ -145,6 +145,7 @@ func (l *Leader) AdvanceClock(now time.Duration) {
 		return
 	}
 	l.fleet.AdvanceClock(now)
+	l.advanceBacklog(now)
 	l.announceReserve(now)
 	l.commitPlacements(l.fleet.ServeUnservedMeetings())
 	l.commitPlacements(l.fleet.ExtendGrowingMeetings())
