@@ -5,8 +5,9 @@ import (
 )
 
 const (
-	// maxStepsPerCall bounds the time for which one call works on the backlog to a few milliseconds.
-	maxStepsPerCall = 250
+	// These bound the time for which one call works on the backlog to a few milliseconds. The caller
+	// needs about 30 microseconds for each write.
+	maxStepsPerCall, maxWritesPerCall = 1000, 250
 	// maxBacklogWriteCount pending writes keep the store busy, and leave room below maxPendingWriteCount for new meetings.
 	maxBacklogWriteCount = 4000
 )
@@ -28,7 +29,11 @@ func (l *Leader) startBulkChange(now time.Duration, change *bulkChange) {
 // advanceBacklog continues the bulk changes in the order of their start. Each completed write calls it, so the store sets the pace.
 // So does each tick, because a step may request no write.
 func (l *Leader) advanceBacklog(now time.Duration) {
-	for stepCount := 0; len(l.backlog) > 0 && stepCount < maxStepsPerCall && l.countPendingWrites() < maxBacklogWriteCount; stepCount++ {
+	if len(l.backlog) == 0 {
+		return
+	}
+	writeLimit := min(l.countPendingWrites()+maxWritesPerCall, maxBacklogWriteCount)
+	for stepCount := 0; len(l.backlog) > 0 && stepCount < maxStepsPerCall && l.countPendingWrites() < writeLimit; stepCount++ {
 		change := l.backlog[0]
 		if len(change.remaining) == 0 {
 			if l.backlog = l.backlog[1:]; change.finish != nil {

@@ -55,10 +55,21 @@ func TestLostZoneIsReassignedWhileOtherRequestsAreServed(t *testing.T) {
 	requireOnlyZoneSouth(t, leader)
 }
 
+func TestTicksContinueReassignmentWhoseStepsRequestNoWrite(t *testing.T) {
+	leader, lost := prepareZoneLoss(t)
+	leader.AbandonNodes(leader.now, lost)
+	leader.commitAll()
+	// The repetition finds every meeting moved.
+	leader.AbandonNodes(leader.now, lost)
+	leader.ExpireNodes(leader.now, lost)
+	leader.advance(20 * time.Second)
+	requireOnlyZoneSouth(t, leader)
+}
+
 func TestNextLeaderFinishesReassignmentOfLostZone(t *testing.T) {
 	leader, lost := prepareZoneLoss(t)
 	leader.ExpireNodes(leader.now, lost)
-	require.LessOrEqual(t, len(leader.TakeEffects().Writes), 1000)
+	require.LessOrEqual(t, len(leader.TakeEffects().Writes), 250)
 	leader.startTerm()
 	leader.ExpireNodes(leader.now, lost)
 	leader.commitAll()

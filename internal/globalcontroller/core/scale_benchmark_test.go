@@ -99,8 +99,16 @@ func BenchmarkLargeFleet(b *testing.B) {
 		l.reportPhase(b, "storm")
 		l.runAndCommit(func() { l.ExpireNodes(l.now, lastZone) })
 		l.reportPhase(b, "loss")
-		state := core.State{Nodes: slices.Collect(maps.Values(l.nodes)), Assignments: slices.Collect(maps.Values(l.assignments))}
+		state := core.State{Nodes: slices.Collect(maps.Values(l.nodes))}
+		// A replica keeps its assignments sorted.
+		for _, key := range slices.Sorted(maps.Keys(l.assignments)) {
+			state.Assignments = append(state.Assignments, l.assignments[key])
+		}
 		l.measureCall(func() { l.Leader = core.NewLeader(l.now, cluster, random, state) })
+		l.reportPhase(b, "start")
+		for l.IsRestoring() {
+			l.measureCall(func() { l.RestoreMeetings(l.now) })
+		}
 		l.reportPhase(b, "restore")
 		for _, gateway := range gateways {
 			l.measureCall(func() { l.ListOwnedAssignments(gateway) })
