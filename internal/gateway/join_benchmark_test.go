@@ -21,6 +21,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/gateway/proxy"
+	"github.com/galewood-learning/galemeet/internal/hugepages"
 	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
 	"github.com/galewood-learning/galemeet/internal/localcluster/clustertest"
@@ -39,6 +40,8 @@ var (
 	joinShardCount = flag.Int("joins.shards", 0, "shards of BenchmarkDurableJoins")
 	interZoneRTT   = flag.Duration("joins.rtt", 0, "round trip between the zones of BenchmarkDurableJoins")
 )
+
+const edgeHeapBytesPerMember = 40 << 10
 
 // benchmarkJoin is one client's connection, as the owner gateway sees it through another gateway.
 type benchmarkJoin struct {
@@ -75,6 +78,8 @@ func BenchmarkDurableJoins(b *testing.B) {
 	cluster := clustertest.Start(b, localcluster.Options{Zones: zones, InterZoneRTT: *interZoneRTT, ShardCount: *joinShardCount})
 	edge := newBenchmarkEdge(b, cluster)
 	joins, members := planStorm(edge), connectChangingMembers(edge)
+	// This process stands for all clients, so its garbage collections would be most of the latency at p99.
+	hugepages.ReserveHeap(edgeHeapBytesPerMember * (len(joins) + len(members)))
 	var changes sync.WaitGroup
 	defer changes.Wait()
 	changes.Go(func() { runChanges(b, members) })
