@@ -21,8 +21,8 @@ func readPreciseCPUTime(pid int) (time.Duration, error) {
 	return time.Duration(value.Nano()), nil
 }
 
-// workerNiceness gives a worker's thread 87 times the weight of a server's, because dozens of those can share its CPU.
-const workerNiceness = -20
+// workerNiceness gives a worker's thread nine times the weight of a server's.
+const workerNiceness = -10
 
 // raisePriority gives every thread of a process workerNiceness. Linux refuses that without CAP_SYS_NICE or a sufficient RLIMIT_NICE.
 func raisePriority(pid int) error {
