@@ -92,12 +92,13 @@ type Checker struct {
 	// unverifiedRequestCount is the number of acknowledgements in gaps of the store's log, which follow a compaction during a late watch.
 	unverifiedRequestCount int
 	// commitCounts has the roster commits, and changeCounts the acknowledged changes, moderations and chat messages.
-	commitCounts, changeCounts countsBySecond
+	// attemptCounts has the transmissions of all writes.
+	commitCounts, changeCounts, attemptCounts countsBySecond
 }
 
 // New returns a checker of the run that scorer describes.
 func New(scorer *score.Scorer) *Checker {
-	c := &Checker{scorer: scorer, tolerance: scorer.Manifest.ClockTolerance, commitCounts: countsBySecond{}, changeCounts: countsBySecond{}}
+	c := &Checker{scorer: scorer, tolerance: scorer.Manifest.ClockTolerance, commitCounts: countsBySecond{}, changeCounts: countsBySecond{}, attemptCounts: countsBySecond{}}
 	for index, promise := range promises {
 		c.Results[index] = Result{Check: Check(index + 1), Promise: promise, TypeCounts: map[string]int{}}
 	}
@@ -155,6 +156,7 @@ func (c *Checker) Merge(other *Checker) {
 	c.unverifiedRequestCount += other.unverifiedRequestCount
 	c.commitCounts.addCounts(other.commitCounts)
 	c.changeCounts.addCounts(other.changeCounts)
+	c.attemptCounts.addCounts(other.attemptCounts)
 }
 
 func (c *Checker) getResult(check Check) *Result { return &c.Results[check-1] }

@@ -177,7 +177,7 @@ func TestChatViolationsAreReported(t *testing.T) {
 }
 
 func TestSurgeMetricsShowCollapseAndUnansweredRequest(t *testing.T) {
-	f := historytest.Synthesize(t, historytest.Class+"churn: {surge_s: [10, 30], surge_factor: 3}\n")
+	f := historytest.Synthesize(t, historytest.Class+"churn: {surge_s: [10, 30], surge_ramp_s: 15, surge_factor: 3}\n")
 	addChat(f)
 	addRequest(f, handRaise, 0)
 	_, summary := runChecks(f)
@@ -186,6 +186,28 @@ func TestSurgeMetricsShowCollapseAndUnansweredRequest(t *testing.T) {
 		"chat_acknowledgement_ms": 2000, "post_surge_acknowledgement_p50_ms": 21000,
 	} {
 		require.Contains(t, summary.Metrics, name)
+		require.InDelta(t, expected, summary.Metrics[name], 1e-9, name)
+	}
+}
+
+func TestSurgeMetricsCompareFullLoadWithBestPeriodOfRamp(t *testing.T) {
+	f := historytest.Synthesize(t, historytest.Class+"churn: {surge_s: [20, 35], surge_ramp_s: 10, surge_factor: 3}\n")
+	meeting, session := f.Meetings[0], f.Meetings[0].Sessions[0]
+	// The second after the surge has the backlog of a store that is no longer throttled.
+	for second, commitCount := range map[int]int{22: 40, 26: 60, 30: 30, 34: 45, 35: 900} {
+		for range commitCount {
+			meeting.Rosters = append(meeting.Rosters, history.StoredRoster{At: time.Duration(second) * time.Second, Version: meeting.Rosters[len(meeting.Rosters)-1].Version + 1})
+		}
+	}
+	for _, code := range []signaling.ErrorCode{signaling.CodeOverloaded, signaling.CodeRateLimited} {
+		for range 300 {
+			session.Attempts = append(session.Attempts, history.Attempt{
+				Operation: history.OperationHand, RequestID: 90, Start: 31 * time.Second, End: 31 * time.Second, Outcome: history.OutcomeRefused, Code: code,
+			})
+		}
+	}
+	_, summary := runChecks(f)
+	for name, expected := range map[string]float64{"surge_commits_per_s": 15, "surge_commit_rate_share": 0.75, "surge_load_factor": 3} {
 		require.InDelta(t, expected, summary.Metrics[name], 1e-9, name)
 	}
 }

@@ -24,18 +24,18 @@ func (c countsBySecond) addCounts(other countsBySecond) {
 	}
 }
 
-// computeRate returns the mean of rateWindowSeconds from firstSecond on.
-func (c countsBySecond) computeRate(firstSecond int) float64 {
+// computeRate returns the mean of secondCount seconds from firstSecond on.
+func (c countsBySecond) computeRate(firstSecond, secondCount int) float64 {
 	count := 0
-	for offset := range rateWindowSeconds {
+	for offset := range secondCount {
 		count += c[firstSecond+offset]
 	}
-	return float64(count) / rateWindowSeconds
+	return float64(count) / float64(secondCount)
 }
 
 func (c countsBySecond) computePeakRate() (peak float64) {
 	for second := range c {
-		peak = max(peak, c.computeRate(second))
+		peak = max(peak, c.computeRate(second, rateWindowSeconds))
 	}
 	return peak
 }
@@ -45,6 +45,14 @@ func (c *Checker) measureWrites(meeting *history.Meeting, requests []*request, t
 	for _, record := range meeting.Rosters {
 		if !record.IsSnapshot {
 			c.commitCounts[int(record.At/time.Second)]++
+		}
+	}
+	for _, session := range meeting.Sessions {
+		for _, attempt := range session.Attempts {
+			// A gateway refuses a request beyond a rate limit without the store.
+			if attempt.Operation.IsWrite() && attempt.Code != signaling.CodeRateLimited {
+				c.attemptCounts[int(attempt.Start/time.Second)]++
+			}
 		}
 	}
 	churn := &c.scorer.Plan.Scenario.Churn
@@ -85,9 +93,28 @@ func (c *Checker) addThroughputMetrics(summary *score.Summary) {
 		return
 	}
 	summary.Metrics["roster_commits_per_s"] = peakCommitRate
-	surge, lowestRate := c.scorer.Plan.Scenario.Churn.Surge, peakCommitRate
-	for second := int(surge.Min/time.Second) + 1; second+rateWindowSeconds <= int(surge.Max/time.Second); second++ {
-		lowestRate = min(lowestRate, c.commitCounts.computeRate(second))
-		summary.Metrics["surge_commits_per_s"], summary.Metrics["surge_commit_rate_share"] = lowestRate, lowestRate/peakCommitRate
+	c.addSurgeMetrics(summary)
+}
+
+// addSurgeMetrics compares the surge at its full load with the best equally long period of its ramp, which passes through
+// the store's capacity. Outside the surge, a fault may leave the store another capacity.
+func (c *Checker) addSurgeMetrics(summary *score.Summary) {
+	churn := &c.scorer.Plan.Scenario.Churn
+	startSecond, fullLoadSecond := int(churn.Surge.Min/time.Second), int((churn.Surge.Min+churn.SurgeRamp)/time.Second)
+	secondCount := int(churn.Surge.Max/time.Second) - fullLoadSecond
+	if secondCount <= 0 {
+		return
 	}
+	rate := c.commitCounts.computeRate(fullLoadSecond, secondCount)
+	summary.Metrics["surge_commits_per_s"] = rate
+	if churn.SurgeRamp == 0 {
+		return
+	}
+	// The lower bound of one commit keeps the shares finite.
+	peakRate := 1 / float64(secondCount)
+	for second := startSecond; second <= fullLoadSecond; second++ {
+		peakRate = max(peakRate, c.commitCounts.computeRate(second, secondCount))
+	}
+	summary.Metrics["surge_commit_rate_share"] = rate / peakRate
+	summary.Metrics["surge_load_factor"] = c.attemptCounts.computeRate(fullLoadSecond, secondCount) / peakRate
 }

@@ -123,8 +123,10 @@
 //   - server_, forwarder_ and control_memory_bytes: The sum of the processes' peak resident sizes.
 //   - roster_change_count, roster_changes_per_s, roster_commits_per_s: Acknowledged changes, moderations and chat
 //     messages, and commits in the store. A rate is the highest mean of 5 s.
-//   - surge_commits_per_s, surge_commit_rate_share: The lowest such commit rate from 1 s into the surge, and that over
-//     the highest.
+//   - surge_commits_per_s: The mean commit rate of the surge after its ramp. surge_ramp_s is the part of the surge in which
+//     its factor rises from 1.
+//   - surge_commit_rate_share, surge_load_factor: That rate, and that of the clients' writes with their retries, over the
+//     highest commit rate of any equally long period of the surge. They need a ramp.
 //   - publisher_keyframes_per_10s, roster_bytes_per_participant: The highest of any participant.
 //   - recovery_uplink_drop_share: Packets of affected meetings' publishers that uplink queues dropped in the 5 s after
 //     a fault.

@@ -20,12 +20,30 @@ type RosterChurn struct {
 	// SurgeFactor multiplies the four rates during Surge. It is 0 without a surge.
 	SurgeFactor float64       `key:"surge_factor,positive"`
 	Surge       DurationRange `key:"surge_s"`
+	// SurgeRamp is the first part of Surge, in which the factor rises from 1 in surgeRampStepCount equal steps.
+	SurgeRamp time.Duration `key:"surge_ramp_s"`
+}
+
+const surgeRampStepCount = 20
+
+// findPhase returns the factor of the four rates at now, and the time until which it applies.
+func (c *RosterChurn) findPhase(now time.Duration) (factor float64, end time.Duration) {
+	switch elapsed, stepDuration := now-c.Surge.Min, c.SurgeRamp/surgeRampStepCount; {
+	case elapsed < 0:
+		return 1, c.Surge.Min
+	case now >= c.Surge.Max:
+		return 1, never
+	case elapsed >= stepDuration*surgeRampStepCount:
+		return c.SurgeFactor, c.Surge.Max
+	default:
+		return 1 + (c.SurgeFactor-1)*float64(elapsed/stepDuration)/surgeRampStepCount, c.Surge.Min + elapsed.Truncate(stepDuration) + stepDuration
+	}
 }
 
 // The metrics of RosterChurn.
 var (
 	rosterDistributions = []string{"change_acknowledgement", "moderation_acknowledgement", "chat_acknowledgement", "post_surge_acknowledgement"}
-	rosterMetrics       = []string{"roster_change_count", "roster_changes_per_s", "roster_commits_per_s", "surge_commits_per_s", "surge_commit_rate_share"}
+	rosterMetrics       = []string{"roster_change_count", "roster_changes_per_s", "roster_commits_per_s", "surge_commits_per_s", "surge_commit_rate_share", "surge_load_factor"}
 )
 
 var changeAfterJoinDelay = DurationRange{2 * time.Second, minSessionDuration}
@@ -117,18 +135,19 @@ func getRate(rate *float64) float64 { return *rate }
 
 // drawNextTime advances nextTime by an exponential interval whose rate is piecewise constant.
 func (s *RosterActionStream) drawNextTime() {
-	rates, surge := s.listRates(), s.churn.Surge
+	rates := s.listRates()
 	baseRate := s.factor * sumShares(rates[:], getRate) / float64(time.Minute)
 	// remainder is the integral of the rate until the next event.
 	remainder := -math.Log(1 - s.random.drawFraction())
-	for index, phaseEnd := range [...]time.Duration{surge.Min, surge.Max, s.end} {
-		rate := baseRate * [...]float64{1, s.churn.SurgeFactor, 1}[index]
-		integral := rate * float64(max(phaseEnd-s.nextTime, 0))
+	for s.nextTime < s.end {
+		factor, phaseEnd := s.churn.findPhase(s.nextTime)
+		rate, phaseEnd := baseRate*factor, min(phaseEnd, s.end)
+		integral := rate * float64(phaseEnd-s.nextTime)
 		if remainder < integral {
 			s.nextTime += max(time.Duration(remainder/rate), 1)
 			return
 		}
-		remainder, s.nextTime = remainder-integral, max(s.nextTime, phaseEnd)
+		remainder, s.nextTime = remainder-integral, phaseEnd
 	}
 }
 
@@ -139,6 +158,9 @@ func (v *validator) validateRosterChurn() {
 	}
 	if churn.SurgeFactor > 0 && (churn.Surge.Min == churn.Surge.Max || churn.Surge.Max > v.scenario.Duration) {
 		v.fail("churn.surge_s", "expected [start, end] with start < end <= duration_s, got [%v, %v]", churn.Surge.Min.Seconds(), churn.Surge.Max.Seconds())
+	}
+	if churn.SurgeRamp > churn.Surge.Max-churn.Surge.Min {
+		v.fail("churn.surge_ramp_s", "expected at most the %v s of surge_s, got %v", (churn.Surge.Max - churn.Surge.Min).Seconds(), churn.SurgeRamp.Seconds())
 	}
 	rate := max(churn.MicrophoneTogglesPerMinute, churn.HandTogglesPerMinute, churn.ChatMessagesPerMinute, churn.ModerationsPerMinute) * max(churn.SurgeFactor, 1)
 	for _, group := range v.scenario.MeetingGroups {

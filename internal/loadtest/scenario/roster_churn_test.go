@@ -49,8 +49,17 @@ func TestSurgeMultipliesRatesWithinItsInterval(t *testing.T) {
 	require.InEpsilonSlice(t, []int{3150, 5 * 3150, 3150}, counts, 0.06)
 }
 
+func TestSurgeRampRaisesRatesInSteps(t *testing.T) {
+	counts := make([]int, 6)
+	for _, action := range listRosterActions(t, "churn: {hand_toggles_per_participant_minute: 1.8, surge_s: [100, 400], surge_ramp_s: 200, surge_factor: 9}") {
+		counts[action.At/(100*time.Second)]++
+	}
+	require.InEpsilonSlice(t, []int{3150, 2.8 * 3150, 6.8 * 3150, 9 * 3150, 3150, 3150}, counts, 0.06)
+}
+
 func TestInvalidSurgeIsRejected(t *testing.T) {
 	for churn, message := range map[string]string{
+		"churn: {surge_factor: 2, surge_s: [10, 20], surge_ramp_s: 11}":                       "at most the 10 s of surge_s",
 		"churn: {surge_factor: 2}":                                                            "require each other",
 		"churn: {surge_factor: 2, surge_s: 10}":                                               "start < end",
 		"churn: {surge_factor: 2, surge_s: [10, 601]}":                                        "end <= duration_s",
