@@ -32,3 +32,9 @@ func TestSlotStatusAppliesOnlyWithoutAGateway(t *testing.T) {
 	h.receive(buildJoined(resume))
 	require.Equal(t, []signaling.Tile{{Slot: 1, SourceID: teacherCamera, MaxLayer: 2}}, h.messages[0].Subscribe.Tiles, "the source keeps the forwarder's slot")
 }
+
+func TestUnreportedSourceKeepsItsSlotUnlessAnotherIsReportedThere(t *testing.T) {
+	slots := slotMap{tiles: []signaling.Tile{{Slot: 3, SourceID: 5}, {Slot: 2, SourceID: 9}, {Slot: 1, SourceID: 13}}, reportedSlots: map[signaling.SourceID]uint8{5: 2}}
+	slots.assignSlots([]Subscription{{SourceID: 5}, {SourceID: 9}, {SourceID: 13}})
+	require.Equal(t, []signaling.Tile{{Slot: 2, SourceID: 5}, {Slot: 0, SourceID: 9}, {Slot: 1, SourceID: 13}}, slots.tiles)
+}

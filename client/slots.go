@@ -94,10 +94,13 @@ func (m *slotMap) replaceTiles(tiles []signaling.Tile) {
 }
 
 func (m *slotMap) findKeptSlot(source signaling.SourceID) (slot uint8, isKept bool) {
-	if m.reportedSlots == nil {
-		return m.findSlot(source)
+	if slot, isKept = m.reportedSlots[source]; isKept {
+		return slot, true
 	}
-	slot, isKept = m.reportedSlots[source]
+	slot, isKept = m.findSlot(source)
+	for _, reportedSlot := range m.reportedSlots {
+		isKept = isKept && slot != reportedSlot
+	}
 	return slot, isKept
 }
 

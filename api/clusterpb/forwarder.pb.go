@@ -1544,7 +1544,9 @@ type Event struct {
 	//	*Event_HandedOver
 	//	*Event_LayoutState
 	//	*Event_FeedbackTimeout
-	Kind          isEvent_Kind `protobuf_oneof:"kind"`
+	Kind isEvent_Kind `protobuf_oneof:"kind"`
+	// With feedback_timeout: how long the media has been unanswered.
+	UnansweredMs  uint32 `protobuf:"varint,42,opt,name=unanswered_ms,json=unansweredMs,proto3" json:"unanswered_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1688,6 +1690,13 @@ func (x *Event) GetFeedbackTimeout() *TransportKey {
 		}
 	}
 	return nil
+}
+
+func (x *Event) GetUnansweredMs() uint32 {
+	if x != nil {
+		return x.UnansweredMs
+	}
+	return 0
 }
 
 type isEvent_Kind interface {
@@ -2409,7 +2418,7 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x0eSourcePosition\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\rR\bsourceId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"\x0e\n" +
-	"\fCloseMeeting\"\x8d\x06\n" +
+	"\fCloseMeeting\"\xb2\x06\n" +
 	"\x05Event\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x1d\n" +
@@ -2426,7 +2435,8 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\vhanded_over\x18( \x01(\v2\x1f.galemeet.cluster.v1.HandedOverH\x00R\n" +
 	"handedOver\x12E\n" +
 	"\flayout_state\x18\x1e \x01(\v2 .galemeet.cluster.v1.LayoutStateH\x00R\vlayoutState\x12N\n" +
-	"\x10feedback_timeout\x18) \x01(\v2!.galemeet.cluster.v1.TransportKeyH\x00R\x0ffeedbackTimeoutB\x06\n" +
+	"\x10feedback_timeout\x18) \x01(\v2!.galemeet.cluster.v1.TransportKeyH\x00R\x0ffeedbackTimeout\x12#\n" +
+	"\runanswered_ms\x18* \x01(\rR\funansweredMsB\x06\n" +
 	"\x04kindJ\x04\b\x11\x10\x12\"R\n" +
 	"\rMeetingSynced\x12A\n" +
 	"\n" +

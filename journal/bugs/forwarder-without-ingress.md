@@ -12,7 +12,7 @@
 |---|---|
 | The owner reports a forwarder whose transports mostly have feedback timeouts | Not built. A class behind one failed line would move, and the gateway notices a dead connection only after 10 to 20 s |
 | The forwarder stops sending after about 4 s of unanswered media | Not built. The class would wait those 4 s and then the time of a forwarder that cannot send |
-| The owner passes each feedback timeout but the first to its client, which answers with `report_silence` | Built. The answer shows that the client is present, and everything after it existed |
+| The owner passes each feedback timeout of over 1 s to its client, which answers with `report_silence` | Built. The answer shows that the client is present, and everything after it existed |
 
 After 5 s the message says `has_failed`, and the client replaces its transport. That serves a single member too, and replaced a rule that worked only in Chromium.
 

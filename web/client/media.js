@@ -123,7 +123,7 @@ export class MediaConnection {
   setTiles(requests) {
     this.#requests = requests;
     // Adopting the slots of a forwarder without a gateway keeps the tiles playing at the resume.
-    const previousTiles = this.#slotStatus.slots.size > 0 ? [...this.#slotStatus.slots.values()] : this.tiles;
+    const previousTiles = [...this.tiles.filter(({ slot }) => !this.#slotStatus.slots.has(slot)), ...this.#slotStatus.slots.values()];
     // A subscription applies to both transports of a planned move.
     const tiles = assignSlots(requests, previousTiles, Math.min(this.#slotCount, ...this.#getTransports().map((transport) => transport.videoSlotCount)));
     if (JSON.stringify(tiles) === JSON.stringify(this.tiles)) return;

@@ -21,6 +21,8 @@ type feedbackMonitor struct {
 	nextSequence uint16
 	// reportTime is when the next report is due, or zero while no media is unanswered.
 	reportTime time.Duration
+	// unansweredSince is when reportTime became nonzero.
+	unansweredSince time.Duration
 }
 
 // checkFeedbackTimeout tells the owner, whose connection to the client may have failed too, that the client does not answer.
@@ -31,10 +33,12 @@ func (m *feedbackMonitor) checkFeedbackTimeout() {
 	case s.lastReceiveTime > m.checkTime || !s.isConnected():
 		m.reportTime = 0
 	case m.reportTime == 0 && nextSequence != m.nextSequence:
-		m.reportTime = now + feedbackTimeout
+		m.reportTime, m.unansweredSince = now+feedbackTimeout, now
 	case m.reportTime != 0 && now >= m.reportTime:
 		m.reportTime = now + feedbackTimeoutReportInterval
-		s.meeting.state.EmitEvent(&clusterpb.Event{Kind: &clusterpb.Event_FeedbackTimeout{FeedbackTimeout: s.config.Key.ConvertToProto()}})
+		s.meeting.state.EmitEvent(&clusterpb.Event{
+			Kind: &clusterpb.Event_FeedbackTimeout{FeedbackTimeout: s.config.Key.ConvertToProto()}, UnansweredMs: uint32((now - m.unansweredSince).Milliseconds()),
+		})
 	}
 	m.checkTime, m.nextSequence = now, nextSequence
 }

@@ -16,9 +16,10 @@ func TestUnansweredMediaIsReportedAndPausesNobody(t *testing.T) {
 	microphone := m.addPublisher(signaling.SourceMicrophone, 1)
 	listener, crashed := m.addViewer(0, 0), []*wireClient{m.addViewer(1, 0), m.addViewer(1, 0), m.addViewer(1, 0)}
 	var keys []*clusterpb.TransportKey
+	var unansweredMs uint32
 	crashed[0].getSession().meeting.state.EmitEvent = func(event *clusterpb.Event) {
 		if m.handleEvent(event); event.GetFeedbackTimeout() != nil {
-			keys = append(keys, event.GetFeedbackTimeout())
+			keys, unansweredMs = append(keys, event.GetFeedbackTimeout()), event.UnansweredMs
 		}
 	}
 	listTimeoutsAfter := func(duration time.Duration) []*clusterpb.TransportKey {
@@ -38,5 +39,6 @@ func TestUnansweredMediaIsReportedAndPausesNobody(t *testing.T) {
 	require.Len(t, listTimeoutsAfter(1300*time.Millisecond), len(crashed))
 	startTime := m.now
 	require.Len(t, listTimeoutsAfter(2*feedbackTimeoutReportInterval), 2*len(crashed))
+	require.InDelta(t, 2500, unansweredMs, 250)
 	require.NotEmpty(t, listener.listStampsSince(microphone, startTime+time.Second))
 }

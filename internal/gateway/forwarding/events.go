@@ -33,7 +33,7 @@ func (c *Coordinator) HandleEvent(now time.Duration, incarnation uint64, event *
 		}
 	case *clusterpb.Event_FeedbackTimeout:
 		if t := c.findTransport(f, kind.FeedbackTimeout); t != nil {
-			c.handleFeedbackTimeout(now, t)
+			c.handleFeedbackTimeout(now, t, time.Duration(event.UnansweredMs)*time.Millisecond)
 		}
 	case *clusterpb.Event_HandedOver:
 		if t := c.findTransport(f, kind.HandedOver.Transport); t != nil {

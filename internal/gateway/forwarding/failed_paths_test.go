@@ -36,9 +36,9 @@ func TestSilenceLastsUntilTheReplacementTransportsConnect(t *testing.T) {
 }
 
 // reportFeedbackTimeouts lets the forwarder report both members for one second, and returns their notifications.
-func (f *moveFixture) reportFeedbackTimeouts(areClientsPresent bool) (timeouts []signaling.UplinkTimeout, reported []uint64) {
+func (f *moveFixture) reportFeedbackTimeouts(unansweredMs uint32, areClientsPresent bool) (timeouts []signaling.UplinkTimeout, reported []uint64) {
 	for _, index := range []uint32{speakerIndex, viewerIndex} {
-		f.HandleEvent(f.now, 1, &clusterpb.Event{Kind: &clusterpb.Event_FeedbackTimeout{FeedbackTimeout: &clusterpb.TransportKey{MemberIndex: index, TransportId: 1}}})
+		f.HandleEvent(f.now, 1, &clusterpb.Event{UnansweredMs: unansweredMs, Kind: &clusterpb.Event_FeedbackTimeout{FeedbackTimeout: &clusterpb.TransportKey{MemberIndex: index, TransportId: 1}}})
 	}
 	for _, message := range f.Flush(f.now).Messages {
 		if timeouts = append(timeouts, *message.Message.UplinkTimeout); areClientsPresent {
@@ -51,23 +51,23 @@ func (f *moveFixture) reportFeedbackTimeouts(areClientsPresent bool) (timeouts [
 // Its clients still get the packets that solicit feedback, so they notice no timeout by themselves.
 func TestForwarderThatReceivesFromNoClientIsReported(t *testing.T) {
 	f := newMoveFixture(true)
-	timeouts, reported := f.reportFeedbackTimeouts(true)
-	require.Empty(t, timeouts, "one report may be a short outage")
-	require.Empty(t, reported)
-	for second := 1; second <= 5; second++ {
-		timeouts, reported = f.reportFeedbackTimeouts(true)
-		require.Equal(t, slices.Repeat([]signaling.UplinkTimeout{{TransportID: 1, HasFailed: second == 5}}, 2), timeouts)
+	for range 10 {
+		timeouts, reported := f.reportFeedbackTimeouts(500, true)
+		require.Empty(t, timeouts, "short outages do not add up")
+		require.Empty(t, reported)
+	}
+	for unansweredMs := uint32(1500); unansweredMs <= 5500; unansweredMs += 1000 {
+		timeouts, reported := f.reportFeedbackTimeouts(unansweredMs, true)
+		require.Equal(t, slices.Repeat([]signaling.UplinkTimeout{{TransportID: 1, HasFailed: unansweredMs == 5500}}, 2), timeouts)
 		require.Equal(t, []uint64{1}, reported)
 	}
 	require.Empty(t, f.tickWithoutAnswers(2*timeoutReportLifetime).TimedOutForwarders)
-	timeouts, _ = f.reportFeedbackTimeouts(true)
-	require.Empty(t, timeouts, "a later outage starts again")
 }
 
 func TestClassBehindFailedLineDoesNotReportItsForwarder(t *testing.T) {
 	f := newMoveFixture(true)
-	for range 30 {
-		_, reported := f.reportFeedbackTimeouts(false)
+	for second := range uint32(30) {
+		_, reported := f.reportFeedbackTimeouts(500+1000*second, false)
 		require.Empty(t, reported)
 	}
 }

@@ -13,6 +13,8 @@ import (
 const (
 	// timeoutReportLifetime is how long a report of either end counts.
 	timeoutReportLifetime = signaling.SilenceReportInterval
+	// minUplinkTimeout keeps the short outages of links from costing messages.
+	minUplinkTimeout = time.Second
 	// timeoutCheckInterval repeats a report to a global leader that is being elected, or still reaches the forwarder's zone.
 	timeoutCheckInterval = 100 * time.Millisecond
 )
@@ -47,12 +49,9 @@ func (f *forwarder) hasMediaTimeouts(now time.Duration) bool {
 	return f.isTimedOut || isReportCurrent(now-timeoutReportLifetime, f.lastMediaTimeoutTime)
 }
 
-// handleFeedbackTimeout omits the first report, so that the short outages of links cost no messages.
-func (c *Coordinator) handleFeedbackTimeout(now time.Duration, t *transport) {
-	if !isReportCurrent(now, t.feedbackTimeoutTime) {
-		t.firstFeedbackTimeoutTime = now
-	} else if t.member.isConnected && t == t.member.findNewestTransport() {
-		hasFailed := now-t.firstFeedbackTimeoutTime >= signaling.PathFailureTimeout
+func (c *Coordinator) handleFeedbackTimeout(now time.Duration, t *transport, duration time.Duration) {
+	if duration >= minUplinkTimeout && t.member.isConnected && t == t.member.findNewestTransport() {
+		hasFailed := duration >= signaling.PathFailureTimeout
 		c.notifyMember(t.member, &signaling.ServerMessage{UplinkTimeout: &signaling.UplinkTimeout{TransportID: t.id, HasFailed: hasFailed}})
 	}
 	t.feedbackTimeoutTime, c.lastFeedbackTimeoutTime = now, now

@@ -65,8 +65,6 @@ type transport struct {
 	followsPredecessor bool
 	// mediaTimeoutTime and feedbackTimeoutTime are when the client and the forwarder last reported that they receive nothing, or zero.
 	mediaTimeoutTime, feedbackTimeoutTime time.Duration
-	// firstFeedbackTimeoutTime is that of the first of the forwarder's consecutive reports.
-	firstFeedbackTimeoutTime time.Duration
 	// releaseTime is when a replaced or leaving transport is released unasked.
 	releaseTime time.Duration
 	// replacementCount counts the offers since releaseTime was set, without those that the server could not serve.
