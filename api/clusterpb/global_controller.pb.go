@@ -82,8 +82,10 @@ type RegisterNodeRequest struct {
 	RequestId string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Set in a repeat of an answered request: the incarnation, which has got its first lease.
 	LeasedIncarnation uint64 `protobuf:"varint,3,opt,name=leased_incarnation,json=leasedIncarnation,proto3" json:"leased_incarnation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The fences of this process since it last kept an incarnation for a long time.
+	RecentFenceCount uint32 `protobuf:"varint,4,opt,name=recent_fence_count,json=recentFenceCount,proto3" json:"recent_fence_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RegisterNodeRequest) Reset() {
@@ -133,6 +135,13 @@ func (x *RegisterNodeRequest) GetRequestId() string {
 func (x *RegisterNodeRequest) GetLeasedIncarnation() uint64 {
 	if x != nil {
 		return x.LeasedIncarnation
+	}
+	return 0
+}
+
+func (x *RegisterNodeRequest) GetRecentFenceCount() uint32 {
+	if x != nil {
+		return x.RecentFenceCount
 	}
 	return 0
 }
@@ -2923,12 +2932,13 @@ var File_galemeet_cluster_v1_global_controller_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\n" +
-	"+galemeet/cluster/v1/global_controller.proto\x12\x13galemeet.cluster.v1\x1a galemeet/cluster/v1/common.proto\x1a google/protobuf/field_mask.proto\"\x92\x01\n" +
+	"+galemeet/cluster/v1/global_controller.proto\x12\x13galemeet.cluster.v1\x1a galemeet/cluster/v1/common.proto\x1a google/protobuf/field_mask.proto\"\xc0\x01\n" +
 	"\x13RegisterNodeRequest\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.galemeet.cluster.v1.NodeR\x04node\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12-\n" +
-	"\x12leased_incarnation\x18\x03 \x01(\x04R\x11leasedIncarnation\"8\n" +
+	"\x12leased_incarnation\x18\x03 \x01(\x04R\x11leasedIncarnation\x12,\n" +
+	"\x12recent_fence_count\x18\x04 \x01(\rR\x10recentFenceCount\"8\n" +
 	"\x14RegisterNodeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\x92\x03\n" +
 	"\x15ResolveMeetingRequest\x12\x1d\n" +

@@ -27,8 +27,8 @@
 // it. After 2 s the leader acts, if another node can take over:
 //
 //   - From a meeting's owner to its forwarder: The meeting gets an owner that reaches it.
-//   - From a gateway to several forwarders that others reach, to the store or to other gateways: It is demoted: it
-//     keeps its lease and its clients, and its meetings get other owners.
+//   - From a gateway to several forwarders that others reach and to the other probed ones of their zones, to the store
+//     or to other gateways: It is demoted: it keeps its lease and its clients, and its meetings get other owners.
 //   - Between two forwarders: The meetings that span both make a planned move: off the one with more failed relays, or
 //     else onto one or off both. Placement avoids the pair for 5 minutes.
 //   - From a forwarder to most members of a meeting: That meeting moves.

@@ -23,6 +23,7 @@ const (
 	// assessmentInterval separates the assessments, each of which scans all members.
 	assessmentInterval = 50 * time.Millisecond
 	// maxToleratedPathCount is the number of forwarders that an owner may fail to reach although other gateways reach them.
+	// Those of a zone in which it reaches another forwarder do not count.
 	maxToleratedPathCount = 1
 )
 
@@ -62,6 +63,8 @@ type pathAssessment struct {
 	isNeeded map[*memberState]bool
 	// reached has the forwarders for which isReached is true.
 	reached []*memberState
+	// reportedPaths is indexed by the source's incarnation.
+	reportedPaths map[uint64]map[lease.Path]bool
 }
 
 // assessPaths sets effects.Demoted, ProbeTargets and FailedPaths, and schedules fences. unavailable has no quarantines yet.
@@ -73,11 +76,15 @@ func (m *Machine) assessPaths(now time.Duration, unavailable map[uint64]bool, ef
 	monitor.nextAssessmentAt = now + assessmentInterval
 	reports := m.listPathReports(now)
 	m.updatePathTable(now, reports)
-	a := &pathAssessment{Machine: m, table: monitor.table, now: now, isNeeded: map[*memberState]bool{}}
+	a := &pathAssessment{Machine: m, table: monitor.table, now: now, isNeeded: map[*memberState]bool{}, reportedPaths: map[uint64]map[lease.Path]bool{}}
 	if len(a.table) > 0 {
 		a.classifyMembers(unavailable)
 	}
 	for _, report := range reports {
+		if a.reportedPaths[report.Source] == nil {
+			a.reportedPaths[report.Source] = map[lease.Path]bool{}
+		}
+		a.reportedPaths[report.Source][report.Path] = true
 		if report.Kind == lease.PathControl || report.Kind == lease.PathEnforcement {
 			a.isNeeded[m.members[report.Target]] = true
 		}
@@ -193,9 +200,9 @@ func (a *pathAssessment) demoteGateways() (demoted []uint64) {
 func (a *pathAssessment) findUnfitGateways(isFailing func(pathKey) bool) map[string]bool {
 	isUnfit := map[string]bool{}
 	for _, gateway := range a.gateways {
-		failedCount := 0
+		failedCount, reachesZone := 0, a.findReachedZones(gateway)
 		for _, forwarder := range a.reached {
-			if isFailing(buildControlKey(gateway, forwarder)) {
+			if !reachesZone[forwarder.Zone] && isFailing(buildControlKey(gateway, forwarder)) {
 				failedCount++
 			}
 		}
@@ -210,6 +217,17 @@ func (a *pathAssessment) findUnfitGateways(isFailing func(pathKey) bool) map[str
 		}
 	}
 	return isUnfit
+}
+
+// findReachedZones returns the zones in which a probe of gateway has succeeded. A full report may omit failed probes, so it shows none.
+func (a *pathAssessment) findReachedZones(gateway *memberState) map[string]bool {
+	reachesZone := map[string]bool{}
+	for _, forwarder := range a.reached {
+		if len(a.reportedPaths[gateway.Incarnation]) < lease.MaxFailedPathCount && !a.table.hasFailed(buildControlKey(gateway, forwarder)) {
+			reachesZone[forwarder.Zone] = true
+		}
+	}
+	return reachesZone
 }
 
 // listConstraints returns the value of Effects.FailedPaths, which is not nil.

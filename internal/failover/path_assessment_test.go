@@ -116,6 +116,8 @@ func TestLeaderActsOnFailedPaths(t *testing.T) {
 			usedPaths{1: listControlPaths(4, 5), 2: listControlPaths(4)}, func(source, _ uint64) bool { return source == 1 }, nil, []uint64{1}, nil},
 		"one path": {
 			usedPaths{1: listControlPaths(4, 5)}, func(source, target uint64) bool { return source == 1 && target == 4 }, nil, nil, [][2]uint64{{1, 4}}},
+		"two gateways without a part of a zone": {
+			usedPaths{1: listControlPaths(4, 5)}, func(source, target uint64) bool { return source <= 2 && target <= 5 }, nil, nil, [][2]uint64{{1, 4}, {1, 5}, {2, 4}, {2, 5}}},
 		"most gateways without a forwarder": {
 			usedPaths{1: listControlPaths(4)}, func(source, target uint64) bool { return source <= 2 && target == 4 }, nil, nil, [][2]uint64{{1, 4}, {2, 4}}},
 		"both at once": {

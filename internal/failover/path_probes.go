@@ -46,7 +46,8 @@ func (a *pathAssessment) updateProbeTargets() []uint64 {
 		return since
 	}
 	slices.SortStableFunc(targets, func(x, y *memberState) int { return cmp.Compare(getPriority(x), getPriority(y)) })
-	targets = targets[:min(len(targets), maxProbeTargetCount)]
+	references := a.selectReferenceProbes(targets, hasFailed)
+	targets = append(targets[:min(len(targets), maxProbeTargetCount)], references...)
 	if len(targets) > 0 && !slices.ContainsFunc(targets, func(target *memberState) bool { return a.canTakeMeetings(target) && a.hasWorkingPath(target) }) {
 		targets = append(targets, a.selectSuccessorProbe(hasFailed)...)
 	}
@@ -58,6 +59,21 @@ func (a *pathAssessment) updateProbeTargets() []uint64 {
 		return nil
 	}
 	return append([]uint64{}, slices.Sorted(maps.Keys(a.paths.probedSince))...)
+}
+
+// selectReferenceProbes returns the oldest forwarder without a failed path of each zone that has one of failed. A
+// gateway that reaches it has not lost that zone, but at most a machine or a rack (journal/separate-machines.md).
+func (a *pathAssessment) selectReferenceProbes(failed []*memberState, hasFailed map[string]bool) (references []*memberState) {
+	needsReference := map[string]bool{}
+	for _, forwarder := range failed {
+		needsReference[forwarder.Zone] = len(failed) > maxToleratedPathCount
+	}
+	for _, forwarder := range a.forwarders {
+		if needsReference[forwarder.Zone] && !hasFailed[forwarder.Name] && a.canTakeMeetings(forwarder) && maxProbeTargetCount+len(references) < lease.MaxFailedPathCount {
+			references, needsReference[forwarder.Zone] = append(references, forwarder), false
+		}
+	}
+	return references
 }
 
 // selectSuccessorProbe returns at most one forwarder without a failed path, from the zone with the fewest. It

@@ -55,11 +55,12 @@ func (r *registry) register(request *clusterpb.RegisterNodeRequest) (uint64, err
 	if err != nil {
 		return 0, err
 	}
-	(*term)(r).update(func(time.Duration) {
+	(*term)(r).update(func(now time.Duration) {
 		// A repeated request must not revive an incarnation that has expired meanwhile.
 		if response.Responses[0].GetResponseTxn().Succeeded {
 			r.nodeKeys[registration.Incarnation] = key
 			r.leader.AddUnleasedNode(registration)
+			r.leader.RecordFences(now, registration.Incarnation, int(request.RecentFenceCount))
 		}
 	})
 	r.driver.NotifyRegistryChange()

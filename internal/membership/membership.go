@@ -38,6 +38,8 @@ const (
 	maxRegistrationRetryInterval = time.Second
 	// registrationWarningDelay keeps a normal cluster start out of the log.
 	registrationWarningDelay = 5 * time.Second
+	// stableIncarnationDuration is the lifetime of an incarnation after which earlier fences are not recent.
+	stableIncarnationDuration = 15 * time.Minute
 )
 
 // EventKind is a change of a node's membership.
@@ -184,14 +186,17 @@ func (m *Membership) Run(ctx context.Context) error {
 	defer socket.Close()
 	m.receiver = leasewire.NewReceiver(m.environment, socket)
 	m.requestSender, m.loadSender = leasewire.NewSender(m.environment, socket), leasewire.NewSender(m.environment, socket)
-	for {
-		request := &clusterpb.RegisterNodeRequest{Node: proto.CloneOf(m.options.Registration.GetNode()), RequestId: rand.Text()}
+	for fenceCount := uint32(0); ; fenceCount++ {
+		request := &clusterpb.RegisterNodeRequest{Node: proto.CloneOf(m.options.Registration.GetNode()), RequestId: rand.Text(), RecentFenceCount: fenceCount}
 		request.Node.Version = m.environment.Version
 		incarnation, err := m.registerNode(ctx, request)
 		if incarnation == 0 {
 			return err
 		}
-		m.runSession(ctx, request, incarnation)
+		startTime := time.Now()
+		if m.runSession(ctx, request, incarnation); time.Since(startTime) > stableIncarnationDuration {
+			fenceCount = 0
+		}
 	}
 }
 

@@ -51,6 +51,12 @@
 // unless a member joins or leaves or the assignment changes. Re-homing and refusals for a pinned zone keep the short
 // interval.
 //
+// # Unstable forwarders
+//
+// A forwarder that registers again after a fence, or that was starved, gets load only if no other has room. That lasts
+// 30 s, and doubles with each further failure up to 8 min. If the fleet needs its capacity, only the 30 s of a starved
+// one apply. A restarted process has no such history.
+//
 // # Planned moves
 //
 // A move commits the old and new forwarders together, switches each client at a keyframe, and drops the old forwarder

@@ -123,8 +123,10 @@ type Forwarder struct {
 	unrestoredKbps map[string]int64
 	// leavingKbps is the reported load of the leaving shares.
 	leavingKbps int64
-	// avoidedUntil keeps new load off a forwarder that was recently starved, or that clients did not reach.
+	// avoidedUntil keeps new load off a forwarder that was recently starved or fenced, or that clients did not reach.
 	avoidedUntil time.Duration
+	// failureCount counts the recent fences of its process and periods of starvation.
+	failureCount int
 	// unreachedUntil keeps planned moves off a forwarder that the members of one meeting did not reach.
 	unreachedUntil time.Duration
 	// settledAt is when the latest move or failover has had its effect here. Earlier reports overstate the load.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
-	"github.com/galewood-learning/galemeet/internal/budget"
 )
 
 // ApplyReport records a load report of measuredAt. It ignores one that is older than the last.
@@ -16,7 +15,7 @@ func (f *Fleet) ApplyReport(now time.Duration, forwarder *Forwarder, measuredAt 
 	forwarder.report, forwarder.measuredAt, forwarder.capacityKbps = report, measuredAt, cmp.Or(int64(report.CapacityKbps), forwarder.capacityKbps)
 	forwarder.markIndexOutdated()
 	if report.Starved {
-		forwarder.avoidedUntil = now + budget.RecoveryTime
+		f.avoidStarvedForwarder(forwarder)
 	}
 	f.work.MeetingVisitCount += len(report.Meetings)
 	var unrestoredKbps map[string]int64

@@ -32,7 +32,7 @@ type search struct {
 	// meeting's leaving forwarders never qualify, and its others only if includesCurrent.
 	meeting         *Meeting
 	includesCurrent bool
-	// includesAvoided accepts a forwarder that was recently starved, or that meeting's members did not reach.
+	// includesAvoided accepts a forwarder that was recently starved or fenced, or that meeting's members did not reach.
 	includesAvoided bool
 	// includesStandby accepts a forwarder with IsStandby.
 	includesStandby bool

@@ -99,6 +99,13 @@ func (l *Leader) AddUnleasedNode(registration *clusterpb.Node) {
 	l.updateNodeState(added)
 }
 
+// RecordFences reports that the process of the new incarnation has recently been fenced fenceCount times.
+func (l *Leader) RecordFences(now time.Duration, incarnation uint64, fenceCount int) {
+	if forwarder := l.nodes[incarnation].forwarder; forwarder != nil {
+		l.fleet.RecordFailures(now, forwarder, fenceCount)
+	}
+}
+
 // ConfirmLease reports that incarnation has got a lease.
 func (l *Leader) ConfirmLease(incarnation uint64) {
 	if target := l.nodes[incarnation]; target != nil && target.isAwaitingLease {
