@@ -11,9 +11,9 @@ import (
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
-// recordControllers records the controllers of an existing cluster's home zones as running.
+// recordControllers records the store's members and the home zones' controllers of an existing cluster as running.
 func (r *run) recordControllers(cluster *config.Cluster) {
-	for _, controller := range cluster.GlobalControllers {
+	for _, controller := range cluster.ListStoreMembers() {
 		r.writer.WriteRun(&history.Node{At: -startDelay, Name: controller.Name, Role: history.RoleGlobalController, Zone: controller.Zone})
 	}
 	for _, zone := range cluster.Zones {

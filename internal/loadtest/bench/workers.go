@@ -93,7 +93,7 @@ func (r *run) startWorkers(ctx context.Context) (_ *workerPool, err error) {
 		}
 	}()
 	memoryLimitBytes := readMemoryBytes() / 2 / int64(settings.Worker.Count)
-	reservedHeapBytes := min(generator.EstimateHeapBytes(participants)/int64(settings.Worker.Count), cmp.Or(memoryLimitBytes/2, defaultMaxReservedHeapBytes))
+	reservedHeapBytes := min(settings.EstimateHeapBytes(participants)/int64(settings.Worker.Count), cmp.Or(memoryLimitBytes/2, defaultMaxReservedHeapBytes))
 	for index := range settings.Worker.Count {
 		settings.Worker.Index = index
 		// The processors beyond the loops run handshakes, WebSockets and the garbage collector.

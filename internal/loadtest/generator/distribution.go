@@ -59,7 +59,7 @@ func (s Settings) EstimateLoopCount(participants []*scenario.Participant) int {
 }
 
 // EstimateHeapBytes returns the heap size that a generator of the participants should reserve.
-func EstimateHeapBytes(participants []*scenario.Participant) int64 {
+func (s Settings) EstimateHeapBytes(participants []*scenario.Participant) int64 {
 	byteCount := sessionHeapBytes * int64(len(participants))
 	for _, participant := range participants {
 		byteCount += memberHeapBytes * int64(len(participant.Meeting.Members))
@@ -69,6 +69,10 @@ func EstimateHeapBytes(participants []*scenario.Participant) int64 {
 				byteCount += publisherHeapBytes
 			}
 		}
+	}
+	if !s.UsesSharedSockets() {
+		// Each datagram is then a new allocation. One collection stalled 4,000 such clients for 0.5 s (journal/separate-machines.md).
+		byteCount *= dedicatedSocketFactor
 	}
 	return byteCount
 }
