@@ -139,3 +139,71 @@ These are from AMD EPYC virtual machines with 2 to 8 vCPUs, connected by user-sp
 The plan is a rehearsal of the scripts on one machine, a tenth on a small cluster to measure CPU and memory per participant, and then the full size.
 
 `full-scale.yaml` now has the 320,000, the roster traffic of `school-day.yaml`, four shards and the power loss of a shard's leader. The egress limit grows with the participants, from 170 to 460 Mbit/s, so z1 fills as before. No bound is looser, but a percentile over all joins now includes the 320,000 calm ones, so the storm's own percentiles are reported too. In simulation, 320,000 arrivals within 200 s start the overflow zone before the storm; the scenario spreads them over 250 s.
+
+### Method
+
+The cluster file comes from `galemeet init`, with shards and PostgreSQL, followed by `bootstrap` and `shard add`. Each forwarder is a process with one event loop, and up to 50 share a machine. Home zones are 20 to 60 ms apart, and the overflow zone 40 to 60 ms. The MTU is 1,500. The machines allow 20,000 open files per process, so a gateway holds at most 16,668 connections.
+
+- **The overflow zone's** machines are already running. They follow the zone's state in the store, and start their processes 45 s after the request. `overflow.sh` and SSH are not exercised.
+- **A power loss** is SIGSTOP at the scheduled time, so that peers get no reset. A few seconds later the machine's processes are killed and its unsynced writes dropped.
+- **Steal time** is the time in which a machine's host withheld a runnable vCPU, from `/proc/stat` every 2 s. The hosts are shared with other tenants.
+
+### A hundredth, on one machine
+
+Real processes on 8 cores, without delay between zones, with the first 250 s compressed to 50 s and no assembly. It passed at f9d87e1a: 4,851 sessions, no violation, first frame 1,077 ms at p99, 35 of 35 smooth, overflow in 46.3 s.
+
+### Tenth 1: fails
+
+At f9d87e1a, on 52 machines with 162 vCPUs and two shards. The run is valid. All 50,106 sessions were admitted, and the storm's first frame took 1,358 ms at p99. It has **350 violations of check 9, and only 341 of 491 viewers were smooth**.
+
+All 150 others were on one of the five generators. Its host withheld up to 3.9 of its 8 vCPUs, and its tunnel dropped about 10,000 packets between 368 and 374 s. One forwarder machine got 1 of its 3 vCPUs for over a minute, and four of its forwarders were fenced. At the peak, 50 vCPUs were busy and 21 more stolen.
+
+**I concluded that machines at a third of their vCPUs would do, if the 8% with the most steal time in an 8 s probe stayed unused. That was wrong.** A contended host gives a machine about a quarter of its vCPUs, contention moves between hosts within minutes, and the probe predicted it poorly.
+
+### Full 1: invalid
+
+At 808229c8, on 230 machines with 1,593 vCPUs. At the peak 518 vCPUs were busy and 240 more stolen.
+
+| At the peak | Machines | Busy vCPUs | In galemeet | Stolen | Memory at the end |
+|---|---|---|---|---|---|
+| Forwarders | 78 | 201 | 160 | 118 | 108 GB |
+| Generators | 60 | 175 | 109 | 74 | 299 GB |
+| Gateways | 53 | 106 | 49 | 30 | 66 GB |
+| Shards | 12 | 16 | 8.3 | 7 | 10 GB |
+| Zone controllers | 21 | 14 | 3.5 | 6 | 8 GB |
+| Global controllers | 5 | 6 | 2.5 | 5 | 6 GB |
+
+One generator was ready 1.2 s too late and ran none of its 8,639 sessions. Two collapsed on a quarter of their vCPUs, with delays of 1.7 and 16 s at p99, and 14 more exceeded 10 ms. The leaders fell silent on time, but were killed only after 20 s, and lost their unsynced writes about 42 s after the fault, as followers.
+
+| Check | Violations | Where |
+|---|---|---|
+| 1, 4, 5, 7 | 0 | |
+| 2 | 12,699 evictions; 46 members removed while their clients counted as connected | All but 28 evictions on the two collapsed generators, whose clients were away for longer than `member_timeout`. The 28 are on a third that stalled |
+| 3 | 27,049 late rosters and chat messages | All but 11 on seven generators that stalled |
+| 6 | 3,532 reports of duplicates, and 15% repair on clean uplinks | The duplicates are on six of those, mostly 7 to 10 s after their tunnels had dropped packets |
+| 8 | 12,621 joins without an answer in 5 s | All but 4 on five of those |
+| 9 | 17,820 | Generators and forwarders with steal time |
+
+The duplicates came from many forwarders at once, and never to a generator that had not stalled. Neither stopping a local generator for up to 3 s nor simulated links with 4 s of delay and 30% loss reproduced one. The tunnels are the suspect, and later runs send numbered datagrams to test that.
+
+The 43 generators within 10 ms had 366,782 sessions. Two were admitted after more than 5 s. The storm's first frame took 1,813 ms at p99, and only 1,657 of 3,822 viewers were smooth. Overflow took 46.1 s. Those sessions show two defects of the product, in which one bad machine harmed far more than its own members.
+
+**A fenced forwarder attracted the next failover.** It registers again at once, and is then the emptiest of its zone. Four machines with 30 to 50 forwarders each had 532 fences, in up to six waves. They had 774 of the storm's slowest 1,313 joins. Two of them took 49% of the members of the three machines that lost power, and 160 of the 167 slowest recoveries were on one. The first picture after that loss took 10.5 s at p99.
+
+| Option | Assessment |
+|---|---|
+| Quarantine, as after a failed path | Not built: it removes capacity that a full fleet needs after a pause |
+| The leader remembers fenced names | Not built: it cannot tell a stalled process from a restarted one, and forgets at an election |
+| **The process reports its recent fences when it registers. The leader prefers other forwarders for 30 s, doubling up to 8 min, if they have ample capacity** | Built. Repeated starvation doubles in the same way; it was always 30 s |
+
+**A lossy machine got healthy gateways demoted.** A gateway was demoted if it did not reach two forwarders that others reached. With 37 forwarders behind one lossy tunnel, that happened to 8 gateways at 229 s and 11 at 274 s, and 44,000 and 66,000 clients resumed their sessions. A rack with a bad switch would do the same.
+
+| Option | Assessment |
+|---|---|
+| Tolerate a share of the fleet | Not built: a report has at most 32 paths, so a rack and a whole zone look equal |
+| Count addresses instead of forwarders | Not built: a real rack has 40 to 80 addresses |
+| **Also probe one forwarder without failures in each affected zone. A gateway that reaches it is not demoted for that zone** | Built. Only the meetings on the failed paths get other owners |
+
+The generator had a defect too. Machines without steal time stalled once for up to 0.8 s, with a burst of CPU time. I take that for a garbage collection: a dedicated socket allocates each datagram, and the reserved heap ignored that. It is now four times as large.
+
+**The next question:** do these changes confine a bad machine's harm to its own members, and does the hour pass where the hosts give the machines their vCPUs? A tenth with twice the vCPUs tests the scripts and the generator first. The full size then gets about 2,000 vCPUs, the most that can be borrowed.

@@ -49,6 +49,8 @@ type testZone struct {
 	events   []membership.Event
 	expired  []uint64
 	loads    []*clusterpb.NodeLoad
+	// recentFenceCount is that of the latest registration.
+	recentFenceCount uint32
 }
 
 func startTestZone(t *testing.T) *testZone {
@@ -140,6 +142,7 @@ func (z *testZone) RegisterNode(_ context.Context, request *clusterpb.RegisterNo
 	defer z.driver.NotifyRegistryChange()
 	z.mutex.Lock()
 	defer z.mutex.Unlock()
+	z.recentFenceCount = request.RecentFenceCount
 	z.snapshot.Version++
 	z.snapshot.Members = append(slices.Clone(z.snapshot.Members), failover.Member{Incarnation: z.snapshot.Version, Zone: request.GetNode().GetZone()})
 	return &clusterpb.RegisterNodeResponse{Incarnation: z.snapshot.Version}, nil
@@ -180,6 +183,7 @@ func TestFailedNodeIsFencedAndRegistersAgain(t *testing.T) {
 			setFault(z, false)
 			z.requireEvents(membership.Registered, membership.Acquired, membership.Expired, membership.Fenced, membership.Registered, membership.Acquired)
 			require.Greater(t, z.member.GetIncarnation(), incarnation)
+			z.update(func() { require.EqualValues(t, 1, z.recentFenceCount) })
 		})
 	}
 }
