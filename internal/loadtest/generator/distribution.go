@@ -34,6 +34,8 @@ const (
 	publisherHeapBytes = 2 << 20
 	// memberHeapBytes is for each entry of a session's roster.
 	memberHeapBytes = 400
+	// dedicatedHeapFactor covers the allocation of each datagram of a dedicated socket for about 10 minutes (journal/separate-machines.md).
+	dedicatedHeapFactor = 6
 )
 
 // ListParticipants returns the participants of the shard's meetings. Shards have nearly equal cost.
@@ -71,8 +73,7 @@ func (s Settings) EstimateHeapBytes(participants []*scenario.Participant) int64 
 		}
 	}
 	if !s.UsesSharedSockets() {
-		// Each datagram is then a new allocation. One collection stalled 4,000 such clients for 0.5 s (journal/separate-machines.md).
-		byteCount *= dedicatedSocketFactor
+		byteCount *= dedicatedHeapFactor
 	}
 	return byteCount
 }

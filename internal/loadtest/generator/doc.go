@@ -14,7 +14,7 @@
 //   - Worker processes: At most 4 loops and 15,000 clients each, which keeps them under 20,000 open files. If the
 //     scenario pins all cores, each loop gets its own process and cores.
 //   - Memory: Before the start, workers make 200 KB per participant resident, 400 KB more per full-media session, and
-//     room for publishers and rosters. Dedicated sockets quadruple that, up to a quarter of the machine's memory.
+//     room for publishers and rosters. Dedicated sockets need six times that. The limit is a quarter of the machine's memory.
 //   - Media packets: They enter the emulated links at the kernel's arrival time. Each one that a link delivers is
 //     authenticated, decrypted and checksummed.
 //   - DTLS handshakes, large roster messages: They run after the loop's due events.
