@@ -152,9 +152,10 @@ func (v *Veth) configureReceiver(queueCount int, cpus []int) error {
 	if err == nil && len(threadIDs) != queueCount {
 		err = fmt.Errorf("/proc lists %d of the kernel's %d receive threads; pinning them needs the machine's PID namespace", len(threadIDs), queueCount)
 	}
-	for _, threadID := range threadIDs {
+	for index, threadID := range threadIDs {
 		// Like a softirq, the thread preempts the generator. Its backlog counts against the sender's socket buffer.
-		err = errors.Join(err, affinity.PinThread(threadID, cpus), unix.SchedSetAttr(threadID, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1}, 0))
+		// The kernel does not balance real-time threads by load, so several could share the CPU of one generator loop.
+		err = errors.Join(err, affinity.PinThread(threadID, []int{cpus[index%len(cpus)]}), unix.SchedSetAttr(threadID, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1}, 0))
 	}
 	return err
 }
