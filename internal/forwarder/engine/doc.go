@@ -53,7 +53,8 @@
 // speaker with four thumbnails.
 //
 // No source is forwarded or relayed above 3,000 kbps. A publisher that is 250 ms ahead of that rate gets a REMB message
-// with a limit of 2,400 kbps. At 4 s ahead, its layers above the rate stop at once, until they fit again.
+// with a limit of 2,400 kbps. At 1 s ahead, a camera's viewers switch to a layer within the rate. At 4 s ahead, the
+// layers above the rate stop at once, until they fit again.
 //
 // # Limits per session
 //

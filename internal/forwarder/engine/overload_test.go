@@ -113,3 +113,18 @@ func TestExcessivePublisherCostsOtherMeetingsNoLayer(t *testing.T) {
 	require.Less(t, slices.Max(c.maxDelays[viewerCount:]), pictureDeadline)
 	require.Zero(t, c.runFor(time.Second, c.viewers[:viewerCount]), "only the base layer is within the limit")
 }
+
+func TestViewerOfExcessivePublisherSwitchesLayersBeforeThePolicerBlocksThem(t *testing.T) {
+	t.Parallel()
+	for _, extraSizeFactor := range []int{3, 6, 9} {
+		s := newSimulation(1, 1, 0)
+		s.warmUp()
+		s.publishers[0].extraSizeFactor = extraSizeFactor
+		for range 8000 {
+			s.loop.governor.ObserveWait(tickDuration, tickDuration)
+			s.runTicks(1)
+			require.NotEqual(t, packetlog.NoLayer, s.viewers[0].session.slots[0].cursor.GetLayer(), "extraSizeFactor %d", extraSizeFactor)
+		}
+		require.Less(t, s.publishers[0].video.policer.GetPermittedLayer(), int8(packetlog.TopLayer))
+	}
+}

@@ -18,11 +18,12 @@ type source struct {
 	onlyLog         *packetlog.Log
 	id              uint32
 	audio, isScreen bool
-	// permittedLayer and isBursting come from the policer of the active stream.
-	permittedLayer int8
-	isBursting     bool
-	rates          allocation.Rates
-	fanOutLimit    fanOutLimit
+	// permittedLayer and isBursting come from the policer of the active stream. Viewers of a layer above permittedLayer
+	// pause until a keyframe, so they switch to sustainableLayer before that.
+	permittedLayer, sustainableLayer int8
+	isBursting                       bool
+	rates                            allocation.Rates
+	fanOutLimit                      fanOutLimit
 
 	// A service reads only the fields above.
 	meeting *meeting
@@ -53,7 +54,7 @@ func newSource(meeting *meeting, id uint32) *source {
 	kind := signaling.SourceID(id).GetKind()
 	source := &source{meeting: meeting, id: id, audio: kind == signaling.SourceMicrophone, isScreen: kind == signaling.SourceScreen}
 	source.room = meeting.ensureRoom(signaling.SourceID(id).GetMemberIndex())
-	source.rates, source.permittedLayer = new(allocation.Meter).GetRates(meeting.loop.now), packetlog.TopLayer
+	source.rates, source.permittedLayer, source.sustainableLayer = new(allocation.Meter).GetRates(meeting.loop.now), packetlog.TopLayer, packetlog.TopLayer
 	return source
 }
 
@@ -147,6 +148,10 @@ func (s *source) refreshRates() {
 	previousTopLayer, previousPermittedLayer, wasBursting := s.rates.TopLayer, s.permittedLayer, s.isBursting
 	if stream := s.findActiveStream(); stream != nil && !s.audio {
 		s.rates, s.permittedLayer, s.isBursting = stream.measureRates(), stream.policer.GetPermittedLayer(), stream.policer.IsBursting()
+		if !s.isScreen {
+			// A screen's keyframe alone can exceed the policer's lead for a downshift.
+			s.sustainableLayer = stream.policer.GetSustainableLayer()
+		}
 	} else {
 		s.rates.TopLayer = allocation.Suspended
 	}
