@@ -26,6 +26,7 @@ Each file is one design decision, with the options tried, their figures and the 
 
 - [One budget of CPU time and egress decides admission](cpu-budget.md)
 - [Admitting to the CPU that exists](full-cpu-admission.md)
+- [Idle cameras and a slower CPU share one slack](idle-credit.md)
 - [A loop that is denied the CPU sheds everything at once](denied-cpu.md)
 - [When a forwarder sheds layers](load-shedding.md)
 - [A CPU-bound fleet is filled evenly across zones](fleet-capacity.md)

@@ -60,3 +60,19 @@ In `three-large-meetings`, the additional failures of the first variant were nea
 ## What remains
 
 **The target is missed.** The first group is as large as the tail, so it decides the p99. A faster repetition in the Go client would meet the target, and was not made: TCP loses no acknowledgement, so no browser would gain. For mobile links, the next idea is a join within the WebSocket upgrade, which saves a round trip and two of the segments whose loss costs 300 ms.
+
+## The limit at layer 1, on the final estimator
+
+The patch ran again on 4a9effbf. `three-large-meetings` still fails with 3 of 90 sessions for a low enhancement ratio, and the known bug `few-viewers-stay-frozen` shows as a suspension of 12 s that its test does not expect. It stays out.
+
+On an unloaded cluster of real processes (950 joins, one run), the medians of the three steps are below. The wait for a keyframe is the largest on fast links. A replay from before the member's admission would remove it, but would show a newcomer pictures from before it was let in.
+
+| Link | Acknowledgement | Handshake | Keyframe | Over 1 s |
+|---|---|---|---|---|
+| Fiber | 109 ms | 58 ms | 158 ms | 0 of 255 |
+| Cable | 196 ms | 100 ms | 185 ms | 3 of 387 |
+| DSL | 248 ms | 138 ms | 212 ms | 0 of 118 |
+| Mobile | 413 ms | 192 ms | 235 ms | 22 of 86 |
+| Discarded acknowledgement | 863 ms | 123 ms | 137 ms | 7 of 9 |
+
+The next idea is to send the SDP answer before the commit. The handshake would then overlap the commit's 50 to 140 ms; the forwarder already holds media until it. That changes the protocol and both clients.

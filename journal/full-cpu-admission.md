@@ -122,7 +122,7 @@ Of `random-overload` seeds 5100000 to 5100026, four failed. 5100013 and 5100015 
 
 ## Open
 
-- **750 on loopback needs a cost factor of about 0.9.** A full fleet holds about 715 viewers per core divided by the factor, and a run without refusals a few percent less. Admission has no more to give; faster loops do.
+- **750 on loopback needs a cost factor of about 0.9.** A full fleet holds about 715 viewers per core divided by the factor, and a run without refusals a few percent less. I concluded that admission had no more to give, [which was wrong](idle-credit.md).
 - **Freezes on veth.** Both runs with default settings on a quiet host, at scale 8 on a51b1ef9 and at 9, froze 800 or more sessions for over 1 s, and repairs on clean links broke check 6. One forwarder with 1,230 viewers alone does not show it. The receive threads run for 10% of the time and wait for a harness core for 26%, with or without nice. I suspect that their wait fills a forwarder's send buffer. They now run under `SCHED_FIFO`, which lowered that wait from 18% to 0 with one forwarder. No school hour has run with it, and the veth baseline predates it.
 - **Twice the load saturates the two control cores** with about 1,000 refused admissions and 400 refused extensions per second. The forwarders were at 78%. [refused-joins.md](refused-joins.md) continues this.
 - `forwarder-crash-20k.yaml` fits only after the storm: the full factor is 0.86 during 800 joins per second, and 0.77 afterwards. Its 16 harness cores did not carry all viewers either.
