@@ -143,7 +143,17 @@ func (c *course) checkRecordedCaptions(recordingID string, export []byte, captur
 		endIndex, _ := slices.BinarySearch(captureTimes, caption.endTime+consentTolerance)
 		missingDuration := caption.endTime - caption.startTime + 2*consentTolerance - time.Duration(endIndex-startIndex)*audioInterval
 		if isInScope && caption.outcome == outcomeApplied && missingDuration < consentTolerance/4 {
-			c.require(count == 1, "recording has its captions", "%s of %s lacks %+v", recordingID, c.meetingID, *caption.operation)
+			c.require(count == 1, "recording has its captions", "%s of %s lacks %+v, and has audio until %v",
+				recordingID, c.meetingID, *caption.operation, findAudioEnd(captureTimes[startIndex:]))
 		}
 	}
+}
+
+// findAudioEnd returns the last of captureTimes before their first loss.
+func findAudioEnd(captureTimes []time.Duration) time.Duration {
+	index := 0
+	for index+1 < len(captureTimes) && captureTimes[index+1]-captureTimes[index] < consentTolerance {
+		index++
+	}
+	return captureTimes[index]
 }

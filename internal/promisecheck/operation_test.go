@@ -30,6 +30,10 @@ type operation struct {
 	value              string
 }
 
+func (o operation) String() string {
+	return fmt.Sprintf("%q (%v to %v, %v)", o.value, o.startTime.Round(time.Millisecond), o.endTime.Round(time.Millisecond), o.outcome)
+}
+
 // classifyClientError returns the outcome that the Go client documents for err.
 func classifyClientError(err error) outcome {
 	if err == nil {

@@ -174,9 +174,10 @@ func (s *session) recordRoster(message *signaling.ServerMessage) {
 	m, next := s.meeting, &roster{seenTime: readClock(), members: map[string]signaling.Member{}}
 	var updated []signaling.Member
 	if snapshot, delta := message.Roster, message.Delta; snapshot != nil {
-		next.version, next.settings, updated = snapshot.Version, snapshot.Settings, snapshot.Members
+		next.version, next.settings, updated = snapshot.Version, snapshot.Settings, snapshot.Students.AppendMembers(slices.Clone(snapshot.Members))
 	} else if delta.FromVersion == s.roster.version {
-		next.version, next.settings, next.members, updated = delta.Version, s.roster.settings, maps.Clone(s.roster.members), delta.Updated
+		next.version, next.settings, next.members = delta.Version, s.roster.settings, maps.Clone(s.roster.members)
+		updated = delta.Students.AppendMembers(slices.Clone(delta.Updated))
 		maps.DeleteFunc(next.members, func(id string, _ signaling.Member) bool { return slices.Contains(delta.Removed, id) })
 		if delta.Settings != nil {
 			next.settings = *delta.Settings
