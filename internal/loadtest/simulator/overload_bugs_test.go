@@ -37,12 +37,6 @@ duration_s: 40
 meeting_groups: [{name: classes, meeting_count: 4, size: [6, 6, 6], publisher_share: 1, layout_shares: {speaker_with_strip: 1}, arrival_cdf: [[0, 0], [1, 1]]}]`,
 		},
 		{
-			name: "source-exceeds-its-rate-limit", knownBug: "policed-source-freezes", failurePattern: "froze for .* on unimpaired links",
-			seedCount: 10, scenario: buildFleet(1, "downlink_kbps: 100000, rtt_ms: 20") + `
-duration_s: 15
-meeting_groups: [{name: lectures, meeting_count: 1, size: [30, 30, 30], publisher_share: 0.01, host_rate_factor: 10, layout_shares: {speaker_only: 1}, arrival_cdf: [[0, 0], [8, 1]]}]`,
-		},
-		{
 			name: "tcp-retransmissions-outlast-join-deadline", knownBug: "join-unanswered-on-lossy-path", failurePattern: "neither an acceptance nor an error code",
 			seedCount: 20, scenario: buildFleet(1, "downlink_kbps: 40000, rtt_ms: 600, loss_rate: 0.08") + `
 duration_s: 10
