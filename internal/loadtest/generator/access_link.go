@@ -10,6 +10,9 @@ import (
 	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 )
 
+// longQueueSampleInterval is the least time between two records of a long queue.
+const longQueueSampleInterval = 10 * time.Millisecond
+
 // scheduledLink is one direction of an access link that follows its planned phases.
 type scheduledLink struct {
 	link.Link
@@ -17,7 +20,9 @@ type scheduledLink struct {
 	phases []scenario.LinkPhase
 	// nextPhaseTime is at most the start of phases[0]. It spares each packet a cache miss.
 	nextPhaseTime time.Duration
-	isUplink      bool
+	// nextQueueSampleTime is the earliest time of the next history.LongQueue.
+	nextQueueSampleTime time.Duration
+	isUplink            bool
 	// isBucketUnspent means that the phase has a token bucket and has not delayed a packet yet.
 	isBucketUnspent bool
 }
@@ -117,12 +122,23 @@ func (s *session) SendDatagram(remote netip.AddrPort, datagram []byte) {
 
 func (s *session) passDownlink(now, sharedDelay time.Duration, ipBytes int) (deliveryTime time.Duration, copyCount int) {
 	arrivalTime := now + sharedDelay
+	s.recordLongQueue(arrivalTime)
 	deliveryTime, copyCount = s.downlink.passPacket(arrivalTime, sharedDelay, ipBytes, &s.getLinkSample(now).Downlink)
 	if s.downlink.isBucketUnspent && s.downlink.GetQueueDelay(arrivalTime) > 0 {
 		s.downlink.isBucketUnspent = false
 		s.writeRecord(&history.LinkSaturation{At: arrivalTime})
 	}
 	return deliveryTime, copyCount
+}
+
+// recordLongQueue samples the queue ahead of a packet that reaches the downlink at time now.
+func (s *session) recordLongQueue(now time.Duration) {
+	l := &s.downlink
+	l.applyPhases(now, true)
+	if delay := l.GetQueueDelay(now); delay > history.LongQueueDelay && now >= l.nextQueueSampleTime {
+		l.nextQueueSampleTime = now + longQueueSampleInterval
+		s.writeRecord(&history.LongQueue{At: now, Delay: delay, DownloadDelay: l.GetCrossTrafficDelay(now)})
+	}
 }
 
 func (s *session) countSharedDrop(now time.Duration) {

@@ -23,6 +23,7 @@ type Session struct {
 	LinkSamples         []LinkSample
 	ConnectedTransports []TransportConnected
 	LinkSaturations     []LinkSaturation
+	LongQueues          []LongQueue
 	Duplicates          []Duplicates
 	UplinkTransmissions []UplinkTransmission
 	SentLayers          []SentLayer

@@ -56,6 +56,7 @@ const (
 	kindSentLayer
 	kindFrameRateReduction
 	kindDegradation
+	kindLongQueue
 	kindCount
 )
 
@@ -92,6 +93,7 @@ var recordConstructors = [kindCount]func() record{
 	kindBrowserSample:      func() record { return new(BrowserSample) },
 	kindScreenPicture:      func() record { return new(ScreenPicture) },
 	kindSentBytes:          func() record { return new(SentBytes) },
+	kindLongQueue:          func() record { return new(LongQueue) },
 	kindSentLayer:          func() record { return new(SentLayer) },
 	kindUplinkTransmission: func() record { return new(UplinkTransmission) },
 	kindChatView:           func() record { return new(ChatView) },

@@ -71,6 +71,22 @@ func (l *Link) GetCrossTrafficBytes() (byteCount int64) {
 	return byteCount
 }
 
+// GetCrossTrafficDelay returns a lower bound of GetQueueDelay without the packets of Send: the serialization time of
+// the queued TCP segments, except the first, which may have partly left. It is 0 on a trace.
+func (l *Link) GetCrossTrafficDelay(now time.Duration) time.Duration {
+	l.advanceTime(now)
+	if l.removeDepartedSegments(l.now); len(l.segmentDepartures) == 0 || l.config.Trace != nil {
+		return 0
+	}
+	return l.getSerializationEnd(l.now, float64((len(l.segmentDepartures)-1)*tcpSegmentBytes)) - l.now
+}
+
+func (l *Link) removeDepartedSegments(now time.Duration) {
+	for len(l.segmentDepartures) > 0 && l.segmentDepartures[0] <= now {
+		l.segmentDepartures = l.segmentDepartures[1:]
+	}
+}
+
 // sendCrossTraffic offers the segments that are due before l.now to the queue, in time order.
 func (l *Link) sendCrossTraffic() {
 	for {
@@ -91,11 +107,13 @@ func (f *tcpFlow) sendSegment(l *Link) {
 	if f.lossDetectionTime != 0 && now >= f.lossDetectionTime {
 		f.reduceWindow(now)
 	}
-	isQueued := false
+	departure, isQueued := time.Duration(0), false
 	if !l.drawLoss(&f.isLosing) {
-		_, isQueued = l.enqueue(now, tcpSegmentBytes)
+		departure, isQueued = l.enqueue(now, tcpSegmentBytes)
 	}
 	if isQueued {
+		l.removeDepartedSegments(now)
+		l.segmentDepartures = append(l.segmentDepartures, departure)
 		f.deliveredBytes += tcpSegmentBytes
 		f.growWindow(now, roundTripTime)
 	} else if f.lossDetectionTime == 0 {

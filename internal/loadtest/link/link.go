@@ -97,6 +97,8 @@ type Link struct {
 
 	rateChanges []RateChange
 	flows       []*tcpFlow
+	// segmentDepartures has the ascending departure times of the flows' queued segments, and some past ones.
+	segmentDepartures []time.Duration
 	// coDel is nil unless config.HasCoDel.
 	coDel *coDel
 }

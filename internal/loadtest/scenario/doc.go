@@ -74,6 +74,7 @@
 //   - screen_age: The age of a viewer's newest picture of a shared screen, at the screen's frame rate.
 //   - speaker_switch: A viewer's new main tile, from the scheduled change to its first rendered picture.
 //   - downswitch, upswitch: A shift. _count, _share_within_2s and _share_within_5s exist too.
+//   - impossible_downswitch_count: Late downshifts behind a queue that no sender could have avoided. Check 10 counts them too.
 //   - downswitch_less_fault_freeze: A downshift, less the viewer's fault freeze if a fault interrupts it. Check 10 does
 //     not use it.
 //   - fault_freeze: An affected viewer's main-tile freezes, from a fault until 2 s of uninterrupted rendering.

@@ -35,7 +35,7 @@ var scalarMetrics = []string{
 	"peak_smooth_viewers", "smooth_viewers_per_core", "viewers_per_forwarder_core",
 	"payload_mbps_per_forwarder_core", "media_packets_per_s_per_forwarder_core",
 	"server_cpu_cores", "forwarder_cpu_cores", "control_cpu_cores", "server_memory_bytes", "forwarder_memory_bytes", "control_memory_bytes",
-	"downswitch_count", "downswitch_share_within_2s", "downswitch_share_within_5s",
+	"downswitch_count", "impossible_downswitch_count", "downswitch_share_within_2s", "downswitch_share_within_5s",
 	"upswitch_count", "upswitch_share_within_2s", "upswitch_share_within_5s",
 	"publisher_keyframes_per_10s", "faulted_viewer_count", "fault_cpu_ms_per_viewer", "recovery_uplink_drop_share",
 	"forwarder_peak_to_mean_load", "overloaded_forwarder_count", "overload_base_layer_freeze_count", "unaffected_base_layer_freeze_count",

@@ -31,6 +31,8 @@ type Shift struct {
 	FaultFreeze time.Duration
 	// Circumstance is a phrase that classifies a late downshift, or is empty.
 	Circumstance string
+	// IsImpossible means that a late downshift could not have been timely with any sender. Check 10 counts it all the same.
+	IsImpossible bool
 	// Sent is set for a downshift.
 	Sent SentRate
 
@@ -68,7 +70,7 @@ func (v *viewer) measureShifts() []Shift {
 	}
 	for index, shift := range shifts {
 		if shift.IsDown && shift.Duration > ShiftDeadline {
-			shifts[index].Circumstance = v.findCircumstance(shift)
+			shifts[index].Circumstance, shifts[index].IsImpossible = v.findCircumstance(shift), v.isDownshiftImpossible(shift)
 		}
 	}
 	return shifts

@@ -157,8 +157,11 @@ func (t *Tally) lowerMinimum(name string, value float64) {
 }
 
 func (t *Tally) summarizeShifts() {
-	t.sums["downswitch_count"], t.sums["upswitch_count"] = 0, 0
+	t.sums["downswitch_count"], t.sums["upswitch_count"], t.sums["impossible_downswitch_count"] = 0, 0, 0
 	for _, shift := range t.Shifts {
+		if shift.IsImpossible {
+			t.sums["impossible_downswitch_count"]++
+		}
 		name := "upswitch"
 		if shift.IsDown {
 			name = "downswitch"

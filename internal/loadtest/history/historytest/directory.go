@@ -55,6 +55,7 @@ func writeSession(writer *history.Writer, session *history.Session) {
 	writeAll(session.LinkSamples, write)
 	writeAll(session.ConnectedTransports, write)
 	writeAll(session.LinkSaturations, write)
+	writeAll(session.LongQueues, write)
 	writeAll(session.Duplicates, write)
 	writeAll(session.SentLayers, write)
 	writeAll(session.ScreenPictures, write)
