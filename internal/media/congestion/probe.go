@@ -15,6 +15,9 @@ const (
 	// it adds if the capacity has not risen. The smallest queue holds 50 ms.
 	probeDuration = 30 * time.Millisecond
 
+	// On the viewer's own link a probe lasts probeJitters times the jitter, up to twice probeDuration.
+	probeJitters = 10
+
 	// paddingPacketBytes is the IP size of an RTP packet that holds only the largest padding.
 	paddingPacketBytes = 331
 
@@ -111,7 +114,20 @@ func (c *Controller) takeTrainBytes(now time.Duration) int {
 	if min(c.capacity.estimate*raiseShare, c.capacity.provenRate*keepShare) >= c.demandRate {
 		return 0
 	}
-	return clampProbeBytes(min((c.capacity.lowerBound+c.capacity.estimate)/2, 2*c.demandRate).getBytesIn(probeDuration))
+	return c.computeProbeBytes()
+}
+
+// computeProbeBytes returns the size of a probe for more capacity. Under jitter, a small one proves only a small rise, and
+// an upshift takes several. But the large probes of many transports would fill a queue that they share.
+func (c *Controller) computeProbeBytes() int {
+	probeRate, duration := (c.capacity.lowerBound+c.capacity.estimate)/2, probeDuration
+	if c.shared.HasSeparateQueue && !c.backoff.isMediaQueue {
+		duration = min(max(probeJitters*c.delay.jitter, probeDuration), 2*probeDuration)
+		if c.delay.queueDelay < standingQueueDelay {
+			probeRate = max(probeRate, min(c.demandRate, c.capacity.upperBound))
+		}
+	}
+	return clampProbeBytes(min(probeRate, 2*c.demandRate).getBytesIn(duration))
 }
 
 // takePaddingBytes returns the whole padding packets that have accrued at paddingRate. The remainder

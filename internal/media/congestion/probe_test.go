@@ -3,6 +3,8 @@ package congestion
 import (
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestProbesAloneRaiseALowEstimateUnderJitter(t *testing.T) {
@@ -24,4 +26,17 @@ func TestProbesAloneRaiseALowEstimateUnderJitter(t *testing.T) {
 			t.Errorf("jitter = %v: estimate = %v kbps after 5 s of probes, expected at least 1500", jitter, estimate.toKbps())
 		}
 	}
+}
+
+func TestProbeUnderJitterIsLargerOnlyOnOwnLink(t *testing.T) {
+	var controller Controller
+	controller.capacity.reset(rateFromKbps(400))
+	controller.capacity.upperBound, controller.demandRate, controller.delay.jitter = rateFromKbps(800), rateFromKbps(1500), 10*time.Millisecond
+	require.InDelta(t, 1500, controller.computeProbeBytes(), 1, "30 ms at the estimate")
+
+	controller.shared.HasSeparateQueue = true
+	require.InDelta(t, 6000, controller.computeProbeBytes(), 1, "60 ms at the upper bound")
+
+	controller.delay.queueDelay = standingQueueDelay
+	require.InDelta(t, 3000, controller.computeProbeBytes(), 1, "60 ms at the estimate")
 }
