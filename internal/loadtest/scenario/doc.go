@@ -137,7 +137,7 @@
 //     fault touched the viewer or the tile's source.
 //   - shared_link_utilization, shared_link_drop_share, shared_link_throughput_variation: Rendered bits over capacity,
 //     dropped over offered, and the coefficient of variation per second. The worst constant-rate phase counts, from 5 s
-//     after its start and while demand exceeds capacity.
+//     after its start and while demand exceeds capacity. A screen's pictures count at their mean size if they take at most 1 s.
 //   - recovery_to_reference_s: From a shared link's rise until 95% of its viewers render their reference at once.
 //   - moved_meeting_count, moves_per_meeting: Meetings with a planned move, and the most moves of one.
 //   - split_small_meeting_share, origin_zone_share: At the end: meetings of up to 40 on several forwarders, and

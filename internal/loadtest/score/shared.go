@@ -63,6 +63,13 @@ func (t *Tally) addSharedLinkUsage(v *viewer) {
 			}
 		}
 	}
+	// The record of a screen's picture has no size, so each has the mean one.
+	screenKilobits := v.meeting.screenKbps * v.meeting.Plan.Scenario.Media.GetScreen().GetFrameInterval().Seconds()
+	for _, current := range v.ScreenPictures {
+		if current.CompletedAt <= current.CapturedAt+screenDeadline {
+			usage.renderedKbps.addAt(current.CompletedAt, screenKilobits)
+		}
+	}
 	v.visitAllocations(0, func(part interval, spans []*span, layers []int) {
 		for bin := convertToBin(part.Start); bin < convertToBin(part.End) && len(spans) > 0; bin++ {
 			at, isRecovered := time.Duration(bin)*sharedBinWidth, true

@@ -59,7 +59,12 @@ func (c *Controller) updateBound(now time.Duration) {
 	sample, upperBound := e.samples[e.newestIndex], e.upperBound
 	b.rate, b.updateTime = clampRate(b.rate*(1+boundDriftPerSecond*rate(toSeconds(now-b.updateTime)))), now
 	if upperBound < b.rate && (c.delay.isOwnQueue || e.estimate*keepShare < c.allocatedRate) {
-		b.setRate(upperBound, noiseSeconds)
+		boundRate := upperBound
+		if c.delay.jitterSampleCount < jitterWindowCount && c.delay.queueDelay < standingQueueDelay {
+			// The jitter may still be underestimated, and no queue confirms the fall.
+			boundRate = min(upperBound*reboundGain, b.rate)
+		}
+		b.setRate(boundRate, noiseSeconds)
 	}
 	deviationCount := (sample.byteCount/float32(b.rate) - sample.seconds) / (noiseSeconds * sqrt(max(sample.trainCount, 1)))
 	b.riseScore = min(max(b.riseScore+min(deviationCount-riseAllowance, riseThreshold/2), 0), riseThreshold)

@@ -37,3 +37,14 @@ func TestPolicerWithoutAQueueKeepsTheLayerThatFits(t *testing.T) {
 		require.Equal(t, [2]int{556, 556}, [2]int{l.lowestKbps, l.highestKbps}, "%v kbps", rateKbps)
 	}
 }
+
+func TestFallWithoutQueueLeavesMarginInBoundUntilJitterIsMeasured(t *testing.T) {
+	for jitterSampleCount, expectedKbps := range map[int32]int{1: 1170, jitterWindowCount: 900} {
+		controller := New(0, Config{})
+		controller.SetRates(1000, 1000)
+		controller.capacity.reset(rateFromKbps(800))
+		controller.capacity.upperBound, controller.delay.jitterSampleCount = rateFromKbps(900), jitterSampleCount
+		controller.updateBound(0)
+		require.InDelta(t, expectedKbps, controller.bound.rate.toKbps(), 1)
+	}
+}

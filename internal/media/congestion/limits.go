@@ -48,17 +48,33 @@ func (c *Controller) GetLimits(now time.Duration) allocation.Limits {
 		// Faster bursts may use the tokens that a policer has saved during the download's backoff.
 		raise = min(raise, c.contention.lowestEstimate*raiseShare)
 	}
-	if c.isContended(now) && c.delay.queueDelay > restartDelay {
-		keep, raise = 0, 0 // A large picture or a repair would miss its deadline.
-	}
 	if limit := c.backoff.limit; limit > 0 {
 		keep, raise = min(keep, limit), min(raise, limit*raiseShare)
 		if baseLimit := max(limit, rateFromKbps(oneTileKbps)); c.backoff.limitsBaseLayers {
 			baseKeep, baseRaise = min(baseKeep, baseLimit), min(baseRaise, baseLimit)
 		}
 	}
-	return allocation.Limits{
+	limits := allocation.Limits{
 		KeepKbps: baseKeep.toKbps(), RaiseKbps: baseRaise.toKbps(), EnhancementKeepKbps: keep.toKbps(), EnhancementRaiseKbps: raise.toKbps(),
+	}
+	if c.isContended(now) {
+		yieldToLongQueue(&limits, c.delay.queueDelay)
+	}
+	return limits
+}
+
+// yieldToLongQueue lowers limits by the queueDelay beside a download. The download's window drains at the rate that the
+// media leaves, so each layer lengthens the wait of the audio and of the first tile.
+func yieldToLongQueue(limits *allocation.Limits, queueDelay time.Duration) {
+	if queueDelay > shortQueueDelay {
+		limits.EnhancementRaiseKbps = 0
+	}
+	if queueDelay > restartDelay {
+		// A large picture or a repair would miss its deadline.
+		limits.EnhancementKeepKbps, limits.RaiseKbps = 0, min(limits.RaiseKbps, oneTileKbps)
+	}
+	if queueDelay > lateQueueDelay {
+		limits.KeepKbps = min(limits.KeepKbps, oneTileKbps)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 // shouldEnter reports whether an idle group starts its first episode.
 func (g *group) shouldEnter(now time.Duration, fleet Summary) bool {
 	isUnanimous := g.congested.sendSeconds > unanimousShare*g.allSeconds
+	g.countDelayRise()
 	if !g.isCongestionWidespread() || !g.congested.isOneQueue() {
 		g.evidence, g.initialDelay = 0, 0
 		return false
@@ -24,6 +25,16 @@ func (g *group) shouldEnter(now time.Duration, fleet Summary) bool {
 		g.evidence += tickInterval
 	}
 	return g.isLimitedElsewhere(now, fleet) || g.countCongestedMembers(fleet) >= minCongestedCount && g.evidence >= entryDuration
+}
+
+// countDelayRise also counts while the delay is too short to show whether it is one queue. A queue of 100 ms would
+// otherwise overflow before it has grown beyond initialDelay.
+func (g *group) countDelayRise() {
+	if delay := g.congested.getQueueDelay(); !g.isCongestionWidespread() {
+		g.riseCount, g.riseDelay = 0, 0
+	} else if delay > g.riseDelay+congestedQueueDelay/2 {
+		g.riseCount, g.riseDelay = g.riseCount+1, delay
+	}
 }
 
 // countCongestedMembers covers the fleet. After loss, one report spans the time of many, so the observed time alone
@@ -62,7 +73,7 @@ func (g *group) isEntryConfirmed(now time.Duration, fleet Summary) bool {
 	}
 	// The delays at one queue differ only by jitter, and by the timing of the reports while it fills.
 	maxVariation := max(sharpQueueVariation, float32(congestedQueueDelay/2)/float32(g.congested.getQueueDelay()))
-	isAlike := g.congested.getVariation() <= maxVariation || g.congested.isOneQueue() && g.measurement.getGrowth() > overloadGrowth
+	isAlike := g.congested.getVariation() <= maxVariation || g.congested.isOneQueue() && g.measurement.getGrowth() > fillingGrowth
 	return isAlike && (g.isDegraded(now) || g.hasQueueGrown(now))
 }
 
@@ -78,7 +89,8 @@ func (g *group) isOverflowing() bool {
 
 // hasQueueGrown reports whether the members send more than gets through. A longer route raises the delay only once.
 func (g *group) hasQueueGrown(now time.Duration) bool {
-	return now >= g.foreignDelayEnd && g.initialDelay > 0 && g.congested.getQueueDelay() > getGrownDelay(g.initialDelay)
+	isGrown := g.riseCount >= minRiseCount || g.initialDelay > 0 && g.congested.getQueueDelay() > getGrownDelay(g.initialDelay)
+	return now >= g.foreignDelayEnd && isGrown
 }
 
 // getGrownDelay returns the queueing delay above which a queue of initialDelay has grown beyond noise.

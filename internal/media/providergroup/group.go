@@ -39,6 +39,9 @@ type group struct {
 	evidence time.Duration
 	// initialDelay is the delay on which the members first agreed, or 0 while they are not congested.
 	initialDelay time.Duration
+	// The delay has risen riseCount times since the congestion became widespread, last to riseDelay.
+	riseDelay time.Duration
+	riseCount int
 	// measurementEnd, restEnd and rampStart are the times of the phases. rampStart is 0 before the first ramp.
 	measurementEnd, restEnd, rampStart time.Duration
 	// agreementTime is when the fleet's share is adopted, or 0 if it has been.
