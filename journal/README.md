@@ -73,6 +73,7 @@ Each file is one design decision, with the options tried, their figures and the 
 - [The main tile follows the speaker without a gateway](gateway-outage.md)
 - [Slow disks](slow-disks.md)
 - [Changing the cluster while it runs](topology-changes.md)
+- [Slow disks, large crashes and changes of the cluster: what was reached](availability-targets.md)
 - [The forwarder follows a new address, and tells the client](address-changes.md)
 
 ## Store and scale
@@ -117,6 +118,7 @@ Each file is one design decision, with the options tried, their figures and the 
 - [The browser client against real Chromium](browser-client.md)
 - [One client without I/O for applications and the load generator](client-engine.md)
 - [One policy for the Go client and the browser](client-policy.md)
+- [iPads, Chromebooks and TLS-only networks: what was reached](device-targets.md)
 - [Keeping the pages true](page-integrity.md)
 - [A dashboard for 2 and for 2,400 forwarders](dashboard.md)
 
