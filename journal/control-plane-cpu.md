@@ -49,3 +49,22 @@ Next ideas: parse an offer only at the owner, send clients to the owner instead 
 Most of a gateway's work runs on goroutines that live for one batch of tasks. Each started with a small stack, which the runtime doubled two or three times, deep in JSON or gRPC. `stack.Grow` enlarges it once, while it has two frames. In `BenchmarkDurableJoins` at 1,500 joins and 3,000 changes per second, `morestack` fell from 9.3% to 1.6% of the gateways' samples, and their cores from 1.12 to 1.08: one run each on three busy vCPUs. A pool of goroutines was not built, because tests in `synctest` bubbles cannot share one.
 
 **A join's cost is still not halved.** At 240 joins per second with media, no part of the gateways exceeds a sixth: TLS handshakes 12%, WebSocket writes 15%, the meetings' tasks 11%, parsing joins and tokens 10% (a third of it again at the owner), and gRPC's transports with the proxy 13%. Parsing only at the owner would gain about 2%. The next idea with more than 10% is to send clients to the owner.
+
+## Reading the clock woke the monitor thread
+
+`unix.ClockGettime` notifies the Go scheduler, and every node reads `CLOCK_BOOTTIME` after each wake-up. That restarted the monitor thread's polling. With a raw system call, that thread fell from 20% to 10% of a forwarder with 300 idle members, and the call's own 2.5% went too (one profile each, on four shared vCPUs). The other roles have the timer slack, and gain about nothing.
+
+## Against 1bae2d4
+
+`durable-joins.yaml --scale 0.04` makes 400 joins per second on 15 gateways. Both versions ran side by side on 16 vCPUs each of an AMD EPYC VM, and again with the halves exchanged. Cores from 4 to 16 s:
+
+| | Gateways | Global controllers | Zone controllers | Per join, with all idle work |
+|---|---|---|---|---|
+| 1bae2d4 | 2.8, 2.7 | 1.9, 1.9 | 0.3, 0.3 | 12.4 ms |
+| With all changes of this entry | 2.2, 2.1 | 1.3, 1.2 | 0.2, 0.2 | 9.1 ms |
+
+**A join costs 27% less, which is not half.** An idle member costs [under half](#both-changes-on-idle-cores). These figures exceed the 5.8 ms of an earlier run, probably because each of the 63 processes finds an idle CPU for every wake-up, and batches nothing.
+
+Merging the store's groups for 10 ms instead of 3 was tried and not kept. In two alternating pairs at 250 joins per second on four busy vCPUs, the store used 0.69 cores against 0.69 and 0.72, and the median join took 39 and 43 ms against 31 and 32.
+
+The bottleneck is the number of wake-ups: a join crosses about ten connections, and system calls with Go's scheduler are about a third of a gateway's time. The next idea is still to send clients to the owner, which removes the proxy, a second parse and a second token check.

@@ -37,3 +37,11 @@ No change aimed at the start of a term, so that difference is unexplained.
 - The restoration of the assignments, which [no longer delays a term's start](term-start.md).
 - A meeting that fits no single forwarder sorts the eligible ones.
 - Each tick visits all forwarders a few times, and each second visits the due schedules and all meetings.
+
+## The writes of a step
+
+`BenchmarkLargeFleet` times only the core. The term also encodes and queues each write under the same mutex, for [about 30 µs](control-costs.md), so a step of 1,000 meetings held it for 30 ms more. A call now requests at most 250 writes. The first call of a zone's loss still lists and sorts its 38,000 entries, which is most of its 19 to 33 ms (six runs on four busy vCPUs; one more, beside other tests, took 50 ms).
+
+Only a completed write continued the backlog. After 1,000 steps without a write, such as a repeated abandonment of moved meetings, it waited for an unrelated one, and so did every later failover. Each tick now continues it (`TestTicksContinueReassignmentWhoseStepsRequestNoWrite`).
+
+In a simulated loss of a zone with 115,000 pairs on 12,000 forwarders, the longest call took 37 and 40 ms of real time, and 13 ms at a fifth of that size. That scenario has no shards and starts 5,750 meetings per second, so the modelled store admits 43% of its sessions late or never, and the leader has 1.1 s of queued work at the loss. Both figures were the same before this change.

@@ -100,3 +100,31 @@ A separate client recorded joins, hands, private chat, votes, room moves, schedu
 ## Recorded runs of BenchmarkShards
 
 One shard commits 11,800 to 19,200 roster changes per second, and four 72,000 to 80,300. These are three alternating runs of 10 s at saturation, on new stores, with each member on its own two-vCPU AMD EPYC VM: `go test ./internal/roster/rosterstore -run '^$' -bench Shards -benchtime 1x -shards.config galemeet.yaml`.
+
+## The benchmark's own garbage collections
+
+One process stands for all 180,000 clients of `BenchmarkDurableJoins`, and its collections were the tail. It now reserves its heap, as the load generator does. The command above with `-joins.forwarders 28`, on an idle 32-vCPU AMD EPYC VM, one run per row, each with 10,000 joins and 20,000 changes per second and no refusal:
+
+| | Joins, p50 | Joins, p99 | Changes, p99 |
+|---|---|---|---|
+| Before | 19 ms | 138 ms | 98 ms |
+| **A reserved heap in the benchmark** | 19 ms | 67 ms | 56 ms |
+| That, and groups 4 ms apart instead of 10 | 17 ms | 87 ms | 68 ms |
+| That heap, and minimum heaps of 256 MB in gateways and store | 18 ms | 47 ms | 41 ms |
+| Those heaps, and 8 processors per node instead of 4 | 18 ms | 49 ms | 41 ms |
+| Those heaps, and database commits after 500 writes instead of 3,000 | 18 ms | 51 ms | 43 ms |
+| Those heaps, and groups 20 ms apart | 23 ms | 54 ms | 50 ms |
+
+The servers did not change: the larger heaps would keep 200 MB more resident in each node of a small installation. **This corrects a measurement, and is no gain.** The slowest second is the first, in which most meetings start.
+
+## Power losses and replaced disks
+
+`shard-power-loss.yaml` drops the unsynchronized writes of a shard's leader, of a whole shard, of all groups, of all groups during an addition, and of all nodes. Members of each shard return with stale or empty disks. During an addition, the global leader and one source's leader return with stale disks, and another source's with an empty one. `shard-faults.yaml` empties the global leader's disk during an addition.
+
+| Real processes | Sessions | Result |
+|---|---|---|
+| Four shared vCPUs | 3,019 | Invalid, and fails: 64 late rosters, 2 freezes, 1.3% admitted late. No lost write or eviction |
+| The same with 30% of the rosters and half of the classes | 967 | Passes |
+| Eight vCPUs of an idle VM | 3,019 | No violation, refusal or eviction. Invalid: the generator was 13 ms late at p99 |
+
+In the first run, the store needed 13 s to start. A client opens a new connection after each `unavailable`, so 1,300 members made 1,100 TLS handshakes per second on the store's CPUs.

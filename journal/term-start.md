@@ -27,3 +27,22 @@ Periodic work, failovers of whole nodes, the gateways' snapshots and the status 
 | 1,150,000 | 348 ms | 7.8 s |
 
 The start still copies each shard's list of assignments and its member counts, about 0.25 µs per meeting with the garbage collection. Copy-on-write trees for both would remove that, at the cost of a tree lookup per commit.
+
+## A deadline for the election
+
+Raft's followers wait for a random 0.5 to 0.95 s, and as long again after a split vote. With the start of a term, that exceeds 1 s.
+
+| Option | Assessment |
+|---|---|
+| A shorter election timeout | Not built: a leader whose `fsync` takes 500 ms would be deposed repeatedly |
+| Faster ticks on one follower | Not built: the other follower refuses its pre-votes until its own 500 ms have passed |
+| **One extra campaign per follower, 650 and 750 ms after the leader's last message** | Built. It starts with a pre-vote, and it also ends an early split vote |
+
+From the kill of the global leader to its successor's term, in 30 kills per version: real processes side by side on four vCPUs of an AMD EPYC VM, three zones 20 ms apart, 20 meetings.
+
+| | Median | p90 | Longest |
+|---|---|---|---|
+| Raft's timers alone | 0.70 s | 0.86 s | 0.94 s |
+| With the deadline | 0.69 s | 0.73 s | 0.77 s |
+
+The price is that a leader that sends nothing for 650 ms is always replaced, where it had about an even chance. With `fsync` at 400 to 600 ms on all members, all 1,000 sessions were still admitted. On a saturated machine, one election beside the loss of a zone took 1.0 s.
