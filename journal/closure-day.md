@@ -64,3 +64,17 @@ Real processes on the idle VM, one run each:
 **The scenario does not pass.** The second run precedes the change of the DTLS queue. It is invalid too, and its 99 violations are missed deadlines. The machine was saturated: the leader logged 88 fences, where one zone was killed.
 
 The first run's violations are 125,645 joins without an answer in 5 s (each retry counts), 30,144 outdated rosters, 8,257 late chat messages and 125 evictions. One member was removed while its client, over a minute late, still counted as connected. None is a lost or wrong write.
+
+## The loss of the zone decides
+
+The twentieth leaves 8 of 32 vCPUs idle before the zone is lost. Then 13,000 members need a TLS handshake, a resume and a DTLS handshake each, and a gateway refuses a connection that has waited for 1 s. A refused member dials again at once, which costs the generator about 0.8 ms, mostly for TCP and its key shares. The generator has priority, so the refusals take the CPUs from the handshakes that would end them.
+
+A tenth of the size on four shared vCPUs shows both outcomes, one run each:
+
+| Members | Idle before the loss | Change | Connections that failed, per resumed member | Last resume | Violations |
+|---|---|---|---|---|---|
+| 6,700 | 13% | The generator's niceness at -20 instead of -10 | 2.7 | After 11 s | 17 late rosters |
+| 6,000 | 28% | Half the generator's loops, and [raw clock reads](control-plane-cpu.md#reading-the-clock-woke-the-monitor-thread) | 0.3 | After 4 s | 0 |
+| 6,000 | 30% | Also, a refused member waits up to 2 s | 0.2 | After 5 s | 0 |
+
+The wait was not kept: it delays the last members, and a real client's CPU is not the servers'. Neither was the niceness. With it, a full run had 2,386 late rosters and chat messages, 0.9% late admissions and joins of 6.6 s at p99, and members of other zones lost their connections too. That run was invalid, and its host withheld 260 vCPU-seconds during the benchmark.
