@@ -88,6 +88,7 @@ Each file is one design decision, with the options tried, their figures and the 
 - [The leader indexes its forwarders, and reassigns a zone in steps](leader-scans.md)
 - [A term serves before it has restored its meetings](term-start.md)
 - [The closure day](closure-day.md)
+- [The control plane against its targets](control-plane-targets.md)
 - [Sharing a meeting's chat budget](chat-budget.md)
 - [Plain students are sent as columns](assembly-roster-bytes.md)
 - [How a gateway holds many meetings and connections](gateway-structure.md)

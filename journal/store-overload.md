@@ -69,14 +69,14 @@ With `fsync` at 500 ms, a first join could wait 2.5 s for its route and 2.5 s fo
 
 The scenario was wrong in two ways: nothing checked that its load was three times the capacity, and its peak came from the unthrottled leader. Its load now rises through the capacity for 20 s under the same throttle, and then stays for 15 s. `surge_commit_rate_share` divides the rate of those 15 s by that of the surge's best 15 s. The new criterion `surge_load_factor` requires writes at three times that peak. The other bounds are unchanged.
 
-The first version compared the lowest 5 s with the highest. That measured the garbage collector: under a throttle of 0.2 cores, each collection stops the commits for 0.5 to 0.8 s, every 3 to 4 s, so 5 s contain one or two. A run with about 94% by the new measure had 77%. Such a stop can also end the leader's term, and its successor is not throttled. The run then fails on its load factor.
+The first version compared the lowest 5 s with the highest. That measured the garbage collector: under a throttle of 0.2 cores, each collection stops the commits for 0.5 to 0.8 s, every 3 to 4 s, so 5 s contain one or two. A run with 97% by the new measure had 77%. Such a stop can also end the leader's term, and its successor is not throttled. The run then fails on its load factor.
 
 Real processes, one run per row. The first three had 12 or 24 vCPUs of a 32-vCPU AMD EPYC VM, and the others four shared vCPUs, 30% of the members and 3 gateways:
 
 | Throttle, surge factor | Change | Result |
 |---|---|---|
 | 0.4, 12 | | The leader lost its term after 3 s |
-| 0.55, 20 | | About 94% at 3.1 times the capacity. Moderation took 1.5 s at p99, and requests 44 ms afterwards |
+| 0.55, 20 | | 97%: 3,894 of 4,022 commits per second, and 3,352 in the lowest 5 s. One sampled second had 3.2 times that load. Moderation took 1.5 s at p99, and requests 44 ms afterwards |
 | 0.7, 30 | | The leader lost its term after 25 s. Its successor committed 27,000 per second |
 | 0.55, 24 | | 89% at 2.1 times. 11% of the attempts had an unknown outcome |
 | The same | A backlog of one window instead of two | 90% at 1.9 times, and 7%. Not kept: within the noise |
