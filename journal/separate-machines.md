@@ -1,5 +1,7 @@
 # Runs on separate machines
 
+The latest runs are [the school hour on top of 320,000 participants](#the-school-hour-on-top-of-320000-participants). The sections before it are of the first version, whose `full-scale.yaml` had nobody present before the storm.
+
 All figures are from real machines: AMD EPYC virtual machines with 2 to 8 vCPUs on shared hosts, connected by user-space tunnels with an MTU of 1,500. The tunnels use the machines' own cores. One machine received 80,000 datagrams per second from another without loss, and lost some at 120,000, so a generator machine got about 220 full-media viewers. The clusters were set up with `galemeet init`, driven by `generate-load` and judged by `check`, with the store's log and a clock tolerance of 60 ms.
 
 ## Why not one machine
@@ -119,7 +121,7 @@ In run 2 the gateways used 25.5 cores and 35 KB per participant, the store 5.5 c
 
 [Later runs](join-cost.md) reached 147 ms at p99.
 
-## Summary of the runs
+## Summary of the first version's runs
 
 These are from AMD EPYC virtual machines with 2 to 8 vCPUs, connected by user-space tunnels, with 20 to 60 ms between zones in the first two rows.
 
@@ -142,7 +144,7 @@ The plan is a rehearsal of the scripts on one machine, a tenth on a small cluste
 
 ### Method
 
-The cluster file comes from `galemeet init`, with shards and PostgreSQL, followed by `bootstrap` and `shard add`. Each forwarder is a process with one event loop, and up to 50 share a machine. Home zones are 20 to 60 ms apart, and the overflow zone 40 to 60 ms. The MTU is 1,500. The machines allow 20,000 open files per process, so a gateway holds at most 16,668 connections.
+The cluster file comes from `galemeet init`, with shards and PostgreSQL, followed by `bootstrap` and `shard add`. Each forwarder is a process with one event loop, and up to 58 share a machine. Home zones are 20 to 60 ms apart, and the overflow zone 40 to 60 ms. The MTU is 1,500. The machines allow 20,000 open files per process, so a gateway holds at most 16,668 connections.
 
 - **The overflow zone's** machines are already running. They follow the zone's state in the store, and start their processes 45 s after the request. `overflow.sh` and SSH are not exercised.
 - **A power loss** is SIGSTOP at the scheduled time, so that peers get no reset. A few seconds later the machine's processes are killed and its unsynced writes dropped.
@@ -204,6 +206,48 @@ The 43 generators within 10 ms had 366,782 sessions. Two were admitted after mor
 | Count addresses instead of forwarders | Not built: a real rack has 40 to 80 addresses |
 | **Also probe one forwarder without failures in each affected zone. A gateway that reaches it is not demoted for that zone** | Built. Only the meetings on the failed paths get other owners |
 
-The generator had a defect too. Machines without steal time stalled once for up to 0.8 s, with a burst of CPU time. I take that for a garbage collection: a dedicated socket allocates each datagram, and the reserved heap ignored that. It is now four times as large.
+The generator had a defect too. Machines without steal time stalled once for up to 0.8 s, with a burst of CPU time. I take that for a garbage collection: a dedicated socket allocates each datagram, and the reserved heap ignored that. It became four times as large, and six times after tenth 2, whose workers each collected once at about 400 s, for up to 345 ms.
 
 **The next question:** do these changes confine a bad machine's harm to its own members, and does the hour pass where the hosts give the machines their vCPUs? A tenth with twice the vCPUs tests the scripts and the generator first. The full size then gets about 2,000 vCPUs, the most that can be borrowed.
+
+A second rehearsal on one machine, beside other tests, was invalid at 19.5 ms and met every bound. In it, a forwarder that was paused for 2 s got no meeting for about 30 s.
+
+### Tenth 2: one freeze from a pass
+
+With both changes, on 64 machines with 327 vCPUs. Each zone had three gateways, whose machines also ran its zone controllers. The run is valid. It **fails only on 5 violations of check 9**, which are one freeze of about 0.2 s in one class. At that moment the host withheld 4.7 of the generator's 8 vCPUs, and pictures were up to 550 ms late. No forwarder was fenced and no gateway demoted outside the faults, so the run does not measure the two changes.
+
+The leaders' loss is now the largest cause of slow joins: 122 of the storm's slowest 182 started within 1.5 s of it. The new term starts about 1 s after the silence, and a join that was in flight completes 1.2 to 1.5 s after its start. Of the slowest 1%, 38% were on mobile links, which have a tenth of the sessions. The election was not changed, because a shorter timeout would depose leaders on these hosts. Of the slowest 33 recoveries, 27 were in the assembly and 20 on mobile links; they took 1.2 s, against 0.84 s at p50.
+
+### Full 2: invalid
+
+At 1feccaa3, on 256 machines with 2,010 vCPUs. The first attempt never began: distributing the start time took longer than its lead. The remaining machine time allowed only a shorter run, so **the 320,000 arrived within 100 s instead of 250 s**, and all later times were 150 s earlier. The overflow zone therefore started cold at 18 s, and not in the storm. At the peak 600 vCPUs were busy and 418 more stolen; 16 of the 95 generators exceeded 10 ms, the worst with 148 ms.
+
+- **No acknowledged write was lost or wrong.** Checks 1, 4, 5 and 7 have no violation, and check 2 only evictions.
+- **The duplicates are the network's.** Check 6 reported 1,133, on two generators. On exactly those two, the numbered datagrams arrived out of order, by 3 to 40 s, and none arrived twice. A packet that is older than SRTP's window of 128 counts as a replay, so the check's message "sent twice" overstates.
+- **No forwarder machine had more than one mass fence**, and none took over 8% of the re-homed members, against 26% in full 1. No verdict demoted more than two gateways, against 11. The hosts differed too, so this is no controlled comparison, and the two changes were measured only together.
+- **A third cascade appeared**, [of reconnections](bugs/reconnection-cascade.md), and caused most of the late joins, the late rosters and the evictions. The slowest 1% of the joins took 22.5 s at the median, and most started between 202 and 209 s. The loss of the forwarders at 235 s fell into its end.
+
+### Results
+
+Real machines: AMD EPYC VMs on shared hosts, connected by user-space tunnels. One run each, seed 31. Full 1 counts only the 43 generators within 10 ms, except in the first four rows; that selection flatters it.
+
+| | Target | Tenth 1 | Full 1 | Tenth 2 | Full 2 |
+|---|---|---|---|---|---|
+| Valid | | Yes | No | Yes | No |
+| Safety violations | 0 | 350 | 73,768 | 5 | 96,201 |
+| Sessions that ran | | 50,106 | 498,636 | 50,106 | 507,275 |
+| Overflow activation | 60 s | 46.7 s | 46.1 s | 46.2 s | 46.4 s |
+| Not admitted within 5 s; never | 0 | 0; 0 | 2; 0 | 0; 0 | 3,267; 6 |
+| Evicted | 0 | 0 | 0 | 0 | 3,932 |
+| The storm's first frame, p50 | | 517 ms | 558 ms | 514 ms | 657 ms |
+| The same, p99 | 1.5 s | 1,358 ms | 1,813 ms | 1,297 ms | 15.3 s |
+| The storm's acknowledgement, p99 | 0.9 s | 972 ms | 1,145 ms | 974 ms | 11.8 s |
+| Smooth full-media viewers | 99% | 69.5% | 43.4% | 100% | 65.6% |
+| Members of the lost machines | | 3,376 | 21,367 in all | 3,372 | 22,749 |
+| Their first picture, p50, p90, p99 | | 1.2, 3.6, 7.4 s | 1.4, 7.9, 10.5 s | 0.8, 1.0, 1.2 s | 1.2, 1.9, 9.4 s |
+
+Full 2's last row is from its 79 generators within 10 ms. The scenario's bound of 900 ms covers all joins, and both tenths meet it, with 822 and 855 ms. The storm alone does not.
+
+**The full hour has no valid run, and does not pass.** The control plane was not the limit: in full 2's peak the five global controllers used 2.9 cores and the twelve shard members 9.0. The bottleneck is the 520 to 600 busy vCPUs of forwarders, gateways, generators and tunnels, on hosts that give a contended machine about a quarter of its vCPUs. At most 2,048 could be borrowed. Three approaches were measured: leaving the machines with the most steal time unused, confining a bad machine's harm, and twice the vCPUs per session, which nearly passes at a tenth and would need 3,300 at full size. The next steps are dedicated hosts, zone controllers on their own machines, and a bound on reconnections.
+
+**`closure-day.yaml` was not run.** The hour did not pass, and the closure day has twice the participants and 2.7 times the peak of joins. By these measurements it would keep at least 1,100 vCPUs busy, which needs over 4,000 on such hosts. The four runs took 960 core-hours.
