@@ -53,9 +53,10 @@ func (c *Controller) getCapacityShare(now time.Duration) rate {
 	return c.capacity.estimate
 }
 
-// getEmptyQueueDuration returns how long the queue must be empty to end a contention. A download empties a shallow one at each backoff.
+// getEmptyQueueDuration returns how long the queue must be empty to end a contention. A download's backoff
+// empties one that is shorter than the round trip.
 func (c *Controller) getEmptyQueueDuration() time.Duration {
-	if c.HasShallowQueue() {
+	if c.HasShallowQueue() && c.queue.limit < c.roundTripTime {
 		return stateDuration
 	}
 	return emptyQueueDuration

@@ -68,3 +68,11 @@ func TestJitterDoesNotProlongContention(t *testing.T) {
 	}
 	require.False(t, c.isContended(path.now))
 }
+
+func TestOnlyQueueBelowRoundTripProlongsContention(t *testing.T) {
+	controller := Controller{roundTripTime: 60 * time.Millisecond}
+	for limit, expected := range map[time.Duration]time.Duration{40 * time.Millisecond: stateDuration, 80 * time.Millisecond: emptyQueueDuration} {
+		controller.queue.limit = limit
+		require.Equal(t, expected, controller.getEmptyQueueDuration(), "limit = %v", limit)
+	}
+}
