@@ -73,7 +73,7 @@ func (g *group) isEntryConfirmed(now time.Duration, fleet Summary) bool {
 	}
 	// The delays at one queue differ only by jitter, and by the timing of the reports while it fills.
 	maxVariation := max(sharpQueueVariation, float32(congestedQueueDelay/2)/float32(g.congested.getQueueDelay()))
-	isAlike := g.congested.getVariation() <= maxVariation || g.congested.isOneQueue() && g.measurement.getGrowth() > fillingGrowth
+	isAlike := g.congested.getVariation() <= maxVariation || g.congested.isOneQueue() && g.measurement.getGrowth() > overloadGrowth
 	return isAlike && (g.isDegraded(now) || g.hasQueueGrown(now))
 }
 

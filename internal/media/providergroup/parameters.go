@@ -20,8 +20,8 @@ const (
 	minCongestedCount = 12
 	randomLossShare   = 0.05
 
-	// A delay that has risen minRiseCount times is a growing queue. With three, simultaneous downloads on separate lines pass for one.
-	minRiseCount = 4
+	// A delay that has risen minRiseCount times is a growing queue. A longer route causes one rise, and jitter may add another.
+	minRiseCount = 3
 
 	// sharpQueueVariation is the coefficient of variation among the delays at a queue that neither fills nor drains.
 	sharpQueueVariation = 0.15
@@ -64,10 +64,9 @@ const (
 	overloadLoad      = 0.55
 
 	// A queue above overloadQueueDelay whose packets take overloadGrowth times longer to arrive than to leave
-	// is about to overflow, and gets the same cut. Above fillingGrowth it is filling, and below drainingGrowth draining.
+	// is about to overflow, and gets the same cut. Below drainingGrowth it is draining.
 	overloadQueueDelay = 100 * time.Millisecond
 	overloadGrowth     = 1.2
-	fillingGrowth      = 1.03
 	drainingGrowth     = 0.98
 
 	// Tiles pause for that cut only above overloadQueueDelay or pauseLossShare. Otherwise their keyframes get through.
