@@ -37,9 +37,9 @@ Replacing a dead controller, DNS names and a zone that returns after it was decl
 | The main tile follows the speaker without a gateway | Reached, with its layers and the thumbnails | [Runs](gateway-outage.md) |
 | Half of the 2.6 to 4 s of a silently lost zone, at the median and at most | **Narrowly missed**: see below | [Runs](zone-loss.md#the-tail-of-a-silent-zone) |
 
-The testers' scripts pass on f69b3c4d and f3e7f113: the three on slow disks and the gateway outage, and all 29 on failover and placement.
+The testers' scripts pass on f69b3c4d and f3e7f113: the three on slow disks and the gateway outage, and all 29 on failover and placement. The latter pass on 6e25e7ef too.
 
-Of the availability bugs, a class that an even split of the zones divides is [undecidable](bugs/zone-partition-splits-class.md). Two joins that exceed 5 s on lossy or changing paths with long round trips, the refusal of slowly filling classes and a panic of the DTLS library remain [known issues](../docs/known-issues.md#availability), each with a test.
+Of the availability bugs, a class that an even split of the zones divides is [undecidable](bugs/zone-partition-splits-class.md). Two joins that exceed 5 s on lossy or changing paths with long round trips, the refusal of slowly filling classes and a panic of the DTLS library remain [known issues](../docs/known-issues.md#availability), each with a test. So does a [cascade of reconnections](bugs/reconnection-cascade.md) at full scale, without one.
 
 ### The silent zone
 
