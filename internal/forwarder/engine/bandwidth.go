@@ -182,13 +182,7 @@ func (b *bandwidth) allocateLayers() {
 	b.selectProtectedLayers(tiles, limits.EnhancementRaiseKbps-result.AllocatedKbps)
 	b.hasSpareCapacity = result.NextKbps == 0 && !b.member.IsLimited() &&
 		float64(estimateKbps) > paddingHeadroom*float64(result.AllocatedKbps)
-	sentKbps := result.AllocatedKbps
-	if !controller.IsRecovering(now) {
-		// A layer that the loop or the viewer has given up occupies the link until its source's next keyframe.
-		sentKbps = max(sentKbps, b.claim.GetForwardedKbps())
-	}
-	s.hasNarrowLink = float64(estimateKbps) < narrowLinkHeadroom*float64(sentKbps)
-	s.batching.updateBatching(estimateKbps, sentKbps)
+	s.batching.updateBatching(estimateKbps, result.AllocatedKbps)
 	if len(tiles) > 0 {
 		s.status.reportStatus(estimateKbps, result.AllocatedKbps)
 	}

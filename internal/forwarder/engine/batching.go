@@ -81,14 +81,14 @@ type sessionBatching struct {
 }
 
 // updateBatching follows each allocation.
-func (b *sessionBatching) updateBatching(estimateKbps, sentKbps int) {
+func (b *sessionBatching) updateBatching(estimateKbps, allocatedKbps int) {
 	s := b.session
 	b.deferral, b.paddingShare = 0, 0
 	if s.bandwidth.isCongested() {
 		b.instabilityEndTime = s.loop.now + instabilityDuration
 		return
 	}
-	headroom := float64(estimateKbps) / float64(max(sentKbps, 1))
+	headroom := float64(estimateKbps) / float64(max(allocatedKbps, 1))
 	b.linkPaddingShare = float32(max(1-1/(paddedEstimateShare*headroom), 0) * paddedSpareShare)
 	b.paddingShare = min(b.linkPaddingShare, float32(s.loop.config.MaxPaddingShare))
 	if controller := &s.bandwidth.controller; controller.HasShallowQueue() && controller.HasOverflowed(s.loop.now) {

@@ -190,20 +190,3 @@ func TestDeferredViewerKeepsItsVideoThroughALossBurstOnItsUplink(t *testing.T) {
 	require.Zero(t, viewer.lostFeedbackCount)
 	require.Equal(t, 2*pictureInterval, viewer.session.batching.deferral)
 }
-
-func TestLinkStaysNarrowUntilTheKeyframeOfItsShedLayers(t *testing.T) {
-	s := newSimulation(1, 1, 0)
-	s.viewers[0].capacityKbps = 1800
-	s.warmUp()
-	session, cursor := s.viewers[0].session, &s.viewers[0].session.slots[0].cursor
-	require.Equal(t, packetlog.TopLayer, cursor.GetLayer())
-	s.loop.SetBaseOnly(true)
-	session.bandwidth.allocateLayers()
-	require.True(t, cursor.IsAwaitingDownshift())
-	require.True(t, session.hasNarrowLink)
-	require.Zero(t, session.batching.deferral)
-	s.runTicks(1000)
-	require.Zero(t, cursor.GetLayer())
-	require.False(t, session.hasNarrowLink)
-	require.Positive(t, session.batching.deferral)
-}

@@ -135,6 +135,7 @@ func (b *burstBuilder) sendBurst() {
 		ipBytes += loop.commitMessage(message, s.address, run.SegmentBytes, run.PacketCount)
 	}
 	s.batching.chargePadding(ipBytes, plan.PaddingBytes)
+	s.hasNarrowLink = !s.bandwidth.controller.HasHeadroom(narrowLinkHeadroom)
 	s.meeting.clientBytes += uint64(ipBytes)
 	loop.mediaBytes += uint64(ipBytes - plan.PaddingBytes)
 	loop.counters.PaddingBytes += uint64(plan.PaddingBytes)

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// narrowLinkHeadroom is the ratio of the estimate to the sent rate below which a link is narrow.
+// narrowLinkHeadroom is the ratio of the estimate to the allocated rate below which a link is narrow.
 const narrowLinkHeadroom = 1.75
 
 // serviceQueue serves the sessions on narrow links first. One keyframe for hundreds of viewers occupies a

@@ -47,9 +47,6 @@ type Claim struct {
 // HasExcess reports whether the viewer's tiles exceed their reservation.
 func (c *Claim) HasExcess() bool { return c.tierKbps[tierExcessBase]+c.tierKbps[tierExcess] > 0 }
 
-// GetForwardedKbps returns the rate of the viewer's audio and layers, including those that continue until a keyframe.
-func (c *Claim) GetForwardedKbps() int { return int(c.forwardedKbps) }
-
 // Subscription is what a Ledger needs to know of a tile besides its allocation.Tile.
 type Subscription struct {
 	// RequestedLayer is the layer that admission has reserved.
