@@ -119,7 +119,7 @@ A publisher that sends ten times its rate to half of a full loop's viewers chang
 | The first and third, and no thumbnail starts above 80 ms of lateness | 14 | 1,113 |
 | All of these, and no long sending rounds while starved | 15 | 1,388 |
 
-The fifth row is in the product. The rule for thumbnail starts was not measured alone. Its first version charged the extra padding to each viewer's credit, so a loop that had just recovered could not pad at all, became late and shed again; the loop's unit test caught that.
+The fifth row is in the product. The rule for thumbnail starts was not measured alone. Its first version charged the extra padding to each viewer's credit, so a loop that had just recovered could not pad at all, became late and shed again; the loop's unit test caught that. Charging nothing [froze narrow links](bugs/full-school-hour-freezes.md), so a link now earns more credit instead.
 
 On 128 new seeds from 2000, failures fell from 28 to 18 and freezes from 3,920 to 2,650, and the mean smooth share rose from 0.839 to 0.860. **That is not the zero that the promise needs.**
 

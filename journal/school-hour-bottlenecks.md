@@ -211,4 +211,4 @@ The same method on another idle VM, without a baseline. 527f4920 adds one change
 | veth, 7, 9300025 | Passes; 520 ms | 795 | 1 |
 | veth, 7, 9300026 | **Fails** only check 9: one tile froze for 2,134 ms at 69 s on a forwarder that was not loaded | 811 | 1 |
 
-Scale 5.7 therefore passes only on a quiet host. Three of the four runs with freezes have them 6 to 12 s after the kill, so the moves that follow a failover are the first thing to trace.
+Scale 5.7 therefore passes only on a quiet host. Three of the four runs with freezes have them 6 to 12 s after the kill, so the moves that follow a failover were the first suspect. [The causes](bugs/full-school-hour-freezes.md) were others.

@@ -28,6 +28,8 @@ One of 30 further seeds of the last row has one freeze.
 
 **Still open.** Of 8 examined freezes of the first row, 7 follow stalls of 292 to 328 ms. A loaded loop then needs up to 150 ms more to reach its last viewer, and a loss adds a round trip.
 
+After the fixes of [full-school-hour-freezes](full-school-hour-freezes.md), 10 of 14 seeds of a similar workload (`--scale 0.6 --cpu-factor 8 --stall 50ms`) froze, mostly after stalls of 280 to 410 ms. Deferred services had already held those pictures for up to 100 ms.
+
 **What is impossible.** Five late pictures in a row are a freeze. The fifth picture that waits for a stall of S ms has waited at least S − 167 ms at its end. It can be decoded only behind the other four, and none may lose a layer outside a keyframe. If the layers take the share u of the link, the five need 167 u ms. So the tile freezes once S exceeds 400 + 167 (1 − u), which is at most 567 ms on any link. The model tester `t-media` confirmed that bound. The formula's 425 ms at u = 85% holds only for one tile with pictures of mean size, no keyframe among the five and no token bucket. Neither bound explains the observed freezes after 292 to 328 ms, so those are not shown to be unavoidable.
 
 **Test.** `TestTilesCatchUpAfterAStall`, `TestBacklogThatArrivesBetweenAllocationsIsNotSkipped`. The open part: `TestKnownBugsOfOverloadAndFailover/narrow-links-on-stalling-host`, whose stalls also exceed these bounds.

@@ -37,6 +37,14 @@ duration_s: 40
 meeting_groups: [{name: classes, meeting_count: 4, size: [6, 6, 6], publisher_share: 1, layout_shares: {speaker_with_strip: 1}, arrival_cdf: [[0, 0], [1, 1]]}]`,
 		},
 		{
+			name: "address-changes-on-loaded-forwarder", knownBug: "full-school-hour-freezes", failurePattern: "was loaded: .*link change in flight",
+			options: simulator.Options{CPUFactor: 20}, seedCount: 30, scenario: buildFleet(1, "downlink_kbps: 40000, rtt_ms: 80") + `
+duration_s: 15
+churn: {address_changes_per_participant_minute: 6}
+meeting_groups: [{name: classes, meeting_count: 4, size: [15, 15, 15], publisher_share: 0.01, layout_shares: {speaker_only: 1}, arrival_cdf: [[0, 0], [4, 1]]}]
+faults: [{at_s: 7, type: cpu_throttle, target: forwarder_with_most_viewers, fraction_of_recent_usage: 0.95, duration_s: 8}]`,
+		},
+		{
 			name: "tcp-retransmissions-outlast-join-deadline", knownBug: "join-unanswered-on-lossy-path", failurePattern: "neither an acceptance nor an error code",
 			seedCount: 20, scenario: buildFleet(1, "downlink_kbps: 40000, rtt_ms: 600, loss_rate: 0.08") + `
 duration_s: 10
