@@ -6,7 +6,7 @@
 
 **Cause.** At 4 s ahead of its rate limit, a source's upper layers stop at once. Their viewers paused until the next keyframe, and requests are 500 ms apart.
 
-**Fix.** At 1 s ahead, a camera's viewers switch to a layer within the limit. The stop remains for a publisher that ignores keyframe requests. At half the scale, 3 of 4 simulated seeds from 9410029 failed before, and none after. The other classes' enhancement ratio stays 0.991. Real processes showed the bug, and were not run again.
+**Fix.** At 1 s ahead, a camera's viewers switch to a layer within the limit. The stop remains for a publisher that ignores keyframe requests. At half the scale, 3 of 4 simulated seeds from 9410029 failed before, and none after. The other classes' enhancement ratio stays 0.991. Real processes on 4 shared vCPUs had 31 violations with seed 9410029 before; it and 9410030 now pass.
 
 **Limits.** A camera at over six times the limit can reach the stop before its keyframe. A screen has no early switch, because one of its keyframes can be 1 s ahead.
 
