@@ -181,7 +181,12 @@ func (c *gatewayConnection) getHandshakeDeadline() time.Duration {
 func (c *gatewayConnection) mergeGatewayURLs(current string, announced []string) []string {
 	offset := c.random.IntN(max(len(announced), 1))
 	merged := []string{current}
-	for _, url := range slices.Concat(announced[offset:], announced[:offset], c.config.GatewayURLs) {
+	var former []string
+	if len(announced) == 1 {
+		// No later message says that the other gateways have restarted.
+		former = c.gatewayURLs
+	}
+	for _, url := range slices.Concat(announced[offset:], announced[:offset], c.config.GatewayURLs, former) {
 		if !slices.Contains(merged, url) {
 			merged = append(merged, url)
 		}

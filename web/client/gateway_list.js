@@ -66,12 +66,14 @@ export class GatewayList {
   /**
    * Lists the current gateway, then the announced ones from a random index, then the configured ones.
    * The random index spreads the clients of a failed gateway.
+   * An announcement of one gateway keeps the former ones too, because no later message says that they have restarted.
    * @param {Waiting} announcement
    * @param {number} randomShare From 0 to below 1.
    */
   recordAnnouncement({ gateway_urls: gatewayURLs = [], gateway_zones: zones = [] }, randomShare) {
     const urls = gatewayURLs.map(normalizeURL);
-    this.#urls = [...new Set([this.currentURL, ...rotateURLs(urls, Math.floor(randomShare * urls.length)), ...this.#configuredURLs])];
+    const formerURLs = urls.length === 1 ? this.#urls : [];
+    this.#urls = [...new Set([this.currentURL, ...rotateURLs(urls, Math.floor(randomShare * urls.length)), ...this.#configuredURLs, ...formerURLs])];
     this.#zones = new Map(urls.map((url, index) => [url, zones[index]]));
     this.#index = 0;
     this.#ownerZone = zones[0];
