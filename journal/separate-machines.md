@@ -182,23 +182,23 @@ One generator was ready 1.2 s too late and ran none of its 8,639 sessions. Two c
 | 1, 4, 5, 7 | 0 | |
 | 2 | 12,699 evictions; 46 members removed while their clients counted as connected | All but 28 evictions on the two collapsed generators, whose clients were away for longer than `member_timeout`. The 28 are on a third that stalled |
 | 3 | 27,049 late rosters and chat messages | All but 11 on seven generators that stalled |
-| 6 | 3,532 reports of duplicates, and 15% repair on clean uplinks | The duplicates are on six of those, mostly 7 to 10 s after their tunnels had dropped packets |
+| 6 | 3,532 reports of duplicates, and 15% repair on clean uplinks | The duplicates are on five of those, mostly 7 to 10 s after their tunnels had dropped packets |
 | 8 | 12,621 joins without an answer in 5 s | All but 4 on five of those |
 | 9 | 17,820 | Generators and forwarders with steal time |
 
 The duplicates came from many forwarders at once, and never to a generator that had not stalled. Neither stopping a local generator for up to 3 s nor simulated links with 4 s of delay and 30% loss reproduced one. The tunnels are the suspect, and later runs send numbered datagrams to test that.
 
-The 43 generators within 10 ms had 366,782 sessions. Two were admitted after more than 5 s. The storm's first frame took 1,813 ms at p99, and only 1,657 of 3,822 viewers were smooth. Overflow took 46.1 s. Those sessions show two defects of the product, in which one bad machine harmed far more than its own members.
+The 43 generators within 10 ms had 366,782 sessions. Two were admitted after more than 5 s. The storm's first frame took 1,813 ms at p99, and only 1,657 of 3,822 viewers were smooth. Overflow took 46.2 s. Those sessions show two defects of the product, in which one bad machine harmed far more than its own members.
 
-**A fenced forwarder attracted the next failover.** It registers again at once, and is then the emptiest of its zone. Four machines with 30 to 50 forwarders each had 532 fences, in up to six waves. They had 774 of the storm's slowest 1,313 joins. Two of them took 49% of the members of the three machines that lost power, and 160 of the 167 slowest recoveries were on one. The first picture after that loss took 10.5 s at p99.
+**A fenced forwarder attracted the next failover.** It registers again at once, and is then the emptiest of its zone. Four machines with 30 to 50 forwarders each had 532 fences, in three or four waves each. They had 774 of the storm's slowest 1,313 joins. Two of them took 49% of the members of the three machines that lost power, and 160 of the 167 slowest recoveries were on one. The first picture after that loss took 10.5 s at p99.
 
 | Option | Assessment |
 |---|---|
 | Quarantine, as after a failed path | Not built: it removes capacity that a full fleet needs after a pause |
 | The leader remembers fenced names | Not built: it cannot tell a stalled process from a restarted one, and forgets at an election |
-| **The process reports its recent fences when it registers. The leader prefers other forwarders for 30 s, doubling up to 8 min, if they have ample capacity** | Built. Repeated starvation doubles in the same way; it was always 30 s |
+| **The process reports its recent fences when it registers. The leader prefers other forwarders for 30 s, doubling up to 8 min, if they have ample capacity** | Built. Repeated starvation doubles in the same way; it was always 30 s. After the runs, the avoidance was made to end when the capacity stops being ample, because it could otherwise hold up a drain |
 
-**A lossy machine got healthy gateways demoted.** A gateway was demoted if it did not reach two forwarders that others reached. With 37 forwarders behind one lossy tunnel, that happened to 8 gateways at 229 s and 11 at 274 s, and 44,000 and 66,000 clients resumed their sessions. A rack with a bad switch would do the same.
+**A lossy machine got healthy gateways demoted.** A gateway was demoted if it did not reach two forwarders that others reached. While one machine with 37 forwarders stalled and dropped packets, that happened to 8 gateways at 229 s and 11 at 274 s, and 44,000 and 66,000 clients resumed their sessions. A rack with a bad switch would do the same.
 
 | Option | Assessment |
 |---|---|
@@ -236,7 +236,7 @@ Real machines: AMD EPYC VMs on shared hosts, connected by user-space tunnels. On
 | Valid | | Yes | No | Yes | No |
 | Safety violations | 0 | 350 | 73,768 | 5 | 96,201 |
 | Sessions that ran | | 50,106 | 498,636 | 50,106 | 507,275 |
-| Overflow activation | 60 s | 46.7 s | 46.1 s | 46.2 s | 46.4 s |
+| Overflow activation | 60 s | 46.7 s | 46.2 s | 46.2 s | 46.4 s |
 | Not admitted within 5 s; never | 0 | 0; 0 | 2; 0 | 0; 0 | 3,267; 6 |
 | Evicted | 0 | 0 | 0 | 0 | 3,932 |
 | The storm's first frame, p50 | | 517 ms | 558 ms | 514 ms | 657 ms |

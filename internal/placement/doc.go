@@ -54,7 +54,7 @@
 // # Unstable forwarders
 //
 // A forwarder that registers again after a fence, or that was starved, gets load only if no other has room. That lasts
-// 30 s, and doubles with each further failure up to 8 min. If the fleet needs its capacity, only the 30 s of a starved
+// 30 s, and doubles with each further failure up to 8 min. While the fleet needs its capacity, only the 30 s of a starved
 // one apply. A restarted process has no such history.
 //
 // # Planned moves

@@ -123,10 +123,11 @@ type Forwarder struct {
 	unrestoredKbps map[string]int64
 	// leavingKbps is the reported load of the leaving shares.
 	leavingKbps int64
-	// avoidedUntil keeps new load off a forwarder that was recently starved or fenced, or that clients did not reach.
+	// avoidedUntil keeps new load off a forwarder that was recently starved, or that clients did not reach.
 	avoidedUntil time.Duration
-	// failureCount counts the recent fences of its process and periods of starvation.
-	failureCount int
+	// failureCount counts the recent fences of its process and periods of starvation. unstableUntil ends their backoff.
+	failureCount  int
+	unstableUntil time.Duration
 	// unreachedUntil keeps planned moves off a forwarder that the members of one meeting did not reach.
 	unreachedUntil time.Duration
 	// settledAt is when the latest move or failover has had its effect here. Earlier reports overstate the load.
@@ -167,6 +168,9 @@ type Fleet struct {
 	// unreachedUntil is the latest Forwarder.unreachedUntil. avoidsUnreached is set within allotOnReachedForwarders.
 	unreachedUntil  time.Duration
 	avoidsUnreached bool
+	// unstableUntil is the latest Forwarder.unstableUntil. avoidsUnstable means that the fleet can do without those forwarders.
+	unstableUntil  time.Duration
+	avoidsUnstable bool
 }
 
 // Work counts the steps of a Fleet's calls, from which the simulator computes their time.
@@ -222,6 +226,7 @@ func (f *Fleet) RemoveForwarder(forwarder *Forwarder) {
 // AdvanceClock lets reservations decay. Call it every few hundred milliseconds.
 func (f *Fleet) AdvanceClock(now time.Duration) {
 	f.now = now
+	f.updateUnstableAvoidance(now)
 	count := min(len(f.growingMeetings), maxDecayCountPerCall)
 	due := f.growingMeetings[:count]
 	f.growingMeetings = f.growingMeetings[count:]

@@ -73,7 +73,7 @@ func (f *Fleet) isEligible(forwarder *Forwarder, query *search) bool {
 }
 
 func (f *Fleet) isAvoided(forwarder *Forwarder, meeting *Meeting) bool {
-	return f.now < forwarder.avoidedUntil || f.avoidsUnreached && f.now < forwarder.unreachedUntil ||
+	return f.now < forwarder.avoidedUntil || f.avoidsUnreached && f.now < forwarder.unreachedUntil || f.avoidsUnstable && f.now < forwarder.unstableUntil ||
 		meeting.unreached.isAvoided && meeting.HasFailedToReach(forwarder.Incarnation) || f.needsFailedRelay(forwarder, meeting)
 }
 

@@ -58,7 +58,7 @@ func (f *Fleet) allotOnReachedForwarders(allot func() bool) bool {
 // AvoidIfVacated keeps new load off a forwarder that all its meetings are leaving. It would otherwise be preferred as the emptiest.
 func (f *Fleet) AvoidIfVacated(incarnation uint64) {
 	if forwarder := f.forwarders[incarnation]; !slices.ContainsFunc(forwarder.shares, func(share *Share) bool { return !share.IsLeaving }) {
-		forwarder.avoidedUntil = max(forwarder.avoidedUntil, f.now+unreachedTimeout)
+		forwarder.avoidedUntil = f.now + unreachedTimeout
 	}
 }
 

@@ -68,3 +68,13 @@ func TestAvoidanceOfStarvedForwarderDoublesUntilItIsStable(t *testing.T) {
 	fleet.AdvanceClock(fleet.now + 9*time.Minute)
 	require.Equal(t, 30*time.Second, starveForwarder())
 }
+
+func TestDrainUsesFencedForwarderIfNoOtherRemains(t *testing.T) {
+	fleet := newTestFleet(1)
+	placeMeeting(t, fleet, 20, 20)
+	fenced := fleet.AddForwarder(2, fleet.zones[0], forwarderKbps)
+	fleet.RecordFailures(fleet.now, fenced, 5)
+	fleet.forwarders[1].SetState(ForwarderState{IsDraining: true})
+	require.Equal(t, 1, runMoves(fleet, 2*time.Second))
+	require.Len(t, fenced.shares, 1)
+}

@@ -9,8 +9,8 @@
 | 153 to 168 s | Two of those gateways are demoted, and their clients connect elsewhere |
 | 198 to 207 s | A third gateway, whose machine has little steal time, is demoted. Gateways' tunnels begin to drop packets, up to 17,000 in 6 s |
 | 207 to 213 s | 193,000 reconnections, from all gateways of the zone |
-| 213 and 218 s | Eleven of the zone's gateways are fenced, twice each. The three zone controllers ran on machines of gateways |
-| 213 to 231 s | The clients go to z2, z3 and z4, where five gateways are demoted |
+| 213 and 218 s | All twelve gateways are fenced, twice each. The three zone controllers ran on machines of gateways |
+| 213 to 231 s | The clients go to z2, z3 and z4, where six gateways are demoted |
 | 237 s | Reconnections have fallen to under a tenth of their peak |
 
 3,932 sessions were evicted, and 3,267 joins took over 5 s. No acknowledged write was lost.
