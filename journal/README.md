@@ -55,6 +55,9 @@ Each file is one design decision, with the options tried, their figures and the 
 - [Screens, replays and layers in real browsers](screens-and-layers.md)
 - [Which congestion rules earn their place](rule-ablation.md)
 - [A reduced frame rate in place of a suspension](reduced-frame-rate.md)
+- [A second layer for a shared video](moving-screens.md)
+- [Downshifts that no sender can complete in time](impossible-downshifts.md)
+- [The targets for freezes and shifts](smoothness-targets.md)
 
 ## Failures
 

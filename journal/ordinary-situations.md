@@ -10,6 +10,8 @@ All figures are simulations of the controller of 1bae2d4 on the [repaired emulat
 | `relayed-assembly.yaml --stall 50ms --cpu-factor 3` | 3 of 4, and none of 4 without those flags | Open |
 | `random-links-kills.yaml` | 5 of 16 have a late downshift during a fault, of 2.005 to 2.144 s | Open |
 
+[The later state](smoothness-targets.md#the-five-situations) is recorded with the targets.
+
 ## A school's line
 
 Traced in seed 101. While the screens are shared, the cameras are thumbnails and the demand fits the line. The provider group then stops limiting and forgets the capacity. When the screens end, each class takes its top layer at once, and the queue overflows before the group has entered again. Its cut for overload lowers the base layers' share to 289 kbps on a line with 900 kbps per pupil, which suspends tiles that fit. The share is still 400 kbps 2 s later.

@@ -18,7 +18,7 @@ One run per rule and seed was too expensive. About 100 rules got a switch in a s
 | The gradual fall within the noise | Probably the rise from 8 to 22 false suspensions in 24 runs | The same |
 | The ceiling | A few viewers with several tiles stayed frozen on a shared link below their base layers. Every small shared scenario had one tile per viewer | A reviewing model, with browsers. `backoff.limitsBaseLayers` replaces it |
 
-The first two rules are restored. **The two against jitter are not:** with `rule-ablation.patch`, three tests of provider groups failed on their fixed seeds, two of them by check 12 on a declining link. That violation also shows without the patch, in 1 of 24 runs of `near-base-layers`, against none before the deletions. So a deleted rule of the group may be needed; the decisive cut is the first suspect. Trace that, then apply the patch.
+The first two rules are restored. **The two against jitter are not:** with `rule-ablation.patch` of 3360fe69, three tests of provider groups failed on their fixed seeds, two of them by check 12 on a declining link. That violation also shows without the patch, in 1 of 24 runs of `near-base-layers`, against none before the deletions. So a deleted rule of the group may be needed; the decisive cut is the first suspect. [Other rules](smoothness-targets.md#upshifts-under-jitter) have since replaced the patch.
 
 ## Approaches
 

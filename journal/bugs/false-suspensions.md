@@ -23,3 +23,5 @@ In seed 9200087 of `random-links-kills.yaml` on `7be9ebe`, the only tile on a li
 **Test.** `TestBaseLayersThatFitAreNotSuspended/distant-gallery` and `TestVaryingPathSuspendsBaseLayersOnlyAfterLastingFall`. The case `nearly-full-link-with-jitter` is expected to fail. `TestViolationsOnDifficultLinksAreRare/varying-rate` fails without the second fix. It allows 8 violations in 8 seeds where about none occur, so it detects only a large regression.
 
 **State at 3360fe69.** With 40 ms of jitter on a link that is 84% full, a viewer can lose a tile that fits for several seconds, soon after joining. Reordering on such a link can do so for 1 s, and loss beside a download for 4 s. Random loss on such a link rarely passes for a download, which suspends even the only tile for about 0.6 s. Simulated on 24 seeds from 8840001, `TestBaseLayersThatFitAreNotSuspended` has 12 of 24 runs.
+
+**Unconfirmed lead.** After about 1 in 14,000 steps to 400 to 1,500 kbps without a download, the estimate was halved for 1.3 s as if for one, which suspended reference tiles. The seed no longer shows it after the larger probes, but no rule addresses it.

@@ -25,3 +25,5 @@
 **Test.** `TestProviderGroupFillsSharedLinkSteadily/decline-and-second-collapse`, `TestProviderGroupFollowsDifficultSharedLinks/three-large-meetings`, `TestJitterAtDrainedQueueDoesNotCountAsSeparateDownloads`, `TestCutExemptsMemberWhoseDemandIsSustainable`. The open part: `TestShareFollowsDeclineWithFewViewersPerForwarder/near-base-layers`.
 
 **State at 3360fe69.** About 1 decline in 24 breaks check 12. Some declines of a provider's link briefly suspend a few tiles that fit. A school line that fills freezes some: `school-line.yaml` has 1.7 violations of check 9 per run, and 86% smooth sessions. Simulated on 24 seeds from 8840001, `TestShareFollowsDeclineWithFewViewersPerForwarder` has 2 of 24 runs.
+
+**Later.** The group now [enters before a short queue overflows](../smoothness-targets.md#a-schools-line).

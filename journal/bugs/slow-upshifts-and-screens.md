@@ -20,3 +20,5 @@
 **Test.** `TestUpshiftBehindTokenBucketSendsOnlyTheRefilledTokens`. Expected to fail: `TestLayersFitDifficultLinksInTime/recovery-with-jitter` and `TestMovingScreenStaysCurrentOnNarrowLink`.
 
 **State at 3360fe69.** 3.5% of upshifts on home links take over 2 s, and 76% at 25 ms of jitter and a round trip of 150 ms, and a moving screen is seconds late on a link below its rate.
+
+**Later.** [Larger probes](../smoothness-targets.md#upshifts-under-jitter) leave 37% of those upshifts late. A screen that Chromium shares as video has [a second layer](../moving-screens.md).
