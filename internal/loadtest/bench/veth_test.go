@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/internal/config"
@@ -76,7 +77,8 @@ func TestBenchOnVethDeliversPicturesAndLeavesNothingAfterSIGKILL(t *testing.T) {
 	// One server is paused at this time.
 	require.NoError(t, command.Process.Kill())
 	require.Error(t, command.Wait())
-	require.Eventually(t, func() bool {
-		return len(listProcessesUsing(t, directory)) == 0 && countKernelThreads(t, deviceName) == 0
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		assert.Empty(collect, listProcessesUsing(t, directory))
+		assert.Zero(collect, countKernelThreads(t, deviceName), "kernel threads of the device")
 	}, time.Minute, 100*time.Millisecond)
 }

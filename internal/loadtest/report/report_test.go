@@ -72,7 +72,7 @@ func synthesizeEventfulRun(t *testing.T) *historytest.Fixture {
 	t.Helper()
 	f := historytest.Synthesize(t, strings.NewReplacer("meeting_count: 1", "meeting_count: 6", "name: class\n", "name: a <b>class</b>\n").Replace(historytest.Class)+`
 events: [{at_s: 15, type: promote_viewer_to_speaker}, {at_s: 12, type: share_screen, duration_s: 2.5}]
-churn: {surge_s: [1, 10], surge_factor: 2}
+churn: {surge_s: [1, 10], surge_ramp_s: 4, surge_factor: 2}
 fault_exclusion_ms: 900
 faults: [{at_s: 36, type: kill, target: forwarder_with_most_viewers}]
 link_changes:

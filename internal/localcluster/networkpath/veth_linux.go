@@ -103,6 +103,11 @@ func (v *Veth) configureSender(queueCount int, cpuSets [][]int) error {
 	if _, err := runBatch("ip", listLoopbackCommands(serverPrefix)...); err != nil {
 		return err
 	}
+	// A killed server's TCP sockets keep the namespace until their FIN is acknowledged or times out. If the clients'
+	// namespace has ended first, that takes 100 s by default, and 3 s with this value.
+	if err := os.WriteFile("/proc/sys/net/ipv4/tcp_orphan_retries", []byte("3"), 0); err != nil {
+		return err
+	}
 	// With a queueing discipline, a full receive ring stops its transmit queue instead of dropping packets (Linux 6.16).
 	commands := []string{"qdisc add dev " + v.server.name + " root handle 1: mq"}
 	for index := range queueCount {

@@ -63,10 +63,19 @@ func Mount(mountDirectory, backingDirectory string) (*Disk, error) {
 	return d, nil
 }
 
-// Unmount leaves all writes in the backing directory. No file may be open.
+// unmountTimeout bounds the wait for the kernel, which can release a killed process's files after reporting its exit.
+const unmountTimeout = 30 * time.Second
+
+// Unmount leaves all writes in the backing directory. No running process may have a file open.
 func (d *Disk) Unmount() error {
 	d.SyncWrites(d.mountDirectory)
-	return d.server.Unmount()
+	deadline := time.Now().Add(unmountTimeout)
+	for {
+		// The server sleeps between its own attempts, which end after about 130 ms.
+		if err := d.server.Unmount(); !errors.Is(err, syscall.EBUSY) || time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 // SyncWrites makes the writes below directory durable.

@@ -18,20 +18,20 @@ func TestFewLocalMembersNeedALargerCongestedShare(t *testing.T) {
 
 func TestGroupEntersWhileShortQueueRisesButNotAtOneStep(t *testing.T) {
 	for name, c := range map[string]struct {
-		delaysMs []time.Duration
+		delaysMs []int
 		// spreadsMs are the distances of the members' delays from delaysMs.
-		spreadsMs     []time.Duration
+		spreadsMs     []int
 		expectedEntry bool
 	}{
-		"growing-queue": {[]time.Duration{20, 30, 40, 50, 55}, []time.Duration{10, 15, 16, 5, 5}, true},
-		"longer-route":  {[]time.Duration{20, 50, 52, 50, 55}, []time.Duration{10, 5, 5, 5, 5}, false},
+		"growing-queue": {[]int{20, 30, 40, 50, 55}, []int{10, 15, 16, 5, 5}, true},
+		"longer-route":  {[]int{20, 50, 52, 50, 55}, []int{10, 5, 5, 5, 5}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g, hasEntered := group{memberCount: 100, congestedMemberCount: 100}, false
 			for index, delayMs := range c.delaysMs {
 				g.congested = signals{}
-				for _, memberDelayMs := range []time.Duration{delayMs - c.spreadsMs[index], delayMs + c.spreadsMs[index]} {
-					g.congested.addObservation(congestion.Observation{SendSpan: 10 * time.Second, QueueDelay: memberDelayMs * time.Millisecond})
+				for _, memberDelayMs := range []int{delayMs - c.spreadsMs[index], delayMs + c.spreadsMs[index]} {
+					g.congested.addObservation(congestion.Observation{SendSpan: 10 * time.Second, QueueDelay: time.Duration(memberDelayMs) * time.Millisecond})
 				}
 				g.allSeconds = g.congested.sendSeconds
 				hasEntered = hasEntered || g.shouldEnter(time.Duration(index)*tickInterval, Summary{})
