@@ -17,16 +17,16 @@ The goal was a closure day: a million people present, and 450,000 joins in 90 s.
 
 | Target | Result |
 |---|---|
-| `closure-day.yaml` passes in simulation | [Reached](closure-day.md#result) |
+| `closure-day.yaml` passes in simulation | [Reached](closure-day.md#result), last on seed 9400008 with 1,451,917 sessions |
 | A twentieth passes on real processes | **Missed**; see below |
 | Four shards commit 3.4 times as much as one | [Reached](meeting-shards.md#throughput): at least 3.7 times, on separate machines |
 | 10,000 joins per second within 100 ms at p99, beside 20,000 changes | [67 ms](meeting-shards.md#the-benchmarks-own-garbage-collections) without the clients' handshakes. **Missed with them**; see below |
-| 90% of the commit rate at three times the capacity, teachers first, normal latency 5 s later | [97%](store-overload.md#a-scenario-that-measures-the-capacity) in the one full-size run whose throttled leader kept its term; moderation 1.5 s and afterwards 44 ms at p99 |
+| 90% of the commit rate at three times the capacity, teachers first, normal latency 5 s later | [97%](store-overload.md#a-scenario-that-measures-the-capacity) in the one full-size run whose throttled leader kept its term, of three. That run had a surge factor of 20, and the scenario's 24 has not run at full size. Moderation 1.5 s and afterwards 44 ms at p99 |
 | Everybody is admitted with `fsync` at 500 ms | Reached: 1,000 of 1,000, each answered within 5 s |
-| No call of the leader over 50 ms at five times the fleet | [Reached](leader-scans.md#the-writes-of-a-step): 37 and 40 ms in simulated losses of a zone |
+| No call of the leader over 50 ms at five times the fleet | [Reached](leader-scans.md#the-writes-of-a-step): 37 and 40 ms in simulated losses of a zone. **Not shown for `closure-day.yaml`**, whose longest call took 83 ms of real time on shared vCPUs. That includes the simulator's garbage collections, and was not attributed |
 | A new leader serves within 1 s | [Reached](term-start.md#a-deadline-for-the-election): at most 0.77 s in 30 kills. 115,000 meetings add 0.06 to 0.15 s |
 | Half the roster bytes with 3,000 members | [Reached](assembly-roster-bytes.md) with short IDs: 43%. With UUIDs it is 61%, by calculation |
-| No violation under faults of any group, also during an addition | `shard-faults.yaml` passes, last on seed 9400007. [`shard-power-loss.yaml`](meeting-shards.md#power-losses-and-replaced-disks) lost no write in any run |
+| No violation under faults of any group, also during an addition | `shard-faults.yaml` passes, last on seed 9400007. [`shard-power-loss.yaml`](meeting-shards.md#power-losses-and-replaced-disks) lost no write in any run, but has no valid run at full size |
 | Half the control plane's CPU time | [Reached per idle member, and **missed per join**](control-plane-cpu.md#against-1bae2d4): 27% less |
 
 ## The misses

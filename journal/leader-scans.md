@@ -44,4 +44,4 @@ No change aimed at the start of a term, so that difference is unexplained.
 
 Only a completed write continued the backlog. After 1,000 steps without a write, such as a repeated abandonment of moved meetings, it waited for an unrelated one, and so did every later failover. Each tick now continues it (`TestTicksContinueReassignmentWhoseStepsRequestNoWrite`).
 
-In a simulated loss of a zone with 115,000 pairs on 12,000 forwarders, the longest call took 37 and 40 ms of real time, and 13 ms at a fifth of that size. That scenario has no shards and starts 5,750 meetings per second, so the modelled store admits 43% of its sessions late or never, and the leader has 1.1 s of queued work at the loss. Both figures were the same before this change.
+In a simulated loss of a zone with 115,000 pairs on 12,000 forwarders, the longest call took 37 and 40 ms of real time, and 13 ms at a fifth of that size. That scenario has no shards and starts 5,750 meetings per second, so the modelled store admits 43% of its sessions late or never, and the leader has 1.1 s of queued work at the loss. Both figures were the same before this change. The longest call was 27 ms then, so this measure, which omits the term's part, shows no gain.
