@@ -67,6 +67,9 @@ func BenchmarkInterfaces(b *testing.B) {
 	timer.timeHistory()
 	timer.timeRecordings()
 	timer.timeFleet()
+	if !*usesPostgreSQL {
+		timer.timeImport()
+	}
 }
 
 // measure prints the median and the maximum of callCount calls, and the size of the last result.
@@ -362,4 +365,14 @@ func (t *interfaceTimer) timeFleet() {
 		require.NoError(t.b, err)
 		return output
 	})
+}
+
+func (t *interfaceTimer) timeImport() {
+	embeddedPath := filepath.Join(filepath.Dir(t.ConfigPath), "history", "history.db")
+	localcluster.KillAll(t.SelectRole(pki.RoleGateway))
+	external := *t.Config
+	external.History = databasetest.StartPostgreSQL(t.b, "shared_buffers=1GB").GetCluster().History
+	t.ConfigPath = filepath.Join(filepath.Dir(t.ConfigPath), "external.yaml")
+	require.NoError(t.b, external.Write(t.ConfigPath))
+	t.measure("galemeet history import", 1, func(int) string { return t.runCommand(t.b, "history", "import", embeddedPath) })
 }
