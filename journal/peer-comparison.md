@@ -4,7 +4,7 @@ The target is five times the smooth viewers per core of the best existing SFU. T
 
 All figures are from real processes on one 32-vCPU AMD EPYC VM that was shared with builds, simulations and other benchmarks. The peers are LiveKit v1.13.5 and Galène 1.1 (9e03b36b). galemeet is f58c0a3, and 5f6b290 on seed 13.
 
-The current figures are in the [second series](#second-series).
+The current figures are in the [third series](#third-series).
 
 ## Result of the first series
 
@@ -144,6 +144,45 @@ galemeet `0c1f6d0`, on a 32-vCPU AMD EPYC VM with AVX-512. Each scenario had 10 
 The median ratios to Galène are 5.0 and 5.8. **The lecture's has no margin**: one step is a fifth of Galène's capacity, and Galène missed 6 lectures by 4 ms on seed 9001. On a trial seed (41), Galène passed 13 classes and failed 11.
 
 The host's speed varied. The same 25 lectures took 1.30 to 1.84 cores, and the roofline read 1,190 to 2,130 and 1,000 to 1,950 within four minutes, so no share of it is claimed for this machine. On seed 9001, six runs of galemeet with 20 to 24 lectures and 56 to 64 classes were invalid (generator delay 20 to 34 ms), and 18 and 52 then passed. The class run at 64 had 763 violations. After that, a run of any server was repeated if the host withheld over 40 CPU-seconds; the repeated runs are in the table. galemeet's last failing runs on seeds 9001 and 9002 came 13 minutes or more after its passing ones, with a slower host.
+
+## Third series
+
+galemeet `42d4e4c7`, with the same peers and settings. Real processes on a shared 32-vCPU AMD EPYC VM with AVX-512, at a load average of 20 to 140. Four things differ from the second series:
+
+- `peerbench` now dates datagrams by the kernel's timestamps, as galemeet's generator does. Before, the driver's polling counted against the peers.
+- Each server has exactly two attempts per seed. The first is one step (12%, at least one meeting) from its previous seed's run, and the second one step from the first, or as far as another seed's largest pass.
+- Only 8 CPUs were free, so each server has **one core**, and galemeet another for its control plane. The scenarios are copies with `cores_per_forwarder: 1`, `control_core_count: 1` and no `harness_core_count`.
+- **A lecture has 50 members instead of 100**, so that one step of a peer stays 49 viewers per core.
+
+On loopback, galemeet alternated with the two peers on the same four CPUs. On veth, all three ran at once, at nice -15. The peers' drivers shared two CPUs, and galemeet's generator had two. Cells are meeting counts, with the p99 delay in ms. Bold is the largest pass. A seed without one counts as the lowest.
+
+| Path, scenario | Server | Seed 9400021 | 9400022 | 9400023 | Median, viewers per core |
+|---|---|---|---|---|---|
+| loopback, lecture | galemeet | **26** (58); 30 refuses 1.7% (64) | **26** (56); 29 refuses 1.2% (59) | **29** (59); 32 refuses 5.6% (59) | 1,274 |
+| loopback, lecture | Galène | 5 (33); **6** (40) | **6** (74); 7 fails (102) | **6** (69); 7 fails (130) | 294 |
+| loopback, lecture | LiveKit | **3** (30); 4 fails (101) | 3 (31); **4** (73) | **4** (44); 5 fails (950) | 196 |
+| loopback, class | galemeet | **35** (82); 40 refuses 8.8% (86) | **35** (82); 39 refuses 1% (85) | **39** (82); 44 refuses 11% (92) | 875 |
+| loopback, class | Galène | **7** (52); 8 fails (141) | 7 fails (4,096); 8 fails (160) | **6** (60); 7 fails (100) | 150 |
+| loopback, class | LiveKit | **5** (25); 6 fails (126) | 5 fails (197); 6 fails (244) | **5** (28); 6 fails (664) | 125 |
+| veth, lecture | galemeet | **39** (57); 44 invalid (104) | 39 (78); **44** (59) | **39** (55); 44 refuses 0.045% (56) | 1,911 |
+| veth, lecture | Galène | **6** (50); 7 invalid (77) | **6** (62); 7 invalid (103) | 6 (39); **7** (85) | 294 |
+| veth, lecture | LiveKit | **4** (91); 5 invalid (1,016) | **4** (40); 5 invalid (336) | **4** (75); 5 invalid (934) | 196 |
+| veth, class | galemeet | **51** (82); 58 refuses 1.7% (87) | **51** (82); 57 refuses 0.56% (83) | 50 refuses 0.72% (80); 57 refuses 1.6% (82) | 1,275 |
+| veth, class | Galène | **7** (59); 8 invalid (160) | **7** (57); 8 invalid (4,162) | **7** (78); 8 invalid (5,243) | 175 |
+| veth, class | LiveKit | **5** (37); 6 fails (266) | **5** (33); 6 fails (479) | **5** (31); 6 invalid (762) | 125 |
+
+| Ratio of medians to Galène, the best peer | Loopback, lecture | Loopback, class | veth, lecture | veth, class |
+|---|---|---|---|---|
+| Target | 6 | 6 | 10 | 10 |
+| Forwarder's core | 4.3 | 5.8 | 6.5 | 7.3 |
+| With the 0.21 to 0.25 control cores in use | 3.5 | 4.8 | 5.2 | 5.9 |
+| With the whole reserved control core | 2.2 | 2.9 | 3.3 | 3.6 |
+
+**Every target is missed.** galemeet's limit is its admission: each valid failing run refused joins, with no promise violated and a p99 delay under 100 ms. Its median passes used 0.65 to 0.71 of the core on loopback, and 0.57 to 0.59 on veth. Galène's used 0.89 to 0.99, and it collapses beyond them. The next idea is the budget's price of a message on a path with segmentation offload; nothing here separates that from its reserve.
+
+One step is a seventh to a sixth of Galène's capacity, so the ratios are no more exact than that. Its 7 lectures on veth and seed 9400021 met every criterion, and were invalid for a driver delay of 12.5 ms. As a pass, they would make that ratio 5.6. Galène's class on loopback passed 7 on one seed, which would give 5.0. The peers' other invalid runs also missed the delay limit.
+
+Two starts of the veth series were discarded for all servers, after 12 or more and after 6 runs. In the first, both drivers shared one CPU, and half of their runs were invalid. During the second, other work made every run invalid.
 
 ## Repeating it
 
