@@ -128,6 +128,7 @@ Each file is one design decision, with the options tried, their figures and the 
 
 ## Benchmarks and tests
 
+- [How long each interface takes](interface-timing.md)
 - [The load generator](load-generator.md)
 - [Scoring against the schedule, not against what clients did](smooth-viewer-score.md)
 - [Making the benchmark see what a browser sees](stricter-benchmark.md)
