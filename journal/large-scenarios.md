@@ -49,3 +49,15 @@ Withholding layers was expected to gain most. It gained nothing and was not kept
 | The handshakes | 20,000 of them at 0.55 ms or more are about a second of all forwarder cores, which the returning media also needs |
 
 The next ideas are to make an idle member cheaper on the gateway, and to answer a re-homing without parsing and writing a full SDP.
+
+## Runs of earlier versions
+
+Real processes on one 32-vCPU AMD EPYC VM, on the first version unless a commit is named.
+
+| Scenario | Viewers | Result |
+|---|---|---|
+| `provider-collapse.yaml`, seed 714, two runs | 11,000 | Both valid, and both **fail**: on 3 base-layer freezes, and on 4.3% refused while the host withheld a fifth of the CPU time |
+| `provider-collapse.yaml --scale 0.3`, seed 9008 | 3,077 | Passes |
+| `forwarder-crash-20k.yaml --scale 0.7`, seeds 713, 9004, 9014 | 13,400 to 14,400 on one forwarder | No violation; fault freeze p99 1.14, 1.02 and 0.91 s. Only the viewer count fails. Two further runs were invalid, and refused 5 to 6% |
+| `forwarder-crash-20k.yaml`, seed 27010841, two runs of 3e72558 | 16,800 at 11.5 to 11.7 of 13 cores, and 18,600 at the crash | **Fails**: 16% refused, 0 and 1 base-layer freezes. Fault freeze p99 1.35 and 1.10 s. A third run was invalid |
+| `first-frame-crash-20k.yaml`, seeds 9002 and 9012 | About 20,000 on one forwarder | First picture after the kill within 1.09 and 0.86 s at p99. **Invalid**: the generator is 130 and 33 ms late |
