@@ -32,7 +32,7 @@ Replacing a dead controller, DNS names and a zone that returns after it was decl
 | One state machine for adoption and handover | Reached | `transport_state.go` |
 | A forwarder that cannot receive from clients, or cannot send to them | Its classes move after 4.1 to 5.5 s instead of 34 s, and 3.8 s instead of 8.6 s | [Receiving](bugs/forwarder-without-ingress.md), [sending](bugs/full-fleet-stays-unreached.md) |
 | The regression of the fault freeze | Found in the code, and fixed by early successors, the closed port and one message per meeting | [Runs](early-successors.md) |
-| Fault freeze of at most 0.6 s at p99 in the school hour | Reached by 5959dbc7 on loopback, idle: 402, 554 and 578 ms at the largest passing scale of three new seeds. One passing run on veth had 645 ms | [Runs, also of later commits](school-hour-bottlenecks.md) |
+| Fault freeze of at most 0.6 s at p99 in the school hour | Reached by 5959dbc7 on loopback, idle: 402, 554 and 578 ms at the largest passing scale of three new seeds. One passing run on veth had 645 ms. **At its higher capacity, 6e25e7ef had 339 and 790 ms** | [Runs, also of later commits](school-hour-bottlenecks.md) |
 | The crash with 20,000 viewers | See its note | [Runs](bugs/crash-of-20000-viewers.md) |
 | The main tile follows the speaker without a gateway | Reached, with its layers and the thumbnails | [Runs](gateway-outage.md) |
 | Half of the 2.6 to 4 s of a silently lost zone, at the median and at most | **Narrowly missed**: see below | [Runs](zone-loss.md#the-tail-of-a-silent-zone) |

@@ -44,3 +44,5 @@ Neither is a law of physics. The second is not exact either: a run with less med
 So most late downshifts beside a download remain counted as avoidable. [The final figures](smoothness-targets.md) have both counts.
 
 **Next idea.** Require only that every window of 500 ms before the deadline overlaps a blocked time by 183 ms. That needs a bound for how long a forwarder can hold a keyframe back.
+
+**Review.** A second model, which wrote neither, checked the steps, the examples and `score/impossible.go`. The proof holds under its premises. The examples' limits are 96 and 302 kbps.

@@ -61,3 +61,32 @@ Real processes on one 32-vCPU AMD EPYC VM, on the first version unless a commit 
 | `forwarder-crash-20k.yaml --scale 0.7`, seeds 713, 9004, 9014 | 13,400 to 14,400 on one forwarder | No violation; fault freeze p99 1.14, 1.02 and 0.91 s. Only the viewer count fails. Two further runs were invalid, and refused 5 to 6% |
 | `forwarder-crash-20k.yaml`, seed 27010841, two runs of 3e72558 | 16,800 at 11.5 to 11.7 of 13 cores, and 18,600 at the crash | **Fails**: 16% refused, 0 and 1 base-layer freezes. Fault freeze p99 1.35 and 1.10 s. A third run was invalid |
 | `first-frame-crash-20k.yaml`, seeds 9002 and 9012 | About 20,000 on one forwarder | First picture after the kill within 1.09 and 0.86 s at p99. **Invalid**: the generator is 130 and 33 ms late |
+
+## Rooflines and costs by workload
+
+These were measured on the first version, with its more lenient benchmark, no admission budget and one audio frame per datagram.
+
+The roofline is a loop that only receives, decrypts, copies, encrypts and sends the scenario's packets: `sudo go test ./internal/loadtest/roofline -run '^$' -bench . -benchtime 1x`. These are medians of 8 simultaneous runs on the idle VM without AVX-512:
+
+| Viewers per core | Lecture | Class |
+|---|---|---|
+| Roofline on veth | 6,200 | 3,600 |
+| Roofline on loopback | 2,650 | 2,100 |
+| Largest passing load on loopback, `--scale 6` and `--scale 5.5` | 1,200 | 825, in one of two runs |
+| Share (target 70%) | **45%** | **39%** |
+
+A full loop's p99 picture delay is about 75 ms instead of 30. The current version adds up to 20% of padding.
+
+`galemeet bench scenarios/worst-cases/NAME.yaml`, on the idle VM without AVX-512. Cells are medians of three runs, at about 60% of one core. Admission leaves a reserve, so they are costs and no passing loads.
+
+| Workload | Participants per core in use | Participants, resident memory |
+|---|---|---|
+| For comparison, the meetings and links of `school-hour.yaml` | 1,180; on veth 1,700 | 776, 149 MB |
+| `cameras`: its classes with 80% of the cameras on | 990 | 549, 127 MB |
+| `pairs`: meetings of 2 | 870 | 500, 176 MB (one run, on a shared VM) |
+| `galleries` of 25 tiles | 450 | 260, 96 MB |
+| `one-meeting` on 8 loops at 37%, one run | 1,010 | 3,000, 209 MB |
+
+Over TCP, a message of two pictures takes 16 µs, including its receiver (`BenchmarkDownlink`). A viewer with 25 tiles holds under 64 KiB (`TestViewerWithTwentyFiveTilesNeedsLessThan64KiB`). The send path does not allocate, and the longest garbage collection pause sampled is 5 ms.
+
+Re-homing a member and resuming its tile takes 0.5 to 0.6 ms of CPU time in all servers together ([method](failover-cost.md#method)), against 2.2 to 3.6 ms with the first version's new connections. Gateways on 3 cores re-home about 15,000 members per second.

@@ -212,3 +212,36 @@ The same method on another idle VM, without a baseline. 527f4920 adds one change
 | veth, 7, 9300026 | **Fails** only check 9: one tile froze for 2,134 ms at 69 s on a forwarder that was not loaded | 811 | 1 |
 
 Scale 5.7 therefore passes only on a quiet host. Three of the four runs with freezes have them 6 to 12 s after the kill, so the moves that follow a failover were the first suspect. [The causes](bugs/full-school-hour-freezes.md) were others.
+
+## 6e25e7ef against 1bae2d4
+
+The method is that of 5959dbc7, with a lower scale after each failure and no higher one after a pass. Every run is valid. "Withheld" is the steal time in vCPU-seconds.
+
+| Commit | Seed | Scale | Result | Per core | Smooth sessions | Refused | First frame p99, ms | Fault freeze p99, ms | Forwarder cores | Control cores | Withheld |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1bae2d4 | 9400011 | 4.5 | **Fails**: smooth share, refusals, first frame | 517 | 96.93% | 3.05% | 1,508 | 713 | 5.45 | 1.37 | 114 |
+| 1bae2d4 | 9400011 | 4.2 | Passes | 476 | 99.78% | 0 | 1,436 | 713 | 5.25 | 1.29 | 18 |
+| 6e25e7ef | 9400011 | 6.5 | **Fails**: check 9 (1), smooth share, enhancement, refusals, first frame, upshifts | 722 | 94.30% | 1.60% | 11,527 | 608 | 6.05 | 1.27 | 162 |
+| 6e25e7ef | 9400011 | 6.1 | **Fails**: the same, with 2 violations | 588 | 82.30% | 0.31% | 3,573 | 1,062 | 5.62 | 1.16 | 372 |
+| 6e25e7ef | 9400011 | 5.7 | **Fails**: first frame | 659 | 99.95% | 0 | 2,939 | 420 | 5.25 | 1.00 | 116 |
+| 1bae2d4 | 9400012 | 4.5 | Passes | 531 | 99.77% | 0 | 1,383 | 1,017 | 4.74 | 1.18 | 3 |
+| 6e25e7ef | 9400012 | 6.5 | Passes | 752 | 99.96% | 0 | 1,302 | 790 | 5.34 | 0.99 | 0 |
+| 1bae2d4 | 9400013 | 4.5 | Passes | 525 | 100% | 0 | 1,211 | 739 | 4.70 | 1.20 | 2 |
+| 6e25e7ef | 9400013 | 6.5 | Passes | 773 | 99.96% | 0 | 1,332 | 339 | 5.61 | 1.05 | 1 |
+| 6e25e7ef, veth | 9400015 | 8 | Passes | 940 | 100% | 0 | 1,322 | 489 | 4.67 | 1.03 | 2 |
+| 6e25e7ef | 9400016 | 13 | **Fails**: check 8 (1), check 9 (35). 98.4% of the admitted are smooth | 772 | 51.59% | 47.53% | 58,370 | 603 | 6.14 | 1.90 | 5 |
+
+With the first seed ranked lowest, the medians are 752 and 525: 1.43 times. On the two quiet seeds the ratios are 1.42 and 1.47. One of those two misses the fault freeze's target of 0.6 s. `cpu-overload.yaml` passed on seed 9400014, with 99.9% of the admitted sessions smooth.
+
+## Missed targets
+
+| Target | Reached | Measured approaches | Bottleneck | Next idea |
+|---|---|---|---|---|
+| 1.5 times 1bae2d4 on loopback | 752 against 525: 1.43 times | [Two pictures per service and padding](service-batching.md). [Admission up to the full CPU](full-cpu-admission.md). [The idle credit](idle-credit.md). An earlier third picture, and deferral on unstable links: [not kept](idle-credit.md#not-kept) | After the kill, the survivors use 89 to 96% of their cores, and single viewers [freeze](bugs/full-school-hour-freezes.md). Refusals begin near scale 6.9 | The cheaper loop below, which also shortens the delay behind those freezes |
+| No lost base layer at twice the load | 35 freezes and one unanswered join, with 103% of the smooth viewers | [Cheaper retries](refused-joins.md), and [two fixes and one rejected attempt in the loop](bugs/full-school-hour-freezes.md) | Not traced in this run. The control plane used 1.9 of its 2 cores | Trace it with the details that check 9 now reports |
+| 1,200 per core on veth | 940, in one run at scale 8 | [Two pictures per service and padding](service-batching.md), -29% CPU. [Sleeping in the kernel and smaller overheads](loop-overheads.md), -6%. [An early cost factor](full-cpu-admission.md). [io_uring, `AF_PACKET`, `AF_XDP` and cutting pictures again](loop-overheads.md#not-built) | The two control cores during the arrivals. At scale 9 the forwarders used 0.77 cores each and 89% of their limits, while acknowledgements took 3 to 4 s at p95 | Cheaper joins, below |
+| 70% of the rooflines | Passing loads of [1,274 and 875](peer-comparison.md#third-series) per core on loopback, which is under half of the first version's [rooflines](large-scenarios.md#rooflines-and-costs-by-workload) on another VM | [Segmentation and padding](send-path.md), -40% and -20 to -25% CPU. [Joined audio frames, prefetching](forwarder-cpu.md). [Two pictures per service](service-batching.md), -20 to -24%. [Vector AES-GCM](vector-aes-gcm.md) | The kernel takes 64% of a loop, mostly per datagram. The roofline sends three pictures at once, which the scenarios' 100 ms forbid, and keeps no reserve | One pass for copying, AES and GHASH (1 to 3%), profile-guided optimization (1.5%), larger probe datagrams (1%) |
+| First frame within 1 s at p99 | 1.30 to 1.33 s | [Earlier keyframe requests, lower first layers, earlier probes, DTLS False Start](first-frame.md): at most -106 ms. [The answer before the snapshot](join-cost.md). [Longer commit groups and `SCHED_BATCH`](idle-credit.md#not-kept): no gain | The 1% of discarded acknowledgements, six round trips on mobile links, and keyframes 500 ms apart. At the limit, the control cores add 0.2 s | Send the SDP answer before the commit |
+| Half of the CPU time per join | [27% less](control-plane-cpu.md#against-1bae2d4). An idle member fell from 92 to 40 µs per second, which meets its target | [X25519, deferred deltas, a larger heap](join-cost.md). [Timer slack, paced commit groups, stack growth](control-plane-cpu.md). [Longer commit groups, `SCHED_BATCH`](idle-credit.md#not-kept) | A flat profile: context switches 13%, TLS handshakes 11%, WebSocket writes 9%, Go's monitor thread 9%, the store's log and apply 10% | Send clients to the meeting's owner, which saves the proxy and a second parse (over 10% of a gateway) |
+
+[peer-comparison.md](peer-comparison.md) has the ratios to other SFUs.
