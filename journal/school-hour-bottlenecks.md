@@ -233,6 +233,14 @@ The method is that of 5959dbc7, with a lower scale after each failure and no hig
 
 With the first seed ranked lowest, the medians are 752 and 525: 1.43 times. On the two quiet seeds the ratios are 1.42 and 1.47. One of those two misses the fault freeze's target of 0.6 s. `cpu-overload.yaml` passed on seed 9400014, with 99.9% of the admitted sessions smooth.
 
+Three earlier runs with the same admission had 76 to 314 s of vCPU wait, and only their summaries were kept:
+
+| Run | Result |
+|---|---|
+| `cpu-overload.yaml`, seed 9400004 | **Fails**: 49% of the admitted are smooth, and check 6 is broken. Whether by the share of repairs or by the order is unknown |
+| veth, scale 8, seed 9400005 | Invalid |
+| Loopback, scale 13, seed 9400006 | **Fails**: 593 per core, and 102 violations of check 3 |
+
 ## Missed targets
 
 | Target | Reached | Measured approaches | Bottleneck | Next idea |
