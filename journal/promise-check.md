@@ -223,3 +223,118 @@ Eleven recorded runs of the given scenarios were scored before and after the cha
 | Only the speaker sends audio, and signaling bypasses the link's queue | Both are as the format specifies. A suspension notice reaches a real congested client later |
 | It drops a tile at the scheduled end of its camera, before the roster says so | A slow roster costs no thumbnail time |
 | Packets that are queued when a link slows down keep their old delivery times | A downshift looks faster by at most that backlog |
+
+## The repeat after shards, lessons and the features
+
+A sixth model, which wrote none of the product before, repeated the check. It wrote the three fixes below. Unless stated, runs are real processes on 4 vCPUs of a shared 32-vCPU AMD EPYC VM, mostly beside other tests on the same vCPUs. The product changed further between d40e4b68, the last commit checked here, and 86aee48b.
+
+### What the recorder now checks too
+
+```sh
+go test ./internal/promisecheck -v -timeout 30m -args -features -shards 2 -changes -faults 16 -seed N
+go test ./internal/promisecheck -v -timeout 30m -args -features -shards 3 -power-loss -faults 18 -seed N
+```
+
+`-features` adds four courses, a portal and a learning platform. Faults also hit a shard, its leader, the global group, the recorders and the TURN servers. `-changes` adds two shards and moves two store members during faults. Each operation is recorded as applied, refused or unknown, and must have one effect, none, or at most one.
+
+| Promise | Checked as |
+|---|---|
+| Chat, private messages, breakout rooms | Each member gets exactly the messages of its audience, once, and in the teacher's order |
+| Captions | The export has each acknowledged caption once, in its room. Nobody gets another room's |
+| Polls | Stored counts and names equal the acknowledged votes, and a first vote is final. No event shows a hidden count or voter |
+| Lobby | `admit_all` admits the listed visitor, and not one who arrives during the request. A removed one is told |
+| Restrictions, audit | A ban through the API refuses the join, is stored, and has one audit record |
+| Attendance | A read has every acknowledged join and end, or fails. At the end it has the members and nobody else |
+| Webhook | Signatures verify, a repeated ID has equal content, and every session and recording arrives, although a tenth of the requests fail |
+| Schedules | Titles behave as a register with one writer, across moves and failed requests |
+| Recording | Only the teacher's audio and captions, none from a pause. Each loss of over 2 s has a gap. A caption amid recorded audio is in the playback |
+| BigBlueButton API | A repeated `create` keeps the meeting, its attendees are right, and `end` ends it |
+| LTI | A launch succeeds at most once, also when posted twice at once or after a fault |
+| TURN | A member without UDP receives audio after each recovery |
+| Shards, `cluster apply` | All earlier promises, during and after each change. The restore covers every group |
+
+Not checked: PostgreSQL, S3, erasure, retention over real days, recorded video, media isolation between rooms (`breakout-faults.yaml` has it), and browsers. The new checks have no test with injected violations.
+
+### Runs
+
+| Commit | Arguments besides `-features` | Faults | Sessions | Requests | Feature operations | Result |
+|---|---|---|---|---|---|---|
+| e4399af4 | `-shards 2 -changes -faults 16 -seed 9410101` | 25 | 4,993 | 25,318 | 9,527 | **Failed**: finding 2. One tile also froze in an outage; its forwarder had suspended tiles 4 s earlier, at a load average over 100 |
+| fc37f3da | `-shards 3 -faults 22 -seed 9410102` | 34 | 4,638 | 21,208 | 9,051 | **Failed**: finding 4 |
+| f69b3c4d | `-shards 2 -seed 9410103`, a script of cut-off zones and gateways | 11 | 2,694 | 14,600 | 7,167 | **Failed**: finding 5. A teacher also expired before any fault, while the test process, at a low priority beside the soak, handled its messages many seconds late |
+| 6e25e7ef | `-shards 2 -changes -faults 16 -seed 9410104` | 23 | 3,179 | 15,276 | 7,161 | Passed |
+| d40e4b68 | `-shards 3 -power-loss -faults 18 -seed 9410105` | 27 | 4,572 | 19,409 | 8,591 | Passed |
+
+| # | Finding | Outcome |
+|---|---|---|
+| 1 | From reading: [one stale cluster file deletes recordings](bugs/stale-file-deletes-recordings.md) | Fixed |
+| 2 | [The recorder was in the attendance](bugs/recorder-in-attendance.md) after a new shard | Fixed |
+| 3 | [A client forgot a restarted gateway](bugs/client-forgets-restarted-gateway.md) | Fixed |
+| 4 | A recording lacked two acknowledged captions of the API, from 0.5 and 2 s after a zone was cut off from the store. It had their audio, and the lesson's export had both. That is 2 of 1,681 required captions | Open, without a test. A guess is that the recorder had no WebSocket, and was paused before it resumed. The third run tried to repeat it and did not. Next idea: take a recording's captions from the history when it is finished |
+| 5 | "Rosters differ" | The recorder's: it ignored `compact_students`. Fixed |
+
+The admission limits held on d40e4b68. Of 5,200 joins, with both gateways killed near the limit, exactly the acknowledged 4,999 and the teacher were members and 201 got `meeting_full`. Of 5,200 for a lobby, 5,000 waited and 200 got `overloaded`.
+
+### Lessons and upgrades
+
+`TestLessonsMatchModelUnderFaults` passed seeds 0 to 4,999 on 3360fe69.
+
+Each of cbde377, 476af7e and 1bae2d4 stored schedules, rosters, bans, chat, attendance, audit logs and a webhook backlog, as far as it has them. On d40e4b68 all 36, 41 and 41 comparisons were equal after a stop, after a crash and after a restore, each also after a first shard. Added fields were ignored.
+
+### The earlier testers' scripts
+
+Of 133 scripts, 114 passed unchanged on 3360fe69, four or five at a time.
+
+| Scripts | Cause | Outcome |
+|---|---|---|
+| 3 of lessons | They move a lesson by deleting it, or expect members to pass into the next one | Pass with the present rules |
+| 5 others | Their setup predates the chat budget, `--revoke`, the client's modules, or a later write of the database | Pass with an adapted setup |
+| 5 rolling upgrades and rollbacks | Format 3 has none from format 2 | Pass as restarts of one build; the upgrades above replace them |
+| A delayed `PUT` | Its proxy is bypassed, probably because gateways follow the stored topology | No result. The schedules' register covers failed requests under partitions |
+| Firefox's `publish` in failovers | Finding 3 | Passes with the fix |
+| A schedule import; chat at a takeover | Too little CPU time | Pass alone, on 6e25e7ef |
+| 2,000 rosters loaded at once | A timeout; on 6e25e7ef the last refusal came after 16.5 s, against 15 s, at a load average of 170 | **Failed**, and not repeated on idle cores |
+| Order during drains with 10% uplink loss | 5 packets out of order; the printed one was a joined Opus packet that the script misread. With frames too large to join, 12 in 5 of 20 drains on d40e4b68, beside three other runs. The printed one came on the old transport 1 ms after a later one on the new. None was a duplicate | **Failed** under that load, and not traced. A further run beside one other had 0 of 20 |
+
+The ten scripts of the audit pass on 3360fe69, four with an adapted setting. Four stress scripts pass on d40e4b68. The one without any gateway was invalid at first, with a generator delay of 42 ms. Its valid repeat met the criteria, but **failed** with two freezes of check 9, which were not traced. The leader's time for a lost zone and the five browser scripts were not run.
+
+### Scenarios
+
+One run each on 321320dd, on an otherwise idle 32-vCPU AMD EPYC VM, side by side on disjoint cores. Seeds are 9410001 to 9410016, whose vCPUs waited 145 s for the host, and 9410021 to 9410034. All were valid, and none broke checks 1 to 8.
+
+These 21 passed: `node-faults`, `shard-faults`, `cluster-changes`, `overflow`, `period-change`, `link-steps`, `overlapping-faults`, `relay-faults`, `random-links`, `smoke`, `distant-links`, `narrow-uplink`, `overload`, `control-outage`, `power-loss`, `slow-disks`, `small-meeting-burst`, `breakout-faults`, `rack-loss`, `lost-zone` and `silent-zone`.
+
+Failures were matched to bugs by their links' parameters, not traced.
+
+| Scenario, seed | Failure | Bug |
+|---|---|---|
+| `excessive-publisher`, 9410029 | 141 freezes of the policed source, also in the simulator | Fixed in 0b611dcc; the seed then passes in the simulator |
+| `random-links-kills`, 9410013 | One downshift of 2,332 ms | late-downshift-near-fault, probably |
+| `unstable-links`, 9410027 | One downshift of 2,058 ms beside a download | drop-beside-download-late-downshift |
+| `home-population`, 9410034 | One downshift beside a download never fits; one violation of check 12 | The same; sent-layers-exceed-link |
+| `open-classroom`, 9410025 | Check 12: 951 into 939 kbps | sent-layers-exceed-link |
+| `provider-ramp`, 9410009 | Check 12, four times: 0.6% above the shared link | shared-link-freezes |
+| `busy-households`, 9410026 | 77% of the upshifts within 2 s, against 80% | slow-upshifts-and-screens |
+| `assembly`, 9410004 | Migration freeze of 533 ms at p99, against 300 | None. The seed has 100 ms in the simulator |
+| `overflow-exhausted`, 9410007 | 21 sessions with low enhancement: 97.7% smooth | None. The seed passes in the simulator |
+
+In the simulator, on 321320dd:
+
+| Scenario, seed | Result |
+|---|---|
+| `closure-day` 9410051, `join-storm` 9410053, `full-scale` 9410056, `machine-faults` 9410057 | Pass |
+| `school-day-hundredth`, 9410052 | **Fails** only on 86% in the origin zone, against 90%, as before |
+| `durable-joins` 9410054, `durable-changes` 9410055 | **Fail**: 53% and 60% are refused. The first saturates the modelled leader and its single store |
+
+The scenarios that pin 32 cores had no real run. Seven were simulated on d40e4b68 with `--packets --scale 0.1 --cpu-factor 10`, seeds 9410061 to 9410067. None broke a check.
+
+| Scenario | Result |
+|---|---|
+| `breakout-rooms`, `hot-forwarder-multicore` | Pass |
+| `cpu-overload`, `camera-surge`, `full-fleet-failover` | Miss only a count that the scale reduces |
+| `forwarder-crash` | **Fails**: 20 keyframes in 10 s, against 12. Not traced |
+| `hot-forwarder` | **Fails**: migration freeze of 500 ms at p99, against 300. Not traced |
+
+Not run in this check: `herding`, `provider-collapse`, `overflow-400`, `first-frame-crash-20k`, `class-capacity`, `lecture-capacity`, `school-day`, `shard-power-loss` and `worst-cases/`, and those with recorded runs of their own: `school-hour`, `forwarder-crash-20k`, `closure-day-twentieth`, `store-overload`, `school-line`, `lively-galleries`, `halved-narrow-links` and `relayed-assembly`.
+
+The [soak](soak.md#fourth-run) passed.

@@ -46,3 +46,16 @@ Commit `8c68472`, seed 12145, on an 8-vCPU AMD EPYC VM of its own, shortened to 
 The databases took 50 / 52 / 57 MB. The zone controllers' goroutines and descriptors rose in three steps until period 7, and then stayed at about the level of the earlier runs. The global controller that was never restarted grew from about 130 to 145 MB resident; 36 minutes do not show whether that stops.
 
 14 sessions were not smooth, all for their first picture. The three that were read are `first_frame` clients whose speaker changed within a second of their arrival. They unsubscribed about 0.1 s later or sooner, and no first picture was scored for them.
+
+## Fourth run
+
+Commit `321320dd`, seed 9410045, 45 minutes, on 4 vCPUs that it shared with other tests at a lower priority. It passed: 20,756 sessions, no violation, no refusal, longest fault freeze 663 ms, and one session that was not smooth.
+
+| Role | Resident MB, period 1 / 8 / 15 | Heap in use, MB | Goroutines | File descriptors |
+|---|---|---|---|---|
+| 9 forwarders | 559 / 584 / 590 | 140 / 172 / 156 | 485 / 492 / 515 | 203 / 204 / 208 |
+| 6 gateways | 607 / 655 / 668 | 186 / 245 / 254 | 828 / 841 / 897 | 163 / 163 / 170 |
+| 9 zone controllers | 451 / 458 / 467 | 62 / 64 / 68 | 336 / 408 / 565 | 126 / 143 / 179 |
+| 3 global controllers | 424 / 453 / 475 | 186 / 183 / 178 | 961 / 976 / 967 | 240 / 242 / 242 |
+
+The databases took 50 / 52 / 53 MB. Resident memory grew by 1 to 5% in the second half. The first controller of each zone ended with about 95 goroutines and the others with 46. In the one that was plotted, that was a single step, and the total equals that of the earlier runs.
