@@ -294,9 +294,9 @@ Of 133 scripts, 114 passed unchanged on 3360fe69, four or five at a time.
 | Firefox's `publish` in failovers | Finding 3 | Passes with the fix |
 | A schedule import; chat at a takeover | Too little CPU time | Pass alone, on 6e25e7ef |
 | 2,000 rosters loaded at once | A timeout; on 6e25e7ef the last refusal came after 16.5 s, against 15 s, at a load average of 170 | **Failed**, and not repeated on idle cores |
-| Order during drains with 10% uplink loss | 5 packets out of order; the printed one was a joined Opus packet that the script misread. With frames too large to join, 12 in 5 of 20 drains on d40e4b68, beside three other runs. The printed one came on the old transport 1 ms after a later one on the new. None was a duplicate | **Failed** under that load, and not traced. A further run beside one other had 0 of 20 |
+| Order during drains with 10% uplink loss | 5 packets out of order; the printed one was a joined Opus packet that the script misread. With frames too large to join, 12 in 5 of 20 drains on d40e4b68, beside three other runs. The printed one came on the old transport 1 ms after a later one on the new. None was a duplicate | **Failed** under that load, and not traced. A further run beside one other had 0 of 20, as had two on 0973ab5c and two on 1bae2d4. The script reads each transport's socket separately, which may explain the order |
 
-The ten scripts of the audit pass on 3360fe69, four with an adapted setting. Four stress scripts pass on d40e4b68. The one without any gateway was invalid at first, with a generator delay of 42 ms. Its valid repeat met the criteria, but **failed** with two freezes of check 9, which were not traced. The leader's time for a lost zone and the five browser scripts were not run.
+The ten scripts of the audit pass on 3360fe69, four with an adapted setting. Four stress scripts pass on d40e4b68. The one without any gateway was invalid at first, with a generator delay of 42 ms. Its valid repeat met the criteria, but **failed** with two freezes of check 9, of 2.6 and 7.3 s. Both began at 48 s, within 1.5 s of a new assignment, and were not traced. The leader's time for a lost zone and the five browser scripts were not run.
 
 ### Scenarios
 
