@@ -15,7 +15,7 @@ No iPad, Safari or hardware encoder was available. Chromium imitates their featu
 | One client policy | Reached for signaling and the media path's timeouts. The handshake's timeouts differ, because a browser hides its progress. The choice of a TURN path shares only one constant | [Design](client-policy.md), `TestTraces`, `TestMediaPathTraces`, `traces.test.js`, `path_monitor.test.js` |
 | A typed SDK from `npm pack` | Reached | `package.test.js` |
 | One class with Chromium, Firefox, the Safari imitation and a TLS-only member, at all layers, through a crash and a drain | Reached | `mixed_class.test.js` |
-| Firefox stays synchronized when its uplink falls to 300 kbps | Reached: 0 to 2 unsynchronized seconds in four runs, against a bound of 3. Video still freezes for 1.3 to 2.4 s | [Runs](bugs/firefox-uplink-lip-sync.md) |
+| Firefox stays synchronized when its uplink falls to 300 kbps | **Missed**: 7 unsynchronized seconds, against a bound of 3. A fix reached 0 to 2, but broke the connection indicator and was removed | [Runs](bugs/firefox-uplink-lip-sync.md) |
 
 The testers' five scripts pass on f3e7f113: the blocked port, TCP to a private address, the camera's switch, the tab's sound and Firefox's synchronization. The bugs without a script have `TestLargestAcceptedPayloadFitsTheMTUOfTunnels`, `still_camera.test.js`, `contact_timer.test.js` and the tests of Safari and `_KEY` modes above.
 
