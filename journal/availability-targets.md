@@ -39,7 +39,7 @@ Replacing a dead controller, DNS names and a zone that returns after it was decl
 
 The testers' scripts pass on f69b3c4d and f3e7f113: the three on slow disks and the gateway outage, and all 29 on failover and placement. The latter pass on 6e25e7ef too.
 
-Of the availability bugs, a class that an even split of the zones divides is [undecidable](bugs/zone-partition-splits-class.md). Two joins that exceed 5 s on lossy or changing paths with long round trips, the refusal of slowly filling classes and a panic of the DTLS library remain [known issues](../docs/known-issues.md#availability), each with a test. So does a [cascade of reconnections](bugs/reconnection-cascade.md) at full scale, without one.
+Of the availability bugs, a class that an even split of the zones divides is [undecidable](bugs/zone-partition-splits-class.md). Two joins that exceed 5 s on lossy or changing paths with long round trips, the refusal of slowly filling classes and a panic of the DTLS library remain [known issues](../README.md#availability), each with a test. So does a [cascade of reconnections](bugs/reconnection-cascade.md) at full scale, without one.
 
 ### The silent zone
 

@@ -59,7 +59,7 @@ The two zone faults are now simulation tests that require a fence during the fau
 |---|---|---|
 | Forwarder killed, paused, stalled or cut off from its zone controllers | Its meetings move and their viewers freeze | New assignments after 0.33 to 0.42 s, or 0.15 s if its process has crashed |
 | Forwarder that can send but not receive | The same | About 0.7 s more |
-| Forwarder that renews its lease, but that gateways, forwarders or clients cannot reach | See [partial failures](../internal/failover/doc.go) | 3 to 5 s, or 9 s for clients, and [34 s](../docs/known-issues.md#availability) if only their packets are lost. A relay that has never answered adds 5 s |
+| Forwarder that renews its lease, but that gateways, forwarders or clients cannot reach | See [partial failures](../internal/failover/doc.go) | 3 to 5 s, or 9 s for clients, and [34 s](../README.md#availability) if only their packets are lost. A relay that has never answered adds 5 s |
 | Node stalled for under about 0.3 s | None, or a pause. It keeps its state | The stall |
 | At least 3 nodes, and over a third of a zone, silent together | Their media pauses, and resumes in place if they return | Fenced after 4 s |
 | Gateway | Media continues. Clients resume on another gateway, and nobody leaves a roster | New owner after 1.6 s (1.52 to 1.64 s, simulated) |

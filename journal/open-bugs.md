@@ -1,6 +1,6 @@
 # Open bugs and leads
 
-[Known issues](../docs/known-issues.md) lists every open bug that has been shown. `bugs/` has each bug, fixed or open. This file has what model testers and developers suspect but have not shown, and what nobody has tested.
+[Known issues](../README.md#known-issues) lists every open bug that has been shown. `bugs/` has each bug, fixed or open. This file has what model testers and developers suspect but have not shown, and what nobody has tested.
 
 ## Seen, not diagnosed
 

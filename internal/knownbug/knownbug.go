@@ -1,4 +1,4 @@
-// Package knownbug marks tests that show an open bug, which docs/known-issues.md lists.
+// Package knownbug marks tests that show an open bug, which the README's known issues list.
 package knownbug
 
 import (
@@ -20,7 +20,7 @@ const childVariable = "GALEMEET_KNOWN_BUG_TEST"
 func ExpectFailure(t *testing.T, bugName, failurePattern string, body func(t *testing.T)) {
 	t.Helper()
 	if runBody(t, bugName, failurePattern, body) {
-		t.Errorf("the test of the known bug %s passes: remove its mark and its entry in docs/known-issues.md", bugName)
+		t.Errorf("the test of the known bug %s passes: remove its mark and its line in README.md", bugName)
 	}
 }
 

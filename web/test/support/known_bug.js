@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict';
 
 /**
- * Marks a test of an open bug, which docs/known-issues.md lists. `body` asserts the correct behaviour, and
+ * Marks a test of an open bug, which the README's known issues list. `body` asserts the correct behaviour, and
  * must reject with a message that matches `failurePattern`.
  */
 export function expectFailure(bugName, failurePattern, body) {
