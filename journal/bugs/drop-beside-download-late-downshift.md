@@ -14,6 +14,6 @@
 
 **Failed attempts.** Of 17 late downshifts in 757, probes under the ceiling left 12 to 14. Yielding as soon as later packets showed the download left 17.
 
-**Test.** `TestLayersFitDifficultLinksInTime/drop-beside-download`, expected to fail on one of 200 seeds. No test bounds the rate, so CI would not notice a rise.
+**Test.** `TestLayersFitDifficultLinksInTime/drop-beside-download`, expected to fail on one of 200 seeds. `TestSlowDownshiftsBesideDownloadAreRare` bounds the rate, and is expected to fail since [the emulator keeps its backlog](emulator-drops-backlog.md).
 
 **State at 3360fe69.** If a fast link collapses beside a running download, downshifts can be late. Below 450 kbps the only tile can stay late or suspended for over 4 s. Simulated on 24 seeds from 8840001, `TestLayersFitDifficultLinksInTime` has 41 of 1,117 downshifts.

@@ -210,7 +210,7 @@ func (l *Link) enqueue(now time.Duration, ipBytes int) (time.Duration, bool) {
 		return l.enqueueOnTrace(now, ipBytes)
 	}
 	departure := l.getSerializationEnd(max(l.busyUntil, now-l.bucketDuration), float64(ipBytes))
-	if departure > l.getSerializationEnd(now, l.queueLimitBytes) || l.isDroppedAtRateChange(departure) || l.isDroppedByCoDel(now) {
+	if departure > l.getSerializationEnd(now, l.queueLimitBytes) || l.isDroppedByCoDel(now) {
 		return 0, false
 	}
 	l.busyUntil = departure

@@ -23,12 +23,16 @@ func TestQueuedPacketsDrainAtTheAnnouncedRate(t *testing.T) {
 	}
 }
 
-func TestShrinkingQueueDropsItsTail(t *testing.T) {
+func TestShrinkingQueueKeepsItsBacklogAndDropsNewPackets(t *testing.T) {
 	l := New(Config{RateKbps: 8000, QueueDuration: 80 * time.Millisecond}, 1)
-	l.AnnounceRateChanges([]RateChange{NewRateChange(20*time.Millisecond, Config{RateKbps: 1000, QueueDuration: 80 * time.Millisecond})})
+	changed := Config{RateKbps: 1000, QueueDuration: 80 * time.Millisecond}
+	l.AnnounceRateChanges([]RateChange{NewRateChange(20*time.Millisecond, changed)})
 	deliveryTimes := sendBurst(l, 0, 80)
-	require.Len(t, deliveryTimes, 20+10)
-	require.Equal(t, 100*time.Millisecond, deliveryTimes[29])
+	require.Len(t, deliveryTimes, 80)
+	require.Equal(t, (20+60*8)*time.Millisecond, deliveryTimes[79])
+	l.SetConfig(20*time.Millisecond, changed)
+	require.Empty(t, sendBurst(l, 420*time.Millisecond, 1))
+	require.Len(t, sendBurst(l, 428*time.Millisecond, 2), 1)
 }
 
 // sampleQueueDelays returns the ascending queue delays at every 10 ms from start to end.

@@ -6,7 +6,7 @@ import "time"
 type RateChange struct {
 	at time.Duration
 	// rateKbps is 0 for an outage or a trace. Packets that are queued by then drain at the previous rate.
-	rateKbps, queueLimitBytes float64
+	rateKbps float64
 }
 
 // NewRateChange describes SetConfig(at, config).
@@ -14,7 +14,7 @@ func NewRateChange(at time.Duration, config Config) RateChange {
 	if config.Trace != nil {
 		return RateChange{at: at}
 	}
-	return RateChange{at, config.RateKbps, config.getQueueLimitBytes(config.RateKbps)}
+	return RateChange{at, config.RateKbps}
 }
 
 // AnnounceRateChanges lets Send serialize a queued packet at the rates that will apply until it departs.
@@ -36,19 +36,6 @@ func (l *Link) getSerializationEnd(start time.Duration, byteCount float64) time.
 		}
 	}
 	return start + time.Duration(byteCount*nanosecondsPerByte)
-}
-
-// isDroppedAtRateChange reports whether a packet that would depart at departure is beyond the limit of a queue that shrinks before then.
-func (l *Link) isDroppedAtRateChange(departure time.Duration) bool {
-	for _, change := range l.rateChanges {
-		if change.at >= departure {
-			break
-		}
-		if change.rateKbps > 0 && change.queueLimitBytes < l.queueLimitBytes && departure > l.getSerializationEnd(change.at+1, change.queueLimitBytes) {
-			return true
-		}
-	}
-	return false
 }
 
 // takeRateChange removes the announcement of a change at l.now, and reports whether there was one.

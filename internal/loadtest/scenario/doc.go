@@ -27,7 +27,8 @@
 //
 //   - A class requires downlink_kbps or trace_file, and uplink_kbps, rtt_ms and a queue size. trace_file is a Mahimahi
 //     trace of the downlink, relative to the scenario.
-//   - queue_ms is a time at the current rate, so that queue shrinks when the rate falls, and drops the excess.
+//   - queue_ms is a time at the current rate, so that queue shrinks when the rate falls. As in Linux, it keeps its
+//     backlog, and drops new packets until that is within the new size.
 //     base_rate_queue_ms is a time at the class's rate, and keeps its size in bytes, as a modem's buffer does. Queued
 //     packets drain at whichever rate applies.
 //   - codel is RFC 8289 on one queue, at 5 and 100 ms. There is no flow queueing.
