@@ -132,7 +132,7 @@ func (s *slot) sendAudioRepair(sequence uint16) {
 	builder := &loop.builder
 	builder.startBurst(session, loop.now)
 	packet := &builder.packets[0]
-	if !session.canSend() || session.bandwidth.controller.HasLongQueue() || !s.cursor.ReadAudioRepair(sequence, &packet.output, &packet.joinedAudio, session.opusPayloadType) {
+	if !session.canSend() || !s.isInSessionRoom() || session.bandwidth.controller.HasLongQueue() || !s.cursor.ReadAudioRepair(sequence, &packet.output, &packet.joinedAudio, session.opusPayloadType) {
 		return
 	}
 	record := s.cursor.GetAudioRecord(packet.output.Index)

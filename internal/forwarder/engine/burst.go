@@ -74,7 +74,7 @@ func (b *burstBuilder) commitPacket(size burst.Packet) (ipBytes int) {
 // addMedia adds the slot's next packet and returns its IP size, or zero if there is none.
 func (b *burstBuilder) addMedia(slot *slot) (ipBytes int) {
 	packet := b.reservePacket()
-	if !slot.cursor.ReadPacket(b.now, &packet.output) {
+	if !slot.isInSessionRoom() || !slot.cursor.ReadPacket(b.now, &packet.output) {
 		return 0
 	}
 	isAudio := int(slot.index) >= b.session.videoSlotCount
@@ -92,6 +92,9 @@ func (b *burstBuilder) addMedia(slot *slot) (ipBytes int) {
 
 // addRetransmission adds a requested packet and returns its IP size, or zero if it is gone or over the budget.
 func (b *burstBuilder) addRetransmission(request retransmission) (ipBytes int) {
+	if !request.slot.isInSessionRoom() {
+		return 0
+	}
 	packet := b.reservePacket()
 	if !request.slot.cursor.ReadRetransmission(request.sequence, &packet.output) {
 		if request.slot.cursor.IsBeyondRepair(b.now, request.slot.getMinRepairInterval(), request.sequence) {

@@ -39,7 +39,7 @@ func (q *sendQueue) collectCopies(now time.Duration, budgetBytes int) (isComplet
 				return false
 			}
 			packet := builder.reservePacket()
-			if !slot.cursor.ReadCopy(now, int(s.bandwidth.protectedLayerCount)-1, &packet.output) {
+			if !slot.isInSessionRoom() || !slot.cursor.ReadCopy(now, int(s.bandwidth.protectedLayerCount)-1, &packet.output) {
 				break
 			}
 			packet.slot = slot

@@ -9,7 +9,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/ordered"
 )
 
-// A session is bound only to sources of its own room, so rooms add no check to the path of a packet.
+// A session is bound only to sources of its own room, and slot.isInSessionRoom checks that again before each packet.
 // A relay subscription names the room, so a loop with an outdated MeetingState.Rooms gets nothing from a publisher that has moved.
 
 // room is one loop's part of a breakout room or of the main room.
@@ -39,6 +39,10 @@ func (m *meeting) ensureRoom(memberIndex uint32) *room {
 
 // applyRooms runs after a change of MeetingState.Rooms.
 func (m *meeting) applyRooms() {
+	m.removeMovedSpeakers(&m.mainRoom)
+	for _, breakoutRoom := range ordered.Entries(m.breakoutRooms) {
+		m.removeMovedSpeakers(breakoutRoom)
+	}
 	for id, source := range ordered.Entries(m.sources) {
 		source.setRoom(m.ensureRoom(signaling.SourceID(id).GetMemberIndex()))
 	}
@@ -55,6 +59,21 @@ func (m *meeting) applyRooms() {
 	}
 }
 
+// removeMovedSpeakers goes by source IDs, because r.speakers outlives the entry of a muted source in m.sources.
+func (m *meeting) removeMovedSpeakers(r *room) {
+	isMoved := func(sourceID uint32) bool {
+		return uint8(m.state.Rooms[signaling.SourceID(sourceID).GetMemberIndex()]) != r.number
+	}
+	if r.speakers.RemoveSources(isMoved); isMoved(r.reportedSpeaker.SourceID) {
+		r.reportedSpeaker = relay.StreamID{}
+	}
+}
+
+// isInSessionRoom reports whether the slot has a source that its session may receive.
+func (s *slot) isInSessionRoom() bool {
+	return s.source != nil && s.source.room == s.session.viewing.room
+}
+
 func (v *viewing) enterRoom(entered *room) {
 	v.room = entered
 	entered.sessionCount++
@@ -64,9 +83,6 @@ func (v *viewing) enterRoom(entered *room) {
 func (s *source) setRoom(entered *room) {
 	if entered == s.room {
 		return
-	}
-	if s.room.speakers.RemoveSource(s.id); s.room.reportedSpeaker.SourceID == s.id {
-		s.room.reportedSpeaker = relay.StreamID{}
 	}
 	s.room = entered
 	for _, stream := range s.streams {

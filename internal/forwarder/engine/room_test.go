@@ -81,3 +81,36 @@ func TestEachRoomSelectsItsOwnSpeakers(t *testing.T) {
 		require.Equal(t, stream.id.SourceID == quiet.id, len(stream.links) > 0, "only the audio of the listener's room is relayed")
 	}
 }
+
+// The other loop deletes a muted source, which is then in no room when its member moves.
+func TestMainRoomDoesNotHearSpeakerWhoMovedWhileMuted(t *testing.T) {
+	m := newWireMeeting(t, 1)
+	teacher, student, partner := m.addPublisher(signaling.SourceMicrophone, 1), m.addViewer(1, 0), m.addViewer(1, 0)
+	requireStartAt(t, teacher, 0, student)
+	m.moveToRoom(1, partner)
+	m.moveToRoom(2, student)
+	teacher.setEnabled(false)
+	m.advanceTime(2 * time.Second)
+	require.NotContains(t, m.loops[1].meetings[wireMeetingKey].sources, teacher.id)
+	m.moveToRoom(1, teacher.client)
+	teacher.setEnabled(true)
+	unmuteTime := m.now
+	m.advanceTime(time.Second)
+	m.moveToRoom(0, student)
+	m.advanceTime(2 * time.Second)
+	require.NotEmpty(t, partner.listStampsSince(teacher, unmuteTime))
+	require.Empty(t, student.listStampsSince(teacher, unmuteTime))
+	require.Empty(t, student.getSession().viewing.room.speakers.Loudest)
+}
+
+func TestSlotSendsNothingOfAnotherRoomWhateverBoundIt(t *testing.T) {
+	runForEachSourceKind(t, func(t *testing.T, m *wireMeeting, source *wireSource, addViewer func(int) *wireClient) {
+		partner, other := addViewer(0), addViewer(0)
+		requireStartAt(t, source, 0, partner, other)
+		other.getSession().viewing.room = &room{number: 1}
+		moveTime := m.now
+		m.advanceTime(2 * time.Second)
+		require.NotEmpty(t, partner.listStampsSince(source, moveTime+time.Second))
+		require.Empty(t, other.listStampsSince(source, moveTime+wireStepDuration))
+	})
+}

@@ -24,10 +24,10 @@ type source struct {
 	isBursting                       bool
 	rates                            allocation.Rates
 	fanOutLimit                      fanOutLimit
+	room                             *room
 
 	// A service reads only the fields above.
 	meeting *meeting
-	room    *room
 	// streams holds the streams that may be forwarded, newest generation first.
 	// There are two during a planned move.
 	streams []*stream

@@ -96,11 +96,11 @@ func (s *Selector) ObservePacket(now time.Duration, sourceID uint32, level uint8
 	return s.updateLoudest(now)
 }
 
-// RemoveSource forgets a source that has left the room.
-func (s *Selector) RemoveSource(sourceID uint32) {
-	s.talkers = slices.DeleteFunc(s.talkers, func(t talker) bool { return t.sourceID == sourceID })
-	s.Loudest = slices.DeleteFunc(s.Loudest, func(id uint32) bool { return id == sourceID })
-	if s.Dominant == sourceID {
+// RemoveSources forgets the sources that have left the room.
+func (s *Selector) RemoveSources(hasLeft func(sourceID uint32) bool) {
+	s.talkers = slices.DeleteFunc(s.talkers, func(t talker) bool { return hasLeft(t.sourceID) })
+	s.Loudest = slices.DeleteFunc(s.Loudest, hasLeft)
+	if hasLeft(s.Dominant) {
 		s.Dominant = 0
 	}
 }
