@@ -5,7 +5,6 @@ import { joinMeeting, launchChromium, launchFirefox, waitForAudio, waitForText, 
 import { LimitedLink } from '../support/limited_link.js';
 import { recordConnections, recordFrames, summarizeFrames } from '../support/rehoming.js';
 import { CONTROLLER_ADDRESS, createHomeNetwork, deploySite, FORWARDER_ADDRESSES, runShell } from '../support/site.js';
-import { sleepWithoutStalls } from '../support/stalls.js';
 
 const MAX_GAP_MS = 1500;
 const ROUND_COUNT = Number(process.env.GALEMEET_TEST_ROUNDS ?? 1);
@@ -47,7 +46,6 @@ test('video continues within 1.5 s of a change of network', async (context) => {
     await Promise.all(Object.values(students).map((page) => recordFrames(page, 'teacher')));
     await sleep(300);
     changeAddress();
-    const gapLimitElapsed = sleepWithoutStalls(MAX_GAP_MS);
     const [startMs, text] = [performance.now(), `message ${++chatCount}`];
     await teacher.evaluate((text) => session.sendChat(text), text);
     const results = await Promise.all(Object.entries(students).map(async ([id, page]) => {
@@ -57,10 +55,9 @@ test('video continues within 1.5 s of a change of network', async (context) => {
       // Chromium's hidden frame has handed the media back to the page by then.
       await page.waitForFunction(() => !document.querySelector('iframe'));
       const { longestGapMs } = await summarizeFrames(page, 1000);
-      const stalledMs = await gapLimitElapsed;
       await Promise.all([waitForSound(page, id), waitForVideo(teacher, id)]);
-      subtest.diagnostic(`${id}: longest gap ${longestGapMs} ms, chat after ${chatMs} ms, ${stalledMs} ms in stalls`);
-      return longestGapMs - stalledMs;
+      subtest.diagnostic(`${id}: longest gap ${longestGapMs} ms, chat after ${chatMs} ms`);
+      return longestGapMs;
     }));
     assert.ok(Math.max(...results) <= MAX_GAP_MS, `the longest gaps are ${results} ms`);
   };
@@ -82,12 +79,11 @@ test('video continues within 1.5 s of a change of network', async (context) => {
       }
       await sleep(1000);
       await link.changeAddress(FORWARDER_ADDRESSES[round % 2]);
-      const stalledMs = await sleepWithoutStalls(MAX_GAP_MS);
       for (const [id, page] of pages) {
         await page.waitForFunction(() => globalThis.lastWebSocket !== globalThis.staleWebSocket && session.state === 'joined');
         const { longestGapMs } = await summarizeFrames(page, 1500);
         subtest.diagnostic(`${id}: longest gap ${longestGapMs} ms`);
-        assert.ok(longestGapMs - stalledMs <= MAX_GAP_MS, `the longest gap of ${id} is ${longestGapMs} ms`);
+        assert.ok(longestGapMs <= MAX_GAP_MS, `the longest gap of ${id} is ${longestGapMs} ms`);
       }
     }
   });

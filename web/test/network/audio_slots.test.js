@@ -4,11 +4,8 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { launchChromium } from '../support/browser.js';
 import { callFixture, openClientPage, startCounting } from '../support/client_page.js';
 import { createHomeNetwork, deploySite } from '../support/site.js';
-import { startStallTimer } from '../support/stalls.js';
 
 const SPEECH_AMPLITUDE = 0.15;
-// Without shifted timestamps, five mutes leave 1,400 ms in the jitter buffer. That must fail on any machine.
-const MAX_EXCLUDED_STALL_MS = 500;
 
 test('audio slots', { concurrency: true }, async (context) => {
   const homePrefix = await createHomeNetwork(context);
@@ -27,7 +24,6 @@ test('audio slots', { concurrency: true }, async (context) => {
       const { page, addSpeaker } = await openMeeting('mute');
       await addSpeaker('speaker', 'student', SPEECH_AMPLITUDE, 140);
       await sleep(2000);
-      const getStalledMs = startStallTimer();
       await page.evaluate(async () => {
         const { speaker } = fixture.sessions;
         for (const track of Array(5).fill([null, speaker.tracks.microphone]).flat()) await Promise.all([speaker.publish('microphone', track), fixture.sleep(400)]);
@@ -37,7 +33,7 @@ test('audio slots', { concurrency: true }, async (context) => {
       const growth = await getGrowth();
       const delayMs = (1000 * growth.jitterBufferDelay) / growth.jitterBufferEmittedCount;
       context.diagnostic(`jitter buffer ${Math.round(delayMs)} ms`);
-      assert.ok(delayMs - Math.min(getStalledMs(), MAX_EXCLUDED_STALL_MS) < 200, `delayMs is ${delayMs}`);
+      assert.ok(delayMs < 200, `delayMs is ${delayMs}`);
     }),
 
     context.test('a teacher and the loudest student are heard among five speakers', async () => {

@@ -1,9 +1,9 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { launchChromium, launchFirefox, waitUntil } from '../support/browser.js';
 import { callFixture, openClientPage, startCounting } from '../support/client_page.js';
 import { createHomeNetwork, deploySite, runShell } from '../support/site.js';
-import { sleepWithoutStalls } from '../support/stalls.js';
 
 const TILE_COUNT = 9;
 // The nominal rates, with a third more for repairs and for the variation within two seconds.
@@ -80,7 +80,7 @@ test('Firefox', async (context) => {
     addLoss('sport 10000-10010', 2);
     for (let elapsedMs = 0; elapsedMs < 15_000; elapsedMs += 3000) {
       const countPlayingTiles = await startCountingTiles();
-      await sleepWithoutStalls(3000);
+      await sleep(3000);
       assert.equal(await countPlayingTiles(), TILE_COUNT);
     }
     const repairedCount = (await listVideos(firefox, 'viewer')).filter(({ nackCount }) => nackCount > 0).length;

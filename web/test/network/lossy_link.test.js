@@ -5,11 +5,9 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { getStatistics, joinMeeting, launchChromium, waitForVideo } from '../support/browser.js';
 import { startCluster } from '../support/cluster.js';
 import { LimitedLink } from '../support/limited_link.js';
-import { startStallTimer } from '../support/stalls.js';
 
 // With retransmissions on request alone, the lossy links freeze for 15 to 40% of the time. More rounds give a longer sample.
 const MAX_FROZEN_SHARE = 0.1;
-const MAX_EXCLUDED_STALL_SHARE = 0.04;
 const SAMPLE_MS = 15_000 * Number(process.env.GALEMEET_TEST_ROUNDS ?? 1);
 const LINKS = [
   { name: 'clean satellite', roundTripMs: 600, share: 0, burstLength: 1 },
@@ -34,7 +32,6 @@ test('proactive copies keep Chromium playing on lossy links, and a clean link ge
     await waitForVideo(student, 'teacher', { isExpected: ({ height }) => height === 720 });
     for (const loss of [link.uplinkLoss, link.downlinkLoss]) Object.assign(loss, { share, burstLength });
     await sleep(10_000);
-    const getStalledMs = startStallTimer();
     const initial = await readCounters(student);
     await sleep(SAMPLE_MS);
     const [freezeSeconds, frameCount, packetCount, repeatedCount, bufferSeconds, emittedCount] = (await readCounters(student)).map((value, counter) => value - initial[counter]);
@@ -43,7 +40,7 @@ test('proactive copies keep Chromium playing on lossy links, and a clean link ge
       `${name}: ${frameCount} frames and ${freezeSeconds.toFixed(2)} s of freezes in ${SAMPLE_MS / 1000} s, ` +
         `${Math.round((1000 * bufferSeconds) / emittedCount)} ms in the jitter buffer, ${Math.round(100 * repeatedShare)}% of the packets repeated`,
     );
-    return { name, frameCount, frozenShare: (1000 * freezeSeconds - Math.min(getStalledMs(), MAX_EXCLUDED_STALL_SHARE * SAMPLE_MS)) / SAMPLE_MS, hasCopies: repeatedShare > 0.2, isLossy: share > 0 };
+    return { name, frameCount, frozenShare: (1000 * freezeSeconds) / SAMPLE_MS, hasCopies: repeatedShare > 0.2, isLossy: share > 0 };
   };
   for (const { name, frameCount, frozenShare, hasCopies, isLossy } of await Promise.all(LINKS.map(measureLink))) {
     assert.ok(frameCount > 0, name);

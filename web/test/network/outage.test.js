@@ -3,7 +3,6 @@ import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { joinMeeting, launchChromium, waitForText, waitForVideo } from '../support/browser.js';
 import { createHomeNetwork, deploySite, runShell } from '../support/site.js';
-import { startStallTimer } from '../support/stalls.js';
 
 const MAX_REJOIN_MS = 5000;
 
@@ -26,9 +25,9 @@ test('a student continues after a full network cut and after a sleep, but enters
   const waitForExpiry = (page) => page.waitForFunction(() => session.members.length === 1);
   const sendChat = (text) => teacher.evaluate((text) => session.sendChat(text), text);
   const checkRecovery = async (subtest, expectedChatText) => {
-    const [startMs, getStalledMs] = [performance.now(), startStallTimer()];
+    const startMs = performance.now();
     await waitForText(student, '#chat-log', expectedChatText);
-    const joinedMs = performance.now() - startMs - getStalledMs();
+    const joinedMs = performance.now() - startMs;
     await student.waitForFunction(() => session.isMediaConnected && document.querySelector('.tile[data-member-id="teacher"] video')?.videoHeight > 0);
     subtest.diagnostic(`joined after ${Math.round(joinedMs)} ms, with a picture after ${Math.round(performance.now() - startMs)} ms`);
     assert.ok(joinedMs < MAX_REJOIN_MS, `joinedMs is ${joinedMs}`);

@@ -108,6 +108,6 @@ test('a publisher above the rate limit follows REMB, and stays visible', async (
     context.diagnostic(`${sentKbps} kbps, and ${framesDecoded} of ${pictureCount} pictures at the viewer`);
     assert.ok(maxEstimateKbps <= ANNOUNCED_KBPS, `maxEstimateKbps is ${maxEstimateKbps}`);
     assert.ok(sentKbps < 1.1 * ANNOUNCED_KBPS, `sentKbps is ${sentKbps}`);
-    assert.ok(framesDecoded > pictureCount / 2, `framesDecoded is ${framesDecoded} of ${pictureCount}`);
+    assert.ok(framesDecoded > Math.max(pictureCount / 2, MEASUREMENT_MS / 200), `framesDecoded is ${framesDecoded} of ${pictureCount}`);
   });
 });

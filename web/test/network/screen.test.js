@@ -4,7 +4,6 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { launchChromium, launchChromiumWithCapture, waitUntil } from '../support/browser.js';
 import { callFixture, openClientPage, startCounting } from '../support/client_page.js';
 import { createHomeNetwork, deploySite, runShell } from '../support/site.js';
-import { startStallTimer } from '../support/stalls.js';
 
 const RATES_KBPS = (process.env.GALEMEET_TEST_RATES_KBPS ?? '400').split(',').map(Number);
 const SLIDE_COUNT = 2 * Number(process.env.GALEMEET_TEST_ROUNDS ?? 1);
@@ -67,7 +66,6 @@ test('slides of text reach a viewer on a narrow link, and do not delay the other
     for (let index = 0; index < SLIDE_COUNT; index++) {
       await sleep(Math.max(slideTime, joinTime) + SLIDE_MS - Date.now());
       const getSent = await startCounting(teacher, 'teacher', 'outbound-rtp', 'video');
-      const getStalledMs = startStallTimer();
       slideTime = Date.now();
       await teacher.evaluate(() => globalThis.showSlide());
       const narrowDelay = waitForSlide(home, `narrow-${rateKbps}`, slideTime);
@@ -75,7 +73,7 @@ test('slides of text reach a viewer on a narrow link, and do not delay the other
       const transferMs = Math.round(((await getSent()).bytesSent * PACKET_OVERHEAD_RATIO * 8) / rateKbps);
       const narrowMs = await narrowDelay;
       context.diagnostic(`${rateKbps} kbps: a slide with a transfer time of ${transferMs} ms took ${narrowMs} ms, and ${unlimitedMs} ms without a limit`);
-      assert.ok(narrowMs - getStalledMs() < transferMs + 1000, `narrowMs is ${narrowMs}`);
+      assert.ok(narrowMs < transferMs + 1000, `narrowMs is ${narrowMs}`);
     }
     const totals = await getTotals();
     assert.equal(totals.keyFramesEncoded, 0);

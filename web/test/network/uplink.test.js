@@ -3,7 +3,6 @@ import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { getStatistics, getTileState, joinMeeting, launchChromium, waitForVideo, waitUntil } from '../support/browser.js';
 import { createHomeNetwork, deploySite, runShell } from '../support/site.js';
-import { startStallTimer } from '../support/stalls.js';
 
 // More rounds give more samples of the printed times.
 const ROUND_COUNT = Number(process.env.GALEMEET_TEST_ROUNDS ?? 1);
@@ -33,9 +32,9 @@ test('a publisher returns to 720p after a limit of its uplink ends', async (cont
       await waitForVideo(student, 'teacher', { isExpected: ({ height }) => height < 720 });
       const frozenMs = Math.round(1000 * ((await getFrozenSeconds()) - initialFrozenSeconds));
       runShell(command, homePrefix);
-      const [startTime, getStalledMs] = [performance.now(), startStallTimer()];
+      const startTime = performance.now();
       await waitUntil('the top layer is back', () => hasHeight(720));
-      const recoveryMs = Math.round(performance.now() - startTime) - getStalledMs();
+      const recoveryMs = Math.round(performance.now() - startTime);
       context.diagnostic(`${ending}: 720p after ${recoveryMs} ms, frozen for ${frozenMs} ms under the limit`);
       assert.ok(recoveryMs < MAX_RECOVERY_MS, `recoveryMs is ${recoveryMs} with ${ending}`);
     }

@@ -4,7 +4,6 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { launchChromium, waitUntil } from '../support/browser.js';
 import { callFixture, openClientPage } from '../support/client_page.js';
 import { createHomeNetwork, deploySite } from '../support/site.js';
-import { startStallTimer } from '../support/stalls.js';
 
 // More rounds give more samples of the printed times.
 const ROUND_COUNT = Number(process.env.GALEMEET_TEST_ROUNDS ?? 1);
@@ -42,12 +41,11 @@ test('changes of source and layer', async (context) => {
       // The other viewer causes the keyframe.
       await callFixture(page, 'watch', 'other', [id, 0]);
       await sleep(900);
-      const getStalledMs = startStallTimer();
       await callFixture(page, 'watch', 'viewer', [id, 0]);
       await sleep(300);
       const ageMs = await measureAgeMs();
       context.diagnostic(`pictures are ${ageMs} ms old, against ${steadyAgeMs} ms before`);
-      assert.ok(ageMs - getStalledMs() < steadyAgeMs + 100, `ageMs is ${ageMs}`);
+      assert.ok(ageMs < steadyAgeMs + 100, `ageMs is ${ageMs}`);
     }
   });
 
@@ -83,10 +81,10 @@ test('changes of source and layer', async (context) => {
       await setSpeaker('teacher');
       await waitUntil('the sender drops its upper layers', async () => (await callFixture(page, 'listStatistics', 'student', 'outbound-rtp', 'video')).some((entry) => entry.frameHeight === 180));
       await sleep(3000);
-      const [startTime, getStalledMs] = [performance.now(), startStallTimer()];
+      const startTime = performance.now();
       await setSpeaker('student');
       await waitForHeight('viewer', 720);
-      delaysMs.push(Math.round(performance.now() - startTime) - getStalledMs());
+      delaysMs.push(Math.round(performance.now() - startTime));
     }
     context.diagnostic(`720p after ${delaysMs.join(', ')} ms`);
     // Other tests share the machine, and can delay a single round.
