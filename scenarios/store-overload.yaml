@@ -34,5 +34,6 @@ pass_criteria:
   max_evicted_session_count: 0
   min_surge_load_factor: 3
   min_surge_commit_rate_share: 0.9
+  min_surge_lowest_commit_rate_share: 0.9
   max_moderation_acknowledgement_p99_ms: 2000
   max_post_surge_acknowledgement_p99_ms: 200

@@ -26,7 +26,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
-const stepTimeout = 4 * time.Minute
+const stepTimeout = 2 * time.Minute
 
 type testCluster struct {
 	*localcluster.Cluster

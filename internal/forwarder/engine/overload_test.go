@@ -83,7 +83,7 @@ func (c *costedSocket) settle() {
 func TestLoopThatLosesCPUKeepsEveryBaseLayerOnTime(t *testing.T) {
 	t.Parallel()
 	// Audio and base layers alone fill the loop at a factor of about 2.4.
-	for _, costFactor := range []float64{1.7, 1.9, 2.2} {
+	for _, costFactor := range []float64{1.3, 1.5, 1.7, 1.8, 1.9, 2.2} {
 		c := newCostedSocket(16, 5)
 		c.settle()
 		require.EqualValues(t, packetlog.TopLayer, c.runFor(time.Second, c.viewers))
@@ -93,7 +93,8 @@ func TestLoopThatLosesCPUKeepsEveryBaseLayerOnTime(t *testing.T) {
 		t.Logf("cost factor %g: mean layer %.2f, delay %v, gap %v", costFactor, meanLayer, slices.Max(c.maxDelays), slices.Max(c.maxGaps))
 		require.Less(t, slices.Max(c.maxDelays), pictureDeadline)
 		require.Less(t, slices.Max(c.maxGaps), 183*time.Millisecond)
-		require.Less(t, meanLayer, 2.0)
+		// Below a factor of 1.7, all layers may fit the loop.
+		require.True(t, costFactor < 1.7 || meanLayer < 2)
 
 		c.datagramCost = normalCost
 		c.runFor(4*time.Second, c.viewers)

@@ -47,3 +47,24 @@ func TestOnlyAnAnnouncedAndNeededDegradationIsExcused(t *testing.T) {
 		{name: "forwarder has capacity", sections: kill, check: CheckBaseLayer, edit: degrade(degradation{frozenSource: thumbnail, withheldSources: oneThumbnail, endTime: endTime, isIdle: true})},
 	})
 }
+
+func TestMembersOfOneForwarderAreDegradedInOrder(t *testing.T) {
+	const kill = "faults: [{at_s: 10, type: kill, target: forwarder_with_most_viewers}]"
+	const publisher, otherViewer, endSeconds = 2, 4, 35
+	thumbnails, allTiles := []history.SessionID{1}, []history.SessionID{0, 1, 2}
+	// The first member is degraded at 20 s, and the second at 30 s.
+	degrade := func(first history.SessionID, firstSources []history.SessionID, second history.SessionID) func(*fixture) {
+		return func(f *fixture) {
+			f.InjectFault(0, historytest.FirstForwarder.Name)
+			f.GetSession(first).Degradations = []history.TileLimit{{At: 20 * time.Second, Sources: firstSources}, {At: endSeconds * time.Second}}
+			f.GetSession(second).Degradations = []history.TileLimit{{At: 30 * time.Second, Sources: thumbnails}, {At: endSeconds * time.Second}}
+		}
+	}
+	runInjections(t, []injection{
+		{name: "viewer before viewer", sections: kill, edit: degrade(viewer, thumbnails, otherViewer)},
+		{name: "viewer before publisher", sections: kill, edit: degrade(viewer, thumbnails, publisher)},
+		{name: "publisher before viewer", sections: kill, check: CheckBaseLayer, message: "out of order", edit: degrade(publisher, thumbnails, viewer)},
+		{name: "teacher before publisher", sections: kill, check: CheckBaseLayer, message: "out of order", edit: degrade(0, thumbnails, publisher)},
+		{name: "main tile before another member's thumbnails", sections: kill, check: CheckBaseLayer, message: "out of order", edit: degrade(viewer, allTiles, otherViewer)},
+	})
+}

@@ -29,7 +29,8 @@
 //     its cores and of its egress limit. A fault's target is lost until it has run for 10 s after the fault. A
 //     throttled one has no reserve until 1 s plus load_report_delay_ms after the throttle.
 //   - 9: Never below the base layer under overload. A reference tile freezes or is suspended, and no link, fault or
-//     move explains it. The check needs neither pinning nor an egress limit.
+//     move explains it. The check needs neither pinning nor an egress limit. Or a forwarder withholds a tile
+//     for overload while another member, whom it also degrades, keeps one that is earlier in the documented order.
 //   - 10: Layers fit within 2 s. A downshift takes longer.
 //   - 11: Overflow within a minute. A probe meeting renders over 60 s after the start request or the first refusal for
 //     capacity; a node of the zone runs before the request.

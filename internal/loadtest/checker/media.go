@@ -163,6 +163,7 @@ func (c *Checker) checkBaseLayers(summary *score.Summary) {
 			unaffectedCount += c.getResult(CheckBaseLayer).ViolationCount - previousCount
 		}
 	}
+	c.checkDegradationOrder(summary.Degradations)
 	summary.Metrics["unaffected_base_layer_freeze_count"] = float64(unaffectedCount)
 }
 

@@ -211,3 +211,16 @@ func TestSurgeMetricsCompareFullLoadWithBestPeriodOfRamp(t *testing.T) {
 		require.InDelta(t, expected, summary.Metrics[name], 1e-9, name)
 	}
 }
+
+func TestLowestSurgeRateShowsAPauseThatTheMeanHides(t *testing.T) {
+	f := historytest.Synthesize(t, historytest.Class+"churn: {surge_s: [15, 35], surge_ramp_s: 5, surge_factor: 3}\n")
+	meeting := f.Meetings[0]
+	for second := 15; second < 35; second++ {
+		for index := 0; index < 10 && second != 22; index++ {
+			meeting.Rosters = append(meeting.Rosters, history.StoredRoster{At: time.Duration(second) * time.Second, Version: meeting.Rosters[len(meeting.Rosters)-1].Version + 1})
+		}
+	}
+	_, summary := runChecks(f)
+	require.InDelta(t, 1, summary.Metrics["surge_commit_rate_share"], 1e-9)
+	require.InDelta(t, 0.8, summary.Metrics["surge_lowest_commit_rate_share"], 1e-9)
+}

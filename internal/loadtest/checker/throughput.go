@@ -116,5 +116,13 @@ func (c *Checker) addSurgeMetrics(summary *score.Summary) {
 		peakRate = max(peakRate, c.commitCounts.computeRate(second, secondCount))
 	}
 	summary.Metrics["surge_commit_rate_share"] = rate / peakRate
+	lowestWindowRate, peakWindowRate := rate, 1.0/rateWindowSeconds
+	for second := startSecond; second+rateWindowSeconds <= fullLoadSecond+secondCount; second++ {
+		windowRate := c.commitCounts.computeRate(second, rateWindowSeconds)
+		if peakWindowRate = max(peakWindowRate, windowRate); second >= fullLoadSecond {
+			lowestWindowRate = min(lowestWindowRate, windowRate)
+		}
+	}
+	summary.Metrics["surge_lowest_commit_rate_share"] = lowestWindowRate / peakWindowRate
 	summary.Metrics["surge_load_factor"] = c.attemptCounts.computeRate(fullLoadSecond, secondCount) / peakRate
 }

@@ -10,6 +10,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -142,10 +143,23 @@ func judgeMeetings(reader *history.Reader, scorer *score.Scorer) (*score.Summary
 	return summary, checks, nil
 }
 
+// listCriteria returns the scenario's criteria, and repeats for the storm those whose value differs there.
+func (r *Report) listCriteria() (criteria []scenario.Criterion) {
+	for _, criterion := range r.plan.Scenario.ListCriteria() {
+		criteria = append(criteria, criterion)
+		stormMetric := scenario.StormPrefix + criterion.Metric
+		if value, hasSamples := r.Metrics[stormMetric]; hasSamples && value != r.Metrics[criterion.Metric] {
+			criterion.Name, criterion.Metric = strings.TrimSuffix(criterion.Name, criterion.Metric)+stormMetric, stormMetric
+			criteria = append(criteria, criterion)
+		}
+	}
+	return criteria
+}
+
 func (r *Report) evaluateCriteria() {
 	r.IsValid = len(r.Invalidities) == 0
 	r.Passed = r.IsValid && r.Metrics["promise_violation_count"] == 0
-	for _, criterion := range r.plan.Scenario.ListCriteria() {
+	for _, criterion := range r.listCriteria() {
 		result := CriterionResult{Name: criterion.Name, Metric: criterion.Metric, Bound: criterion.Bound}
 		if value, hasSamples := r.Metrics[criterion.Metric]; hasSamples {
 			result.Passed = criterion.IsSatisfiedBy(value)

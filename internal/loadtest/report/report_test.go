@@ -142,3 +142,19 @@ func TestTimelineShowsEventsAndFreezes(t *testing.T) {
 	}
 	require.ErrorContains(t, WriteSessionTimeline(&text, directory, 6, time.Second), "the run has the sessions 0 to 5")
 }
+
+func TestCalmJoinsDoNotDiluteTheStorm(t *testing.T) {
+	// 24 sessions arrive evenly during 300 s, and 6 more after them.
+	text := strings.NewReplacer("duration_s: 40", "duration_s: 320", "publisher_share: 0.5", "publisher_share: 0.01", "[[0, 0], [1, 1]]", "[[300, 0], [301, 1]]").Replace(historytest.Class) +
+		"- {name: calm, meeting_count: 12, size: [2, 2, 2], publisher_share: 0.01, layout_shares: {speaker_only: 1}, arrival_cdf: [[0, 0], [300, 1]]}\n" +
+		"pass_criteria: {max_join_acknowledgement_p50_ms: 500}"
+	f := historytest.Synthesize(t, text)
+	for _, session := range f.Plan.Sessions {
+		if f.Plan.FindStorm().Contains(session.Start) {
+			f.GetSession(session.ID).Attempts[0].End += time.Second
+		}
+	}
+	_, table := evaluateFixture(t, f)
+	require.Regexp(t, `\bjoin_acknowledgement_p50_ms +40 +<= 500 +ok`, table)
+	require.Regexp(t, `storm_join_acknowledgement_p50_ms +1040 +<= 500 +FAIL`, table)
+}

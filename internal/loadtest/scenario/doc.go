@@ -66,7 +66,8 @@
 //
 //   - join_acknowledgement, join_to_first_frame: An acknowledged join, however late, from the scheduled arrival. The
 //     first frame counts from the first publisher's scheduled start if that is later, without the time in which no
-//     camera is on.
+//     camera is on. storm_join_acknowledgement and storm_join_to_first_frame have those of the 90 s with the most
+//     arrivals. If they omit some joins, a criterion for all joins also applies to them.
 //   - change_, moderation_ and chat_acknowledgement: A request, from its first attempt to its final answer or the end
 //     of its session. post_surge_acknowledgement has those that end over 5 s after the surge.
 //   - room_to_first_audio, room_to_first_frame: From open_rooms until a room's speaker arrives.
@@ -129,6 +130,7 @@
 //     its factor rises from 1.
 //   - surge_commit_rate_share, surge_load_factor: That rate, and that of the clients' writes with their retries, over the
 //     highest commit rate of any equally long period of the surge. They need a ramp.
+//   - surge_lowest_commit_rate_share: The commit rate of the lowest 5 s after the ramp, over that of the surge's highest 5 s.
 //   - publisher_keyframes_per_10s, roster_bytes_per_participant: The highest of any participant.
 //   - recovery_uplink_drop_share: Packets of affected meetings' publishers that uplink queues dropped in the 5 s after
 //     a fault.

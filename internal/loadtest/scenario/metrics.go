@@ -14,6 +14,7 @@ var durationDistributions = []string{
 	"join_acknowledgement", "join_to_first_frame", "explicit_refusal", "picture_delay", "speaker_switch",
 	"downswitch", "downswitch_less_fault_freeze", "upswitch", "fault_freeze", "fault_to_first_frame", "migration_freeze", "roster_convergence",
 	"screen_age", "browser_join_to_first_frame", "browser_fault_freeze", "browser_audio_offset",
+	StormPrefix + "join_acknowledgement", StormPrefix + "join_to_first_frame",
 }
 
 // countDistributions each yield NAME, the maximum, and NAME_pNN.

@@ -43,7 +43,7 @@ func (c *RosterChurn) findPhase(now time.Duration) (factor float64, end time.Dur
 // The metrics of RosterChurn.
 var (
 	rosterDistributions = []string{"change_acknowledgement", "moderation_acknowledgement", "chat_acknowledgement", "post_surge_acknowledgement"}
-	rosterMetrics       = []string{"roster_change_count", "roster_changes_per_s", "roster_commits_per_s", "surge_commits_per_s", "surge_commit_rate_share", "surge_load_factor"}
+	rosterMetrics       = []string{"roster_change_count", "roster_changes_per_s", "roster_commits_per_s", "surge_commits_per_s", "surge_commit_rate_share", "surge_lowest_commit_rate_share", "surge_load_factor"}
 )
 
 var changeAfterJoinDelay = DurationRange{2 * time.Second, minSessionDuration}

@@ -83,7 +83,7 @@ func (t *Tally) addSession(v *viewer) {
 	mode := v.Participant.Meeting.Group.MediaMode
 	if duration, isMeasured := v.measureFirstFrame(); isMeasured && mode != scenario.MediaNone {
 		session.FirstFrame = duration
-		t.addDuration("join_to_first_frame", duration)
+		t.addJoinDuration(v, "join_to_first_frame", duration)
 	}
 	if mode != scenario.MediaNone {
 		t.addFirstFramesAfterFaults(v)
@@ -95,6 +95,7 @@ func (t *Tally) addSession(v *viewer) {
 		t.addRoomChange(v)
 		t.addFeedbackRate(v)
 		t.UnexplainedFreezes = append(t.UnexplainedFreezes, v.listUnexplainedFreezes(freezes, t.explainedFreezeCounts)...)
+		t.degradations = append(t.degradations, v.listDegradationSamples()...)
 		for _, freeze := range freezes {
 			if freeze.IsMain {
 				t.getSeries(SeriesFrozenMainTiles).addInterval(freeze.Interval, time.Second, 1)
@@ -149,10 +150,18 @@ func (t *Tally) addDisruptions(v *viewer, session *SessionScore) {
 	t.Shifts = append(t.Shifts, shifts...)
 }
 
+// addJoinDuration also adds duration to the storm's distribution, which calm joins do not dilute.
+func (t *Tally) addJoinDuration(v *viewer, name string, duration time.Duration) {
+	t.addDuration(name, duration)
+	if v.meeting.storm.Contains(v.Start) {
+		t.addDuration(scenario.StormPrefix+name, duration)
+	}
+}
+
 func (t *Tally) addJoin(v *viewer) {
 	t.addOutcome("refused_session_share", !v.isAdmittedOnTime())
 	if v.isAdmitted {
-		t.addDuration("join_acknowledgement", v.admittedAt-v.Start)
+		t.addJoinDuration(v, "join_acknowledgement", v.admittedAt-v.Start)
 	}
 	if v.meeting.viewers[0].isAdmittedOnTime() {
 		t.addOutcome("admission_share_for_members_of_active_classes", v.isAdmittedOnTime())

@@ -69,6 +69,7 @@ type Scorer struct {
 	// sharedLinks has one entry for each provider; it is nil where there is no shared link.
 	sharedLinks     []*sharedLink
 	generatorStalls map[string]intervals
+	storm           interval
 	// browserMicrophones has the join time of each meeting's publishing browsers.
 	browserMicrophones map[*scenario.Meeting][]time.Duration
 }
@@ -93,7 +94,7 @@ func NewScorer(manifest history.Manifest, plan *scenario.Plan, run *history.Run)
 	media := plan.Scenario.Media
 	s := &Scorer{Manifest: manifest, Plan: plan, Run: run, audioKbps: media.GetAudioIPKbps(), generatorStalls: listGeneratorStalls(run)}
 	s.screenKbps, s.browserMicrophones = media.GetScreen().GetVideoIPKbps(0), listBrowserMicrophones(plan, run)
-	s.reducedKbps = media.GetReducedIPKbps()
+	s.reducedKbps, s.storm = media.GetReducedIPKbps(), plan.FindStorm()
 	for layer := range media.CumulativeLayerKbps {
 		s.videoKbps = append(s.videoKbps, media.GetVideoIPKbps(layer))
 		s.uplinkKbps = append(s.uplinkKbps, media.GetUplinkIPKbps(layer))

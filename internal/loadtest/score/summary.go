@@ -30,6 +30,7 @@ type Summary struct {
 	Sessions           []SessionScore
 	Shifts             []Shift
 	UnexplainedFreezes []UnexplainedFreeze
+	Degradations       []DegradationSample
 	Cohorts            []Cohort
 	Population         Population
 	Series             map[SeriesName]Series
@@ -60,7 +61,7 @@ func (s *Scorer) Summarize(tallies ...*Tally) *Summary {
 	slices.SortFunc(t.Shifts, func(a, b Shift) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Session, b.Session)) })
 	t.completeSharedShifts()
 	summary := &Summary{
-		Samples: t.samples, Sessions: t.Sessions, Shifts: t.Shifts, UnexplainedFreezes: t.UnexplainedFreezes,
+		Samples: t.samples, Sessions: t.Sessions, Shifts: t.Shifts, UnexplainedFreezes: t.UnexplainedFreezes, Degradations: t.degradations,
 		Series: t.series, Cohorts: t.summarizeCohorts(), Forwarders: t.buildForwarderLoads(), ExplainedFreezeCounts: t.explainedFreezeCounts,
 	}
 	for _, link := range s.sharedLinks {

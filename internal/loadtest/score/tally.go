@@ -30,6 +30,7 @@ type Tally struct {
 	UnexplainedFreezes []UnexplainedFreeze
 
 	scorer        *Scorer
+	degradations  []DegradationSample
 	pictureDelays history.Histogram
 	samples       map[string][]float64
 	ratios        map[string]Ratio
@@ -96,6 +97,7 @@ func (t *Tally) merge(other *Tally) {
 	t.Sessions = append(t.Sessions, other.Sessions...)
 	t.Shifts = append(t.Shifts, other.Shifts...)
 	t.UnexplainedFreezes = append(t.UnexplainedFreezes, other.UnexplainedFreezes...)
+	t.degradations = append(t.degradations, other.degradations...)
 	t.pictureDelays.Merge(&other.pictureDelays)
 	for name, values := range other.samples {
 		t.addSamples(name, values...)
