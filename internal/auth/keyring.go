@@ -3,12 +3,12 @@ package auth
 import (
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/textfile"
 )
 
 // reloadInterval bounds both the file reads per process and the delay of a key rotation.
@@ -60,7 +60,7 @@ func (k *Keyring) getKeys(now time.Time) *keySet {
 }
 
 func readKeySet(path string) (*keySet, error) {
-	content, err := os.ReadFile(path)
+	content, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("read token keys (galemeet init creates them): %w", err)
 	}

@@ -31,7 +31,7 @@ func startTranscriber(t *testing.T, handler http.HandlerFunc) *captions.Transcri
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	cluster := &config.Cluster{Directory: t.TempDir(), Transcription: config.Transcription{URL: server.URL + "/v1/audio/transcriptions", Language: "fr", APIKeyFile: "key"}}
-	require.NoError(t, os.WriteFile(filepath.Join(cluster.Directory, "key"), []byte("secret\r\n"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(cluster.Directory, "key"), []byte("\ufeffsecret\r\n"), 0o600))
 	transcriber, err := captions.NewTranscriber(cluster, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	return transcriber

@@ -13,7 +13,6 @@ import (
 	"mime/multipart"
 	"net/http"
 	"net/textproto"
-	"os"
 	"strings"
 	"time"
 
@@ -22,6 +21,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/textfile"
 )
 
 const (
@@ -52,7 +52,7 @@ func NewTranscriber(cluster *config.Cluster, logger *slog.Logger) (*Transcriber,
 	// A redirect would send the audio to an address that the operator has not configured.
 	t.client = http.Client{Transport: transport, Timeout: requestTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	if t.settings.APIKeyFile != "" {
-		content, err := os.ReadFile(cluster.ResolvePath(t.settings.APIKeyFile))
+		content, err := textfile.Read(cluster.ResolvePath(t.settings.APIKeyFile))
 		if err != nil {
 			return nil, fmt.Errorf("transcription.api_key_file: %w", err)
 		}

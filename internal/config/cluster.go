@@ -10,6 +10,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/galewood-learning/galemeet/internal/textfile"
 	"github.com/galewood-learning/galemeet/internal/yamlfile"
 )
 
@@ -51,7 +52,7 @@ func NewCluster() *Cluster {
 
 // Load reads and validates the cluster file at path, and resolves its DNS names. An unknown key is an error.
 func Load(path string) (*Cluster, error) {
-	content, err := os.ReadFile(path)
+	content, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("read cluster file (--config or GALEMEET_CONFIG names it): %w", err)
 	}

@@ -85,7 +85,7 @@ func generateHexKey() string {
 }
 
 func issueCertificate(directory, name string, hosts []string, usages ...x509.ExtKeyUsage) error {
-	authority, err := tls.LoadX509KeyPair(filepath.Join(directory, AuthorityCertificateFile), filepath.Join(directory, authorityKeyFile))
+	authority, err := loadKeyPair(filepath.Join(directory, AuthorityCertificateFile), filepath.Join(directory, authorityKeyFile))
 	if err != nil {
 		return fmt.Errorf("load certificate authority: %w", err)
 	}

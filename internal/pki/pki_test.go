@@ -93,9 +93,22 @@ func TestUpgradeTokenKeysOnlyAppendsFormatLine(t *testing.T) {
 		}
 		upgraded, err := os.ReadFile(path)
 		require.NoError(t, err)
-		require.Equal(t, content+expectedSuffix, string(upgraded))
+		require.Equal(t, strings.TrimPrefix(content, "\ufeff")+expectedSuffix, string(upgraded))
 		keys, _, err := ParseTokenKeys(string(upgraded))
 		require.NoError(t, err)
 		require.Len(t, keys, 1)
 	}
+}
+
+func TestSecretsLoadWithByteOrderMarks(t *testing.T) {
+	directory := generateSecrets(t)
+	paths, err := filepath.Glob(filepath.Join(directory, "*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, append([]byte("\ufeff"), content...), 0o600))
+	}
+	_, err = Load(directory, RoleForwarder)
+	require.NoError(t, err)
 }

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/galewood-learning/galemeet/internal/textfile"
 )
 
 // reloadInterval bounds both the file reads per process and the delay of a rotation.
@@ -48,9 +51,19 @@ func (r *CertificateReloader) getCurrent() *tls.Certificate {
 	return r.certificate
 }
 
+// loadKeyPair is tls.LoadX509KeyPair, which would skip a PEM block that follows a byte order mark.
+func loadKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {
+	certificate, certificateErr := textfile.Read(certificateFile)
+	key, keyErr := textfile.Read(keyFile)
+	if err := cmp.Or(certificateErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
+}
+
 func (r *CertificateReloader) load() error {
 	r.loadTime = time.Now()
-	certificate, err := tls.LoadX509KeyPair(r.certificateFile, r.keyFile)
+	certificate, err := loadKeyPair(r.certificateFile, r.keyFile)
 	if err != nil {
 		return fmt.Errorf("load certificate %s with key %s: %w", r.certificateFile, r.keyFile, err)
 	}

@@ -8,10 +8,11 @@ import (
 	"crypto/x509"
 	"encoding/hex"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/galewood-learning/galemeet/internal/textfile"
 )
 
 // Role is the common name of an internal certificate, and the name of its files.
@@ -73,7 +74,7 @@ func Load(directory string, role Role) (*Secrets, error) {
 		return nil, err
 	}
 	keyPath := filepath.Join(directory, clusterKeyFile)
-	encodedKey, err := os.ReadFile(keyPath)
+	encodedKey, err := textfile.Read(keyPath)
 	if err != nil {
 		return nil, fmt.Errorf("read cluster key: %w", err)
 	}
@@ -87,7 +88,7 @@ func Load(directory string, role Role) (*Secrets, error) {
 // LoadAuthorities reads the cluster's certificate authority from directory.
 func LoadAuthorities(directory string) (*x509.CertPool, error) {
 	path := filepath.Join(directory, AuthorityCertificateFile)
-	content, err := os.ReadFile(path)
+	content, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("read certificate authority (galemeet init creates it): %w", err)
 	}

@@ -4,10 +4,11 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/galewood-learning/galemeet/internal/textfile"
 )
 
 // MinTokenKeyBytes is the output size of SHA-256, the minimum of RFC 7518 section 3.2.
@@ -30,7 +31,7 @@ func (k TokenKey) formatLine() string { return fmt.Sprintf("%s %x\n", k.ID, k.Se
 
 // ParseTokenKeys returns the keys in the content of TokenKeysFile, at least one, and its comment lines, which start with "#".
 func ParseTokenKeys(content string) (keys []TokenKey, comments string, err error) {
-	for index, line := range strings.Split(strings.TrimPrefix(content, "\ufeff"), "\n") {
+	for index, line := range strings.Split(content, "\n") {
 		fields := strings.Fields(line)
 		if len(fields) == 0 || isFormatLine(line) {
 			continue
@@ -61,7 +62,7 @@ func isFormatLine(line string) bool {
 // UpgradeTokenKeys appends tokenKeysFormatLine to the TokenKeysFile in directory, unless it has that line.
 func UpgradeTokenKeys(directory string) error {
 	path := filepath.Join(directory, TokenKeysFile)
-	content, err := os.ReadFile(path)
+	content, err := textfile.Read(path)
 	if err != nil {
 		return fmt.Errorf("read token keys (galemeet init creates them): %w", err)
 	}
@@ -87,7 +88,7 @@ func UpgradeTokenKeys(directory string) error {
 // Deleting a previous key requires mayRevoke. Comment lines move to the top.
 func RotateTokenKeys(directory string, mayRevoke bool) error {
 	path := filepath.Join(directory, TokenKeysFile)
-	content, err := os.ReadFile(path)
+	content, err := textfile.Read(path)
 	if err != nil {
 		return err
 	}

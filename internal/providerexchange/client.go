@@ -1,11 +1,11 @@
 package providerexchange
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"fmt"
 	"net/netip"
-	"os"
 	"strconv"
 	"sync"
 	"time"
@@ -14,6 +14,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/media/providergroup"
 	"github.com/galewood-learning/galemeet/internal/node"
+	"github.com/galewood-learning/galemeet/internal/textfile"
 )
 
 // fleetTotalsLifetime is how long the zone controller's last answer is used.
@@ -46,12 +47,11 @@ func loadNetworks(environment *node.Environment) (*providergroup.Networks, error
 	if path == "" {
 		return &providergroup.Networks{}, nil
 	}
-	file, err := os.Open(environment.Config.ResolvePath(path))
+	content, err := textfile.Read(environment.Config.ResolvePath(path))
 	if err != nil {
 		return nil, fmt.Errorf("forwarder.provider_networks_file: %w", err)
 	}
-	defer file.Close()
-	networks, err := providergroup.ParseNetworks(file)
+	networks, err := providergroup.ParseNetworks(bytes.NewReader(content))
 	if err != nil {
 		return nil, fmt.Errorf("forwarder.provider_networks_file %s: %w", path, err)
 	}

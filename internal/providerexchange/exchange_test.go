@@ -82,7 +82,7 @@ func TestNetworkTableComesFromConfiguredFile(t *testing.T) {
 	_, err := NewClient(environment)
 	require.ErrorContains(t, err, "provider_networks_file")
 
-	require.NoError(t, os.WriteFile(path, []byte("10.0.0.0/8 AS64500\n"), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte("\ufeff# Providers\r\n10.0.0.0/8 AS64500\n"), 0o600))
 	client, err := NewClient(environment)
 	require.NoError(t, err)
 	require.Equal(t, client.FindKey(netip.MustParseAddr("10.1.0.1")), client.FindKey(netip.MustParseAddr("10.2.0.1")))

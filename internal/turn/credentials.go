@@ -10,7 +10,6 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,6 +19,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/textfile"
 )
 
 const (
@@ -39,11 +39,11 @@ func LoadSecret(cluster *config.Cluster, clusterKey []byte) (Secret, error) {
 	if cluster.TURN.SecretFile == "" {
 		return computeMAC(clusterKey, []byte("galemeet TURN secret")), nil
 	}
-	content, err := os.ReadFile(cluster.ResolvePath(cluster.TURN.SecretFile))
+	content, err := textfile.Read(cluster.ResolvePath(cluster.TURN.SecretFile))
 	if err != nil {
 		return nil, fmt.Errorf("turn.secret_file: %w", err)
 	}
-	secret := Secret(strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff")))
+	secret := Secret(strings.TrimSpace(string(content)))
 	if len(secret) < minSecretBytes {
 		return nil, fmt.Errorf("turn.secret_file has %d bytes; expected at least %d", len(secret), minSecretBytes)
 	}

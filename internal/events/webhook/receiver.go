@@ -10,9 +10,10 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"os"
 	"strconv"
 	"time"
+
+	"github.com/galewood-learning/galemeet/internal/textfile"
 )
 
 const (
@@ -43,7 +44,7 @@ func newReceiver(receiverURL, secretPath string) (*receiver, error) {
 
 // readSecret is called for each delivery, so that the secret can be replaced at run time.
 func (r *receiver) readSecret() ([]byte, error) {
-	content, err := os.ReadFile(r.secretPath)
+	content, err := textfile.Read(r.secretPath)
 	if err != nil {
 		return nil, fmt.Errorf("read gateway.webhook_secret_file: %w", err)
 	}

@@ -3,6 +3,7 @@ package admin
 import (
 	"errors"
 	"fmt"
+	"sort"
 	"time"
 	_ "time/tzdata" // A container may have no time zone files.
 
@@ -48,14 +49,28 @@ func parseTimeRange(fromText, toText, timeZone string) (from, to time.Time, err 
 	return from, to, err
 }
 
-// parseTimeOrDate returns the zero time for an empty text, and for a date the midnight dayOffset days after its start.
+// parseTimeOrDate returns the zero time for an empty text, and for a date the start of the day that is dayOffset days later.
 func parseTimeOrDate(name, text string, location *time.Location, dayOffset int) (time.Time, error) {
 	if date, err := time.Parse(time.DateOnly, text); err == nil {
-		return time.Date(date.Year(), date.Month(), date.Day()+dayOffset, 0, 0, 0, 0, location), nil
+		return findDayStart(date.AddDate(0, 0, dayOffset), location), nil
 	}
 	parsed, err := time.Parse(time.RFC3339, text)
 	if err != nil && text != "" {
 		return parsed, RejectInput(fmt.Errorf("%s is %.40q; expected a date such as 2030-09-02, or a time such as 2030-09-02T08:00:00+02:00", name, text))
 	}
 	return parsed, nil
+}
+
+// findDayStart returns the first instant in location whose date is at least that of the UTC midnight date.
+// time.Date returns an unspecified one if a change of the offset skips or repeats that midnight.
+func findDayStart(date time.Time, location *time.Location) time.Time {
+	const day = 24 * time.Hour
+	getTime := func(minuteCount int) time.Time {
+		return date.Add(time.Duration(minuteCount)*time.Minute - day).In(location)
+	}
+	return getTime(sort.Search(int(2*day/time.Minute), func(minuteCount int) bool {
+		at := getTime(minuteCount)
+		_, offsetSeconds := at.Zone()
+		return at.Unix()+int64(offsetSeconds) >= date.Unix()
+	}))
 }

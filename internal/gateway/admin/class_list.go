@@ -11,11 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/textfile"
 )
 
 var classListColumns = []string{"participant_id", "name", "role"}
@@ -23,7 +21,7 @@ var classListColumns = []string{"participant_id", "name", "role"}
 // ParseClassList reads CSV with a header row and the column participant_id, and optionally name and role.
 // The separator is a comma, a semicolon or a tab.
 func ParseClassList(content []byte) ([]Participant, error) {
-	content, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	content, err := textfile.Decode(content)
 	if err != nil {
 		return nil, err
 	}

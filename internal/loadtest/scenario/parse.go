@@ -8,31 +8,23 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/galewood-learning/galemeet/internal/loadtest/link"
+	"github.com/galewood-learning/galemeet/internal/textfile"
 	"github.com/galewood-learning/galemeet/internal/yamlfile"
 	"github.com/galewood-learning/galemeet/scenarios"
 )
 
 // Load reads and validates a scenario file. A relative trace_file is resolved against its directory.
 func Load(path string) (*Scenario, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("read scenario: %w", err)
-	}
-	if text, err = convertToUTF8(text); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return parse(Source{FileName: path, Text: string(text)}, func(name string) (string, error) {
 		if !filepath.IsAbs(name) {
 			name = filepath.Join(filepath.Dir(path), name)
 		}
-		content, err := os.ReadFile(name)
-		if err == nil {
-			content, err = convertToUTF8(content)
-		}
+		content, err := textfile.Read(name)
 		return string(content), err
 	})
 }
@@ -96,10 +88,4 @@ func (s *Scenario) findLayout(name string) *Layout {
 		return nil
 	}
 	return &s.Layouts[index]
-}
-
-// convertToUTF8 removes a byte order mark and decodes the UTF-16 that it may announce.
-func convertToUTF8(text []byte) ([]byte, error) {
-	converted, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), text)
-	return converted, err
 }
