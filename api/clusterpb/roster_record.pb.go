@@ -38,22 +38,25 @@ type RosterHeadRecord struct {
 	LessonId        int64                  `protobuf:"varint,13,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
 	ClosedLessonId  int64                  `protobuf:"varint,14,opt,name=closed_lesson_id,json=closedLessonId,proto3" json:"closed_lesson_id,omitempty"`
 	// The cluster generation that wrote the record. If it is not the current one, chat messages may be missing.
-	Generation           uint64              `protobuf:"varint,18,opt,name=generation,proto3" json:"generation,omitempty"`
-	Stops                *StopVersionsRecord `protobuf:"bytes,19,opt,name=stops,proto3" json:"stops,omitempty"`
-	TeacherAbsent        bool                `protobuf:"varint,30,opt,name=teacher_absent,json=teacherAbsent,proto3" json:"teacher_absent,omitempty"`
-	NeedsTeacher         bool                `protobuf:"varint,36,opt,name=needs_teacher,json=needsTeacher,proto3" json:"needs_teacher,omitempty"`
-	ActionDigests        []byte              `protobuf:"bytes,37,opt,name=action_digests,json=actionDigests,proto3" json:"action_digests,omitempty"`
-	EmptySinceUnixMs     int64               `protobuf:"varint,38,opt,name=empty_since_unix_ms,json=emptySinceUnixMs,proto3" json:"empty_since_unix_ms,omitempty"`
-	UnusedSinceUnixMs    int64               `protobuf:"varint,46,opt,name=unused_since_unix_ms,json=unusedSinceUnixMs,proto3" json:"unused_since_unix_ms,omitempty"`
-	Continuation         uint32              `protobuf:"varint,50,opt,name=continuation,proto3" json:"continuation,omitempty"`
-	AdmitAllVersion      uint64              `protobuf:"varint,51,opt,name=admit_all_version,json=admitAllVersion,proto3" json:"admit_all_version,omitempty"`
-	RoomCount            uint32              `protobuf:"varint,60,opt,name=room_count,json=roomCount,proto3" json:"room_count,omitempty"`
-	RoomsSelfSelect      bool                `protobuf:"varint,61,opt,name=rooms_self_select,json=roomsSelfSelect,proto3" json:"rooms_self_select,omitempty"`
-	RoomsEndUnixMs       int64               `protobuf:"varint,62,opt,name=rooms_end_unix_ms,json=roomsEndUnixMs,proto3" json:"rooms_end_unix_ms,omitempty"`
-	RecordingStatus      string              `protobuf:"bytes,70,opt,name=recording_status,json=recordingStatus,proto3" json:"recording_status,omitempty"`
-	RecordingScope       string              `protobuf:"bytes,71,opt,name=recording_scope,json=recordingScope,proto3" json:"recording_scope,omitempty"`
-	RecordingStartUnixMs int64               `protobuf:"varint,72,opt,name=recording_start_unix_ms,json=recordingStartUnixMs,proto3" json:"recording_start_unix_ms,omitempty"`
-	AutomaticCaptions    bool                `protobuf:"varint,80,opt,name=automatic_captions,json=automaticCaptions,proto3" json:"automatic_captions,omitempty"`
+	Generation           uint64                `protobuf:"varint,18,opt,name=generation,proto3" json:"generation,omitempty"`
+	Stops                *StopVersionsRecord   `protobuf:"bytes,19,opt,name=stops,proto3" json:"stops,omitempty"`
+	TeacherAbsent        bool                  `protobuf:"varint,30,opt,name=teacher_absent,json=teacherAbsent,proto3" json:"teacher_absent,omitempty"`
+	NeedsTeacher         bool                  `protobuf:"varint,36,opt,name=needs_teacher,json=needsTeacher,proto3" json:"needs_teacher,omitempty"`
+	ActionDigests        []byte                `protobuf:"bytes,37,opt,name=action_digests,json=actionDigests,proto3" json:"action_digests,omitempty"`
+	EmptySinceUnixMs     int64                 `protobuf:"varint,38,opt,name=empty_since_unix_ms,json=emptySinceUnixMs,proto3" json:"empty_since_unix_ms,omitempty"`
+	UnusedSinceUnixMs    int64                 `protobuf:"varint,46,opt,name=unused_since_unix_ms,json=unusedSinceUnixMs,proto3" json:"unused_since_unix_ms,omitempty"`
+	Continuation         uint32                `protobuf:"varint,50,opt,name=continuation,proto3" json:"continuation,omitempty"`
+	AdmitAllVersion      uint64                `protobuf:"varint,51,opt,name=admit_all_version,json=admitAllVersion,proto3" json:"admit_all_version,omitempty"`
+	RoomCount            uint32                `protobuf:"varint,60,opt,name=room_count,json=roomCount,proto3" json:"room_count,omitempty"`
+	RoomsSelfSelect      bool                  `protobuf:"varint,61,opt,name=rooms_self_select,json=roomsSelfSelect,proto3" json:"rooms_self_select,omitempty"`
+	RoomsEndUnixMs       int64                 `protobuf:"varint,62,opt,name=rooms_end_unix_ms,json=roomsEndUnixMs,proto3" json:"rooms_end_unix_ms,omitempty"`
+	RecordingStatus      string                `protobuf:"bytes,70,opt,name=recording_status,json=recordingStatus,proto3" json:"recording_status,omitempty"`
+	RecordingScope       string                `protobuf:"bytes,71,opt,name=recording_scope,json=recordingScope,proto3" json:"recording_scope,omitempty"`
+	RecordingStartUnixMs int64                 `protobuf:"varint,72,opt,name=recording_start_unix_ms,json=recordingStartUnixMs,proto3" json:"recording_start_unix_ms,omitempty"`
+	RecordingDisabled    bool                  `protobuf:"varint,73,opt,name=recording_disabled,json=recordingDisabled,proto3" json:"recording_disabled,omitempty"`
+	TeacherPeriod        *RecordedPeriodRecord `protobuf:"bytes,74,opt,name=teacher_period,json=teacherPeriod,proto3" json:"teacher_period,omitempty"`
+	StudentPeriod        *RecordedPeriodRecord `protobuf:"bytes,75,opt,name=student_period,json=studentPeriod,proto3" json:"student_period,omitempty"`
+	AutomaticCaptions    bool                  `protobuf:"varint,80,opt,name=automatic_captions,json=automaticCaptions,proto3" json:"automatic_captions,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -291,11 +294,92 @@ func (x *RosterHeadRecord) GetRecordingStartUnixMs() int64 {
 	return 0
 }
 
+func (x *RosterHeadRecord) GetRecordingDisabled() bool {
+	if x != nil {
+		return x.RecordingDisabled
+	}
+	return false
+}
+
+func (x *RosterHeadRecord) GetTeacherPeriod() *RecordedPeriodRecord {
+	if x != nil {
+		return x.TeacherPeriod
+	}
+	return nil
+}
+
+func (x *RosterHeadRecord) GetStudentPeriod() *RecordedPeriodRecord {
+	if x != nil {
+		return x.StudentPeriod
+	}
+	return nil
+}
+
 func (x *RosterHeadRecord) GetAutomaticCaptions() bool {
 	if x != nil {
 		return x.AutomaticCaptions
 	}
 	return false
+}
+
+type RecordedPeriodRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartVersion  uint64                 `protobuf:"varint,1,opt,name=start_version,json=startVersion,proto3" json:"start_version,omitempty"`
+	StartUnixMs   int64                  `protobuf:"varint,2,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
+	EndUnixMs     int64                  `protobuf:"varint,3,opt,name=end_unix_ms,json=endUnixMs,proto3" json:"end_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordedPeriodRecord) Reset() {
+	*x = RecordedPeriodRecord{}
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordedPeriodRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordedPeriodRecord) ProtoMessage() {}
+
+func (x *RecordedPeriodRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordedPeriodRecord.ProtoReflect.Descriptor instead.
+func (*RecordedPeriodRecord) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RecordedPeriodRecord) GetStartVersion() uint64 {
+	if x != nil {
+		return x.StartVersion
+	}
+	return 0
+}
+
+func (x *RecordedPeriodRecord) GetStartUnixMs() int64 {
+	if x != nil {
+		return x.StartUnixMs
+	}
+	return 0
+}
+
+func (x *RecordedPeriodRecord) GetEndUnixMs() int64 {
+	if x != nil {
+		return x.EndUnixMs
+	}
+	return 0
 }
 
 type StopVersionsRecord struct {
@@ -311,7 +395,7 @@ type StopVersionsRecord struct {
 
 func (x *StopVersionsRecord) Reset() {
 	*x = StopVersionsRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[1]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -323,7 +407,7 @@ func (x *StopVersionsRecord) String() string {
 func (*StopVersionsRecord) ProtoMessage() {}
 
 func (x *StopVersionsRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[1]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -336,7 +420,7 @@ func (x *StopVersionsRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVersionsRecord.ProtoReflect.Descriptor instead.
 func (*StopVersionsRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{1}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StopVersionsRecord) GetMicrophone() uint64 {
@@ -386,7 +470,7 @@ type ChatRecord struct {
 
 func (x *ChatRecord) Reset() {
 	*x = ChatRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +482,7 @@ func (x *ChatRecord) String() string {
 func (*ChatRecord) ProtoMessage() {}
 
 func (x *ChatRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +495,7 @@ func (x *ChatRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChatRecord.ProtoReflect.Descriptor instead.
 func (*ChatRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{2}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ChatRecord) GetMessages() []*ChatRecord_Message {
@@ -445,7 +529,7 @@ type CaptionsRecord struct {
 
 func (x *CaptionsRecord) Reset() {
 	*x = CaptionsRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +541,7 @@ func (x *CaptionsRecord) String() string {
 func (*CaptionsRecord) ProtoMessage() {}
 
 func (x *CaptionsRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +554,7 @@ func (x *CaptionsRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptionsRecord.ProtoReflect.Descriptor instead.
 func (*CaptionsRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{3}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CaptionsRecord) GetCaptions() []*CaptionsRecord_Caption {
@@ -494,7 +578,7 @@ type PollRecord struct {
 
 func (x *PollRecord) Reset() {
 	*x = PollRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +590,7 @@ func (x *PollRecord) String() string {
 func (*PollRecord) ProtoMessage() {}
 
 func (x *PollRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +603,7 @@ func (x *PollRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRecord.ProtoReflect.Descriptor instead.
 func (*PollRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{4}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PollRecord) GetId() int64 {
@@ -574,7 +658,7 @@ type BallotsRecord struct {
 
 func (x *BallotsRecord) Reset() {
 	*x = BallotsRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +670,7 @@ func (x *BallotsRecord) String() string {
 func (*BallotsRecord) ProtoMessage() {}
 
 func (x *BallotsRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +683,7 @@ func (x *BallotsRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BallotsRecord.ProtoReflect.Descriptor instead.
 func (*BallotsRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{5}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BallotsRecord) GetBallots() []*BallotsRecord_Ballot {
@@ -641,7 +725,7 @@ type ParticipantRecord struct {
 
 func (x *ParticipantRecord) Reset() {
 	*x = ParticipantRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +737,7 @@ func (x *ParticipantRecord) String() string {
 func (*ParticipantRecord) ProtoMessage() {}
 
 func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +750,7 @@ func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{6}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ParticipantRecord) GetIndex() uint32 {
@@ -847,7 +931,7 @@ type ChatRecord_Message struct {
 
 func (x *ChatRecord_Message) Reset() {
 	*x = ChatRecord_Message{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +943,7 @@ func (x *ChatRecord_Message) String() string {
 func (*ChatRecord_Message) ProtoMessage() {}
 
 func (x *ChatRecord_Message) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +956,7 @@ func (x *ChatRecord_Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChatRecord_Message.ProtoReflect.Descriptor instead.
 func (*ChatRecord_Message) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{2, 0}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *ChatRecord_Message) GetId() string {
@@ -950,14 +1034,14 @@ type CaptionsRecord_Caption struct {
 	DurationMs    int64                  `protobuf:"varint,8,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
 	Version       uint64                 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
 	UnixMs        int64                  `protobuf:"varint,10,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	TeacherSpeech bool                   `protobuf:"varint,11,opt,name=teacher_speech,json=teacherSpeech,proto3" json:"teacher_speech,omitempty"`
+	Recorded      bool                   `protobuf:"varint,12,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CaptionsRecord_Caption) Reset() {
 	*x = CaptionsRecord_Caption{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[8]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1053,7 @@ func (x *CaptionsRecord_Caption) String() string {
 func (*CaptionsRecord_Caption) ProtoMessage() {}
 
 func (x *CaptionsRecord_Caption) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[8]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1066,7 @@ func (x *CaptionsRecord_Caption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptionsRecord_Caption.ProtoReflect.Descriptor instead.
 func (*CaptionsRecord_Caption) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{3, 0}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *CaptionsRecord_Caption) GetId() string {
@@ -1055,9 +1139,9 @@ func (x *CaptionsRecord_Caption) GetUnixMs() int64 {
 	return 0
 }
 
-func (x *CaptionsRecord_Caption) GetTeacherSpeech() bool {
+func (x *CaptionsRecord_Caption) GetRecorded() bool {
 	if x != nil {
-		return x.TeacherSpeech
+		return x.Recorded
 	}
 	return false
 }
@@ -1075,7 +1159,7 @@ type BallotsRecord_Ballot struct {
 
 func (x *BallotsRecord_Ballot) Reset() {
 	*x = BallotsRecord_Ballot{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[9]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1171,7 @@ func (x *BallotsRecord_Ballot) String() string {
 func (*BallotsRecord_Ballot) ProtoMessage() {}
 
 func (x *BallotsRecord_Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[9]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1184,7 @@ func (x *BallotsRecord_Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BallotsRecord_Ballot.ProtoReflect.Descriptor instead.
 func (*BallotsRecord_Ballot) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{5, 0}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *BallotsRecord_Ballot) GetPollId() int64 {
@@ -1163,7 +1247,7 @@ type ParticipantRecord_Session struct {
 
 func (x *ParticipantRecord_Session) Reset() {
 	*x = ParticipantRecord_Session{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[10]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1259,7 @@ func (x *ParticipantRecord_Session) String() string {
 func (*ParticipantRecord_Session) ProtoMessage() {}
 
 func (x *ParticipantRecord_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[10]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1272,7 @@ func (x *ParticipantRecord_Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord_Session.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord_Session) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{6, 0}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *ParticipantRecord_Session) GetId() string {
@@ -1321,7 +1405,7 @@ type ParticipantRecord_Wait struct {
 
 func (x *ParticipantRecord_Wait) Reset() {
 	*x = ParticipantRecord_Wait{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[11]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1417,7 @@ func (x *ParticipantRecord_Wait) String() string {
 func (*ParticipantRecord_Wait) ProtoMessage() {}
 
 func (x *ParticipantRecord_Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[11]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1430,7 @@ func (x *ParticipantRecord_Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord_Wait.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord_Wait) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{6, 1}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{7, 1}
 }
 
 func (x *ParticipantRecord_Wait) GetStartVersion() uint64 {
@@ -1367,13 +1451,14 @@ type ParticipantRecord_RoomMove struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Room          uint32                 `protobuf:"varint,2,opt,name=room,proto3" json:"room,omitempty"`
+	UnixMs        int64                  `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ParticipantRecord_RoomMove) Reset() {
 	*x = ParticipantRecord_RoomMove{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[12]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1470,7 @@ func (x *ParticipantRecord_RoomMove) String() string {
 func (*ParticipantRecord_RoomMove) ProtoMessage() {}
 
 func (x *ParticipantRecord_RoomMove) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[12]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1483,7 @@ func (x *ParticipantRecord_RoomMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord_RoomMove.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord_RoomMove) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{6, 2}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{7, 2}
 }
 
 func (x *ParticipantRecord_RoomMove) GetVersion() uint64 {
@@ -1415,6 +1500,13 @@ func (x *ParticipantRecord_RoomMove) GetRoom() uint32 {
 	return 0
 }
 
+func (x *ParticipantRecord_RoomMove) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 type ParticipantRecord_Restriction struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Kind            uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
@@ -1426,7 +1518,7 @@ type ParticipantRecord_Restriction struct {
 
 func (x *ParticipantRecord_Restriction) Reset() {
 	*x = ParticipantRecord_Restriction{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[13]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1530,7 @@ func (x *ParticipantRecord_Restriction) String() string {
 func (*ParticipantRecord_Restriction) ProtoMessage() {}
 
 func (x *ParticipantRecord_Restriction) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[13]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1543,7 @@ func (x *ParticipantRecord_Restriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord_Restriction.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord_Restriction) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{6, 3}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{7, 3}
 }
 
 func (x *ParticipantRecord_Restriction) GetKind() uint32 {
@@ -1479,7 +1571,7 @@ var File_galemeet_cluster_v1_roster_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
-	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xbb\t\n" +
+	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\x8e\v\n" +
 	"\x10RosterHeadRecord\x12\x1f\n" +
 	"\vindex_limit\x18\x01 \x01(\rR\n" +
 	"indexLimit\x12&\n" +
@@ -1515,7 +1607,14 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x10recording_status\x18F \x01(\tR\x0frecordingStatus\x12'\n" +
 	"\x0frecording_scope\x18G \x01(\tR\x0erecordingScope\x125\n" +
 	"\x17recording_start_unix_ms\x18H \x01(\x03R\x14recordingStartUnixMs\x12-\n" +
-	"\x12automatic_captions\x18P \x01(\bR\x11automaticCaptionsJ\x04\b\x0f\x10\x12J\x04\b\x1f\x10 J\x04\b!\x10$J\x04\b'\x10.\"\x92\x01\n" +
+	"\x12recording_disabled\x18I \x01(\bR\x11recordingDisabled\x12P\n" +
+	"\x0eteacher_period\x18J \x01(\v2).galemeet.cluster.v1.RecordedPeriodRecordR\rteacherPeriod\x12P\n" +
+	"\x0estudent_period\x18K \x01(\v2).galemeet.cluster.v1.RecordedPeriodRecordR\rstudentPeriod\x12-\n" +
+	"\x12automatic_captions\x18P \x01(\bR\x11automaticCaptionsJ\x04\b\x0f\x10\x12J\x04\b\x1f\x10 J\x04\b!\x10$J\x04\b'\x10.\"\x7f\n" +
+	"\x14RecordedPeriodRecord\x12#\n" +
+	"\rstart_version\x18\x01 \x01(\x04R\fstartVersion\x12\"\n" +
+	"\rstart_unix_ms\x18\x02 \x01(\x03R\vstartUnixMs\x12\x1e\n" +
+	"\vend_unix_ms\x18\x03 \x01(\x03R\tendUnixMs\"\x92\x01\n" +
 	"\x12StopVersionsRecord\x12\x1e\n" +
 	"\n" +
 	"microphone\x18\x01 \x01(\x04R\n" +
@@ -1539,9 +1638,9 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x02to\x18\x06 \x01(\tR\x02to\x12\x17\n" +
 	"\ato_name\x18\a \x01(\tR\x06toName\x12\x1b\n" +
 	"\tall_rooms\x18\b \x01(\bR\ballRooms\x12\x12\n" +
-	"\x04room\x18\t \x01(\rR\x04room\"\x8d\x03\n" +
+	"\x04room\x18\t \x01(\rR\x04room\"\x88\x03\n" +
 	"\x0eCaptionsRecord\x12G\n" +
-	"\bcaptions\x18\x01 \x03(\v2+.galemeet.cluster.v1.CaptionsRecord.CaptionR\bcaptions\x1a\xb1\x02\n" +
+	"\bcaptions\x18\x01 \x03(\v2+.galemeet.cluster.v1.CaptionsRecord.CaptionR\bcaptions\x1a\xac\x02\n" +
 	"\aCaption\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -1555,8 +1654,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"durationMs\x12\x18\n" +
 	"\aversion\x18\t \x01(\x04R\aversion\x12\x17\n" +
 	"\aunix_ms\x18\n" +
-	" \x01(\x03R\x06unixMs\x12%\n" +
-	"\x0eteacher_speech\x18\v \x01(\bR\rteacherSpeech\"\xa0\x01\n" +
+	" \x01(\x03R\x06unixMs\x12\x1a\n" +
+	"\brecorded\x18\f \x01(\bR\brecordedJ\x04\b\v\x10\f\"\xa0\x01\n" +
 	"\n" +
 	"PollRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x1a\n" +
@@ -1573,7 +1672,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\vrequest_key\x18\x03 \x01(\tR\n" +
 	"requestKey\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x16\n" +
-	"\x06option\x18\x05 \x01(\rR\x06option\"\x94\x0f\n" +
+	"\x06option\x18\x05 \x01(\rR\x06option\"\xad\x0f\n" +
 	"\x11ParticipantRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1629,10 +1728,11 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x04Wait\x12#\n" +
 	"\rstart_version\x18\x01 \x01(\x04R\fstartVersion\x12\x1f\n" +
 	"\vend_version\x18\x02 \x01(\x04R\n" +
-	"endVersion\x1a8\n" +
+	"endVersion\x1aQ\n" +
 	"\bRoomMove\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04room\x18\x02 \x01(\rR\x04room\x1al\n" +
+	"\x04room\x18\x02 \x01(\rR\x04room\x12\x17\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x1al\n" +
 	"\vRestriction\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -1652,39 +1752,42 @@ func file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_roster_record_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_roster_record_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_galemeet_cluster_v1_roster_record_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_galemeet_cluster_v1_roster_record_proto_goTypes = []any{
 	(*RosterHeadRecord)(nil),              // 0: galemeet.cluster.v1.RosterHeadRecord
-	(*StopVersionsRecord)(nil),            // 1: galemeet.cluster.v1.StopVersionsRecord
-	(*ChatRecord)(nil),                    // 2: galemeet.cluster.v1.ChatRecord
-	(*CaptionsRecord)(nil),                // 3: galemeet.cluster.v1.CaptionsRecord
-	(*PollRecord)(nil),                    // 4: galemeet.cluster.v1.PollRecord
-	(*BallotsRecord)(nil),                 // 5: galemeet.cluster.v1.BallotsRecord
-	(*ParticipantRecord)(nil),             // 6: galemeet.cluster.v1.ParticipantRecord
-	(*ChatRecord_Message)(nil),            // 7: galemeet.cluster.v1.ChatRecord.Message
-	(*CaptionsRecord_Caption)(nil),        // 8: galemeet.cluster.v1.CaptionsRecord.Caption
-	(*BallotsRecord_Ballot)(nil),          // 9: galemeet.cluster.v1.BallotsRecord.Ballot
-	(*ParticipantRecord_Session)(nil),     // 10: galemeet.cluster.v1.ParticipantRecord.Session
-	(*ParticipantRecord_Wait)(nil),        // 11: galemeet.cluster.v1.ParticipantRecord.Wait
-	(*ParticipantRecord_RoomMove)(nil),    // 12: galemeet.cluster.v1.ParticipantRecord.RoomMove
-	(*ParticipantRecord_Restriction)(nil), // 13: galemeet.cluster.v1.ParticipantRecord.Restriction
+	(*RecordedPeriodRecord)(nil),          // 1: galemeet.cluster.v1.RecordedPeriodRecord
+	(*StopVersionsRecord)(nil),            // 2: galemeet.cluster.v1.StopVersionsRecord
+	(*ChatRecord)(nil),                    // 3: galemeet.cluster.v1.ChatRecord
+	(*CaptionsRecord)(nil),                // 4: galemeet.cluster.v1.CaptionsRecord
+	(*PollRecord)(nil),                    // 5: galemeet.cluster.v1.PollRecord
+	(*BallotsRecord)(nil),                 // 6: galemeet.cluster.v1.BallotsRecord
+	(*ParticipantRecord)(nil),             // 7: galemeet.cluster.v1.ParticipantRecord
+	(*ChatRecord_Message)(nil),            // 8: galemeet.cluster.v1.ChatRecord.Message
+	(*CaptionsRecord_Caption)(nil),        // 9: galemeet.cluster.v1.CaptionsRecord.Caption
+	(*BallotsRecord_Ballot)(nil),          // 10: galemeet.cluster.v1.BallotsRecord.Ballot
+	(*ParticipantRecord_Session)(nil),     // 11: galemeet.cluster.v1.ParticipantRecord.Session
+	(*ParticipantRecord_Wait)(nil),        // 12: galemeet.cluster.v1.ParticipantRecord.Wait
+	(*ParticipantRecord_RoomMove)(nil),    // 13: galemeet.cluster.v1.ParticipantRecord.RoomMove
+	(*ParticipantRecord_Restriction)(nil), // 14: galemeet.cluster.v1.ParticipantRecord.Restriction
 }
 var file_galemeet_cluster_v1_roster_record_proto_depIdxs = []int32{
-	1,  // 0: galemeet.cluster.v1.RosterHeadRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
-	7,  // 1: galemeet.cluster.v1.ChatRecord.messages:type_name -> galemeet.cluster.v1.ChatRecord.Message
-	8,  // 2: galemeet.cluster.v1.CaptionsRecord.captions:type_name -> galemeet.cluster.v1.CaptionsRecord.Caption
-	9,  // 3: galemeet.cluster.v1.BallotsRecord.ballots:type_name -> galemeet.cluster.v1.BallotsRecord.Ballot
-	10, // 4: galemeet.cluster.v1.ParticipantRecord.session:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
-	10, // 5: galemeet.cluster.v1.ParticipantRecord.ended_sessions:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
-	1,  // 6: galemeet.cluster.v1.ParticipantRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
-	11, // 7: galemeet.cluster.v1.ParticipantRecord.waits:type_name -> galemeet.cluster.v1.ParticipantRecord.Wait
-	13, // 8: galemeet.cluster.v1.ParticipantRecord.restrictions:type_name -> galemeet.cluster.v1.ParticipantRecord.Restriction
-	12, // 9: galemeet.cluster.v1.ParticipantRecord.room_moves:type_name -> galemeet.cluster.v1.ParticipantRecord.RoomMove
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	2,  // 0: galemeet.cluster.v1.RosterHeadRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
+	1,  // 1: galemeet.cluster.v1.RosterHeadRecord.teacher_period:type_name -> galemeet.cluster.v1.RecordedPeriodRecord
+	1,  // 2: galemeet.cluster.v1.RosterHeadRecord.student_period:type_name -> galemeet.cluster.v1.RecordedPeriodRecord
+	8,  // 3: galemeet.cluster.v1.ChatRecord.messages:type_name -> galemeet.cluster.v1.ChatRecord.Message
+	9,  // 4: galemeet.cluster.v1.CaptionsRecord.captions:type_name -> galemeet.cluster.v1.CaptionsRecord.Caption
+	10, // 5: galemeet.cluster.v1.BallotsRecord.ballots:type_name -> galemeet.cluster.v1.BallotsRecord.Ballot
+	11, // 6: galemeet.cluster.v1.ParticipantRecord.session:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
+	11, // 7: galemeet.cluster.v1.ParticipantRecord.ended_sessions:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
+	2,  // 8: galemeet.cluster.v1.ParticipantRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
+	12, // 9: galemeet.cluster.v1.ParticipantRecord.waits:type_name -> galemeet.cluster.v1.ParticipantRecord.Wait
+	14, // 10: galemeet.cluster.v1.ParticipantRecord.restrictions:type_name -> galemeet.cluster.v1.ParticipantRecord.Restriction
+	13, // 11: galemeet.cluster.v1.ParticipantRecord.room_moves:type_name -> galemeet.cluster.v1.ParticipantRecord.RoomMove
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_roster_record_proto_init() }
@@ -1698,7 +1801,7 @@ func file_galemeet_cluster_v1_roster_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_roster_record_proto_rawDesc), len(file_galemeet_cluster_v1_roster_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

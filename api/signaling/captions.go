@@ -21,7 +21,7 @@ const (
 	ActionDisableAutomaticCaptions Action = "disable_automatic_captions"
 )
 
-// Caption shows speech as text to the members of the sender's room. It has Text or Audio.
+// Caption shows speech as text to the members who have been in the sender's room since its start. It has Text or Audio.
 // A session sends the next one after the answer to the previous one.
 type Caption struct {
 	// Text needs a teacher or Member.Captioner.
@@ -38,6 +38,9 @@ type Caption struct {
 	// StartUnixMs is the start of the speech on the clock of ServerMessage.UnixMs. The default is DurationMs before the commit.
 	StartUnixMs int64 `json:"start_unix_ms,omitempty"`
 	DurationMs  int64 `json:"duration_ms,omitempty"`
+	// RosterVersion is the version that the client had at the start of Audio, which is refused if a teacher has muted the
+	// sender since. The default is the version of the session's last applied Join, Change or Moderate.
+	RosterVersion uint64 `json:"roster_version,omitempty"`
 }
 
 // CaptionMessage is a stored Caption.

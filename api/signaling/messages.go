@@ -57,6 +57,8 @@ type ClientMessage struct {
 	Quality *QualityReport `json:"quality,omitempty"`
 	// Heartbeat asks the client's gateway for a heartbeat, and shows the owner that the client runs. See RecorderTimeout.
 	Heartbeat *Empty `json:"heartbeat,omitempty"`
+	// ConfirmRecording answers ServerMessage.RecordingNotice.
+	ConfirmRecording *RecordingNotice `json:"confirm_recording,omitempty"`
 
 	// LobbyVersion accompanies ActionAdmitAll. It is the last Lobby.Version before the first attempt, also in a retry.
 	// Zero stands for the lobby at the attempt's arrival.
@@ -97,6 +99,10 @@ type ServerMessage struct {
 	Poll *Poll `json:"poll,omitempty"`
 	// Captions follows the commit of captions of the receiver's room. With Joined, it repeats the session's recent ones.
 	Captions []CaptionMessage `json:"captions,omitempty"`
+	// RecordingNotice is sent to the members within the scope when a recorder joins, and with Joined until it is confirmed.
+	RecordingNotice *RecordingNotice `json:"recording_notice,omitempty"`
+	// NoticeProgress is sent only to the recorder.
+	NoticeProgress *NoticeProgress `json:"notice_progress,omitempty"`
 	// ChatGap says that messages before those of Chat may be missing.
 	ChatGap bool `json:"chat_gap,omitempty"`
 	// Chat has chat messages in order, the receiver's own included.
@@ -147,6 +153,8 @@ type Join struct {
 	CompactHands bool `json:"compact_hands,omitempty"`
 	// CompactStudents permits StudentColumns in snapshots and deltas.
 	CompactStudents bool `json:"compact_students,omitempty"`
+	// ConfirmsRecording declares that the client answers a RecordingNotice. Otherwise it is recorded once the notice has been sent.
+	ConfirmsRecording bool `json:"confirms_recording,omitempty"`
 	// ChatPosition asks for the lesson's chat messages after it. The zero position precedes all, and nil replays none.
 	ChatPosition *ChatPosition `json:"chat_position,omitempty"`
 	// LessonID is Joined.LessonID, for a client that resumes, or replaces an expired session on its own. Such a rejoin is

@@ -15,7 +15,7 @@ const (
 
 	// CodeRecordingUnavailable refuses ActionStartRecording while no recorder has capacity.
 	CodeRecordingUnavailable ErrorCode = "recording_unavailable"
-	// CodeRecordingDisabled refuses ActionStartRecording under LessonPolicy.RecordingDisabled.
+	// CodeRecordingDisabled refuses a start, a resumption or a wider scope under LessonPolicy.RecordingDisabled.
 	CodeRecordingDisabled ErrorCode = "recording_disabled"
 )
 
@@ -44,6 +44,11 @@ func (s RecordingScope) Validate(fieldName string) error {
 	return nil
 }
 
+// IncludesRole reports whether the scope, which may be empty, records a member with role.
+func (s RecordingScope) IncludesRole(role Role) bool {
+	return s == ScopeEveryone || s == ScopeTeachers && role == RoleTeacher
+}
+
 // RecordingStatus is the stage of a lesson's recording.
 type RecordingStatus string
 
@@ -69,6 +74,24 @@ type TokenCheck struct {
 	Error *Error `json:"error,omitempty"`
 	// CanRecord is Joined.CanRecord.
 	CanRecord bool `json:"can_record,omitempty"`
-	// Record is the scope of the meeting's running recording, or else LessonPolicy.Record.
-	Record RecordingScope `json:"record,omitempty"`
+	// Record and RecordPaused are as in Lesson, for the lesson that a join with the token would enter.
+	Record       RecordingScope `json:"record,omitempty"`
+	RecordPaused bool           `json:"record_paused,omitempty"`
+	// RecordUnknown means that the lesson's state could not be read, so it may be recorded. Record is then ScopeEveryone.
+	RecordUnknown bool `json:"record_unknown,omitempty"`
+}
+
+// RecordingNotice asks a client with Join.ConfirmsRecording to send it back after it has applied the same message's roster,
+// in which the recording runs. Until then, none of its media is stored.
+type RecordingNotice struct {
+	// ID differs for each session of a recorder.
+	ID uint64 `json:"id"`
+}
+
+// NoticeProgress tells the recorder whose media it may not store yet. Both fields have member indexes.
+type NoticeProgress struct {
+	// Pending comes with Joined. It has the members who have not confirmed the RecordingNotice to this owner gateway.
+	Pending []uint32 `json:"pending,omitempty"`
+	// Confirmed has those who have done so since the previous message.
+	Confirmed []uint32 `json:"confirmed,omitempty"`
 }

@@ -9,6 +9,8 @@ type Lesson struct {
 	EndUnixMs int64 `json:"end_unix_ms,omitempty"`
 	// Record is the scope with which the client's own lesson is or will be recorded.
 	Record RecordingScope `json:"record,omitempty"`
+	// RecordPaused means that this recording has the status RecordingPaused.
+	RecordPaused bool `json:"record_paused,omitempty"`
 }
 
 // Timetable replaces what a client knows of its meeting's scheduled lessons. A client whose token names a lesson gets only Lesson.

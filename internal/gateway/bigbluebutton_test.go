@@ -133,6 +133,7 @@ func TestServeBigBlueButtonAPIOnRealCluster(t *testing.T) {
 	t.Run("RunLesson", school.testRunLesson)
 	t.Run("CreateConcurrently", school.testCreateConcurrently)
 	t.Run("RefuseInvalidRequests", func(t *testing.T) { school.testRefuseInvalidRequests(t, otherSchool) })
+	t.Run("DisableRecordingByRepeatedCreate", school.testDisableRecordingByRepeatedCreate)
 	t.Run("ManageRecordings", func(t *testing.T) { school.testManageRecordings(t, otherSchool) })
 	t.Run("RefuseInvalidCommands", school.testRefuseInvalidCommands)
 	t.Run("RotateAndRevokeSecrets", school.testRotateAndRevokeSecrets)
@@ -172,6 +173,14 @@ func (s testSchool) testRunLesson(t *testing.T) {
 	require.Contains(t, fetchBody(t, s.cluster.httpClient, teacherURL, nil), "belongs to an earlier lesson")
 	require.NoError(t, s.cluster.joinWithToken(t, 0, extractPageToken(t, s.fetchJoinPage(t, selector+"&role=viewer"))))
 	require.Zero(t, s.cluster.describeMeeting(t, meetingID).Roster.Settings)
+}
+
+func (s testSchool) testDisableRecordingByRepeatedCreate(t *testing.T) {
+	s.requireSuccess(t, "create", "meetingID=drama&record=true&autoStartRecording=true")
+	s.requireSuccess(t, "create", "meetingID=drama&record=false")
+	require.NoError(t, s.cluster.joinWithToken(t, 0, extractPageToken(t, s.fetchJoinPage(t, "meetingID=drama&fullName=A&userID=1&role=MODERATOR"))))
+	require.Zero(t, s.cluster.describeMeeting(t, "school-1.drama").Roster.Settings.Recording)
+	s.requireSuccess(t, "end", "meetingID=drama")
 }
 
 func (s testSchool) testCreateConcurrently(t *testing.T) {

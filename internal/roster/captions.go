@@ -29,6 +29,7 @@ const (
 	captionOfOtherRoom
 	captionOfAbsentSpeaker
 	captionUntranscribed
+	captionAfterMute
 )
 
 // captionErrors lacks captionAccepted.
@@ -38,6 +39,7 @@ var captionErrors = map[CaptionOutcome]*signaling.Error{
 	captionOfOtherRoom:            {Code: signaling.CodeForbidden, Message: "the sender is no longer in caption.room"},
 	captionOfAbsentSpeaker:        {Code: signaling.CodeForbidden, Message: "caption.speaker_id is no member of the caption's room"},
 	captionUntranscribed:          {Code: signaling.CodeTranscriptionFailed, Message: "the speech-to-text server did not transcribe caption.audio"},
+	captionAfterMute:              {Code: signaling.CodeForbidden, Message: "a teacher turned the microphone off after caption.roster_version"},
 }
 
 // Caption is a committed caption. The history keeps it as an EventCaption.
@@ -46,18 +48,22 @@ type Caption struct {
 	// Version is its commit's ExpectedVersion, which decides its audience, and UnixMs that commit's time.
 	Version uint64
 	UnixMs  int64
-	// IsTeacherSpeech selects it for signaling.ScopeTeachers.
-	IsTeacherSpeech bool
+	// IsRecorded is set if its speech is within its speaker's RecordedPeriod.
+	IsRecorded bool
 }
 
-// CanReadCaption reports whether the session of reader was in the room of caption at its commit.
-// A recorder gets only the speech that began during its session and that the recording's scope includes.
+// CanReadCaption reports whether the session of reader was in the room of caption from the start of its speech until its commit.
+// A recorder gets the captions of its recording, also those that an earlier recorder may have lost.
 func (r *Roster) CanReadCaption(reader *Participant, caption *Caption) bool {
-	if !reader.IsMember() || caption.Version < reader.Session.JoinVersion || caption.Room != reader.findRoomAt(caption.Version) {
+	if !reader.IsMember() {
 		return false
 	}
-	return reader.Role != signaling.RoleRecorder ||
-		caption.StartUnixMs >= reader.Session.JoinUnixMs && (caption.IsTeacherSpeech || r.head.Settings.Recording.Scope == signaling.ScopeEveryone)
+	if reader.Role == signaling.RoleRecorder {
+		return caption.IsRecorded && caption.StartUnixMs >= r.head.Settings.Recording.StartUnixMs
+	}
+	move := reader.findMoveAt(caption.Version)
+	return caption.Version >= reader.Session.JoinVersion && caption.Room == move.Room &&
+		(reader.ID == caption.SpeakerID || caption.StartUnixMs >= max(reader.Session.JoinUnixMs, move.UnixMs))
 }
 
 // ListRecentCaptions returns the captions that a resuming client may have missed, in the order of their commits.
@@ -97,23 +103,31 @@ func (c *Commit) ApplyCaptions(captions []Caption) []Caption {
 
 // NeedsTranscription reports whether the commit of request, whose caption has audio, would add a caption now.
 // Otherwise its audio must not leave the gateway.
-func (r *Roster) NeedsTranscription(request *Request) bool {
+func (r *Roster) NeedsTranscription(wallTime time.Time, request *Request) bool {
 	sender := r.FindParticipant(request.ParticipantID)
 	return sender.HasSession(request.SessionID) && request.ID > sender.Session.LastCaptionRequestID &&
-		(&draft{roster: r, head: r.head}).checkCaption(sender, request.Caption) == captionAccepted
+		(&draft{roster: r, head: r.head, unixMs: wallTime.UnixMilli()}).checkCaption(sender, request.Caption) == captionAccepted
 }
 
 func (d *draft) checkCaption(sender *Participant, caption *signaling.Caption) CaptionOutcome {
 	isAutomatic := caption.AudioFormat != ""
-	switch room := sender.findRoomAt(d.roster.version); {
+	seenVersion := cmp.Or(caption.RosterVersion, sender.Session.LastRequestVersion, d.roster.version)
+	switch move := sender.findMoveAt(d.roster.version); {
 	case isAutomatic && (!d.head.Settings.AutomaticCaptions || !sender.CanSpeak(d.head.Settings)):
 		return captionNeedsAutomaticCaptions
 	case !isAutomatic && !sender.isTeacher() && !sender.Captioner:
 		return captionNeedsCaptioner
-	case caption.Room != nil && *caption.Room != room:
+	case caption.Room != nil && *caption.Room != move.Room, caption.Room == nil && isAutomatic && d.getSpeechStart(caption) < move.UnixMs:
 		return captionOfOtherRoom
+	case isAutomatic && d.head.getStops(sender, sender.Role).Microphone > seenVersion:
+		return captionAfterMute
 	}
 	return captionAccepted
+}
+
+// getSpeechStart returns signaling.CaptionMessage.StartUnixMs.
+func (d *draft) getSpeechStart(caption *signaling.Caption) int64 {
+	return min(cmp.Or(caption.StartUnixMs, d.unixMs), d.unixMs-caption.DurationMs)
 }
 
 // applyCaption stores a refusal too, because another attempt of request may be in transcription or follow.
@@ -161,13 +175,15 @@ func (d *draft) applyOperatorCaption(request *Request) *signaling.Error {
 func (d *draft) addCaption(captionID, authorID string, caption *signaling.Caption, room uint8) CaptionOutcome {
 	added := Caption{Version: d.roster.version, UnixMs: d.unixMs, CaptionMessage: signaling.CaptionMessage{
 		ID: captionID, SpeakerID: caption.SpeakerID, Text: caption.Text, Automatic: caption.AudioFormat != "", Room: room,
-		StartUnixMs: min(cmp.Or(caption.StartUnixMs, d.unixMs), d.unixMs-caption.DurationMs), DurationMs: caption.DurationMs,
+		StartUnixMs: d.getSpeechStart(caption), DurationMs: caption.DurationMs,
 	}}
+	var role signaling.Role
 	if speaker := d.findRecord(caption.SpeakerID); speaker.IsListed() && speaker.findRoomAt(d.roster.version) == room {
-		added.Name, added.IsTeacherSpeech = speaker.Name, speaker.isTeacher()
+		added.Name, role = speaker.Name, speaker.Role
 	} else if caption.SpeakerID != "" {
 		return captionOfAbsentSpeaker
 	}
+	added.IsRecorded = d.head.getRecordedPeriod(role).includesSpeech(&added.CaptionMessage, caption.RosterVersion)
 	// The message type has no field that JSON cannot represent.
 	encoded, _ := json.Marshal(added.CaptionMessage)
 	d.events = append(d.events, Event{Kind: EventCaption, UnixMs: d.unixMs, LessonID: d.head.Lesson.ID, ParticipantID: added.SpeakerID, ActorID: authorID, Detail: string(encoded)})

@@ -75,13 +75,13 @@ func TestAudioIsTranscribedOnlyForPermittedSpeakers(t *testing.T) {
 	makeUtterance := func(participantID string) *roster.Request {
 		return w.makeCaption(participantID, signaling.Caption{AudioFormat: "webm", Text: "speech"})
 	}
-	require.False(t, w.NeedsTranscription(makeUtterance("teacher")))
+	require.False(t, w.NeedsTranscription(w.wallTime, makeUtterance("teacher")))
 	w.moderate(signaling.ActionEnableAutomaticCaptions, "")
-	require.False(t, w.NeedsTranscription(makeUtterance("viewer")))
+	require.False(t, w.NeedsTranscription(w.wallTime, makeUtterance("viewer")))
 	applied, overtaken := makeUtterance("a"), makeUtterance("b")
-	require.True(t, w.NeedsTranscription(overtaken))
+	require.True(t, w.NeedsTranscription(w.wallTime, overtaken))
 	w.requireCode("", applied)
-	require.False(t, w.NeedsTranscription(applied))
+	require.False(t, w.NeedsTranscription(w.wallTime, applied))
 	w.moderate(signaling.ActionMute, "b")
 	w.requireCode(signaling.CodeForbidden, overtaken)
 }
@@ -120,5 +120,67 @@ func TestRecorderReadsOnlyCaptionsWithinConsent(t *testing.T) {
 	w.requireCode("", w.makeOpening(signaling.RoomPlan{Count: 1}))
 	w.requireCode("", w.makeRoomChange("teacher", 1))
 	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "breakout room"}))
-	require.Equal(t, []string{"included student"}, w.listCaptionTexts(signaling.RecorderID))
+	require.Equal(t, []string{"teacher", "included student"}, w.listCaptionTexts(signaling.RecorderID))
+}
+
+func TestCaptionNeedsAReaderWhoWasPresentAtTheStartOfItsSpeech(t *testing.T) {
+	w := startClass(t)
+	w.requireCode("", w.makeOpening(signaling.RoomPlan{Count: 1, Groups: [][]string{{"b"}}}))
+	w.wallTime = w.wallTime.Add(3 * time.Second)
+	w.moderate(signaling.ActionCloseRooms, "")
+	w.addMembers(signaling.RoleStudent, "late")
+	w.takeOver()
+	w.wallTime = w.wallTime.Add(time.Second)
+	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "before", DurationMs: 1001}))
+	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "after", DurationMs: 1000}))
+	for readerID, expected := range map[string][]string{"a": {"before", "after"}, "b": {"after"}, "late": {"after"}} {
+		require.Equal(t, expected, w.listCaptionTexts(readerID), readerID)
+	}
+	w.moderate(signaling.ActionEnableAutomaticCaptions, "")
+	w.requireCode("", w.makeRequest("b", roster.Request{Change: &signaling.Change{Microphone: new(true)}}))
+	require.False(t, w.NeedsTranscription(w.wallTime, w.makeCaption("b", signaling.Caption{AudioFormat: "webm", DurationMs: 1001})), "the speech began in room 1")
+}
+
+func TestSpeechIsNotTranscribedIfItsSenderHadNotSeenAMute(t *testing.T) {
+	w := startClass(t)
+	w.moderate(signaling.ActionEnableAutomaticCaptions, "")
+	makeUtterance := func(rosterVersion uint64) *roster.Request {
+		return w.makeCaption("a", signaling.Caption{AudioFormat: "webm", Text: "speech", RosterVersion: rosterVersion})
+	}
+	versionBeforeMute := w.GetVersion()
+	w.moderate(signaling.ActionStopAllAudio, "")
+	require.False(t, w.NeedsTranscription(w.wallTime, makeUtterance(0)))
+	w.requireCode("", w.makeRequest("a", roster.Request{Change: &signaling.Change{Microphone: new(true)}}))
+	require.False(t, w.NeedsTranscription(w.wallTime, makeUtterance(versionBeforeMute)))
+	w.requireCode(signaling.CodeForbidden, makeUtterance(versionBeforeMute))
+	w.requireCode("", makeUtterance(0))
+	w.requireCode("", makeUtterance(w.GetVersion()))
+}
+
+func TestNextRecorderReadsTheCaptionsOfRecordedSpeech(t *testing.T) {
+	w := startRecordedLesson(t)
+	w.addMembers(signaling.RoleStudent, "a")
+	w.moderate(signaling.ActionEnableAutomaticCaptions, "")
+	startUnixMs, versionBeforeWidening := w.wallTime.UnixMilli(), w.GetVersion()
+	w.wallTime = w.wallTime.Add(time.Second)
+	w.requireCode("", w.makeRecordingStart(signaling.ScopeEveryone))
+	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "without a recorder", DurationMs: 1000}))
+	w.requireCode("", w.makeRecorderJoin())
+	w.takeOver()
+	w.wallTime = w.wallTime.Add(time.Second)
+	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "across the change", DurationMs: 2000}))
+	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "student before the change", SpeakerID: "a", DurationMs: 2000}))
+	w.requireCode("", w.makeCaption("a", signaling.Caption{Text: "student without a notice", AudioFormat: "webm", RosterVersion: versionBeforeWidening}))
+	w.moderate(signaling.ActionPauseRecording, "")
+	w.wallTime = w.wallTime.Add(time.Second)
+	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "before the pause", StartUnixMs: startUnixMs, DurationMs: 2000}))
+	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "into the pause", StartUnixMs: startUnixMs, DurationMs: 2001}))
+	w.requireCode("", w.makeRecordingStart(""))
+	w.requireCode("", w.makeRecorderJoin())
+	require.Equal(t, []string{"without a recorder", "across the change", "before the pause"}, w.listCaptionTexts(signaling.RecorderID))
+
+	w.moderate(signaling.ActionStopRecording, "")
+	w.requireCode("", w.makeRecordingStart(""))
+	w.requireCode("", w.makeRecorderJoin())
+	require.Empty(t, w.listCaptionTexts(signaling.RecorderID))
 }

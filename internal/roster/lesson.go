@@ -16,6 +16,8 @@ type Lesson struct {
 	IsTeacherAbsent bool
 	// NeedsTeacher is set if an applied policy was not open without a teacher.
 	NeedsTeacher bool
+	// IsRecordingDisabled is set if an applied policy had RecordingDisabled.
+	IsRecordingDisabled bool
 	// ActionDigests is DigestPolicy of the last applied policy, so that an edit applies only its new actions.
 	ActionDigests string
 }

@@ -48,7 +48,8 @@ func (s *schedule) needsTeacher() bool { return s.lessonID != 0 && !s.policy.Ope
 
 // isUnapplied reports whether lesson runs and has not applied the policy of s.
 func (s *schedule) isUnapplied(lesson *Lesson) bool {
-	return s.lessonID != 0 && lesson.ID != 0 && (s.actionDigests != lesson.ActionDigests || s.needsTeacher() && !lesson.NeedsTeacher)
+	return s.lessonID != 0 && lesson.ID != 0 &&
+		(s.actionDigests != lesson.ActionDigests || s.needsTeacher() && !lesson.NeedsTeacher || s.policy.RecordingDisabled && !lesson.IsRecordingDisabled)
 }
 
 // getStartPolicy returns the policy that the next join would apply by starting a lesson.
@@ -62,10 +63,13 @@ func (d *draft) getStartPolicy() signaling.LessonPolicy {
 // applyPolicy adds the restrictions that the last applied policy lacked. It lifts none, and repeats none that a teacher has lifted.
 func (d *draft) applyPolicy() {
 	s, lesson := &d.roster.schedule, &d.head.Lesson
+	if s.policy.RecordingDisabled {
+		d.disableRecording()
+	}
 	for _, moderate := range listPolicyActions(&s.policy) {
 		isWeaker := moderate.Policy != "" && slices.Index(absencePolicies, moderate.Policy) < slices.Index(absencePolicies, d.head.Settings.TeacherAbsence)
 		if !isWeaker && !strings.Contains(lesson.ActionDigests, digestAction(moderate)) {
-			// A valid policy is refused only beyond the limit of bans.
+			// A valid policy is refused only beyond the limit of bans, or under Lesson.IsRecordingDisabled.
 			_ = d.applyModeration(&Request{Moderate: &moderate}, scheduleActorID)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 var (
 	errRecorderNotNeeded = &signaling.Error{Code: signaling.CodeForbidden, Message: "the lesson waits for no recorder"}
+	errRecordingDisabled = &signaling.Error{Code: signaling.CodeRecordingDisabled, Message: "recording is turned off for this lesson"}
 	errNoRecording       = &signaling.Error{Code: signaling.CodeInvalidRequest, Message: "action pause_recording requires a started recording"}
 )
 
@@ -54,13 +55,40 @@ func (d *draft) endRecorderSession(reason EndReason) {
 }
 
 func (d *draft) checkRecordingAction(request *Request) *signaling.Error {
-	switch status := d.head.Settings.Recording.Status; {
-	case request.Moderate.Action == signaling.ActionPauseRecording && status == "":
+	switch moderate, recording := request.Moderate, d.head.Settings.Recording; {
+	case moderate.Action == signaling.ActionPauseRecording && recording.Status == "":
 		return errNoRecording
-	case status != signaling.RecordingRunning:
+	case moderate.Action != signaling.ActionStartRecording:
+	case d.isRecordingDisabled() && (recording.Status != signaling.RecordingRunning || moderate.Scope == signaling.ScopeEveryone && recording.Scope != moderate.Scope):
+		return errRecordingDisabled
+	case recording.Status != signaling.RecordingRunning:
 		return request.RecordingRefusal
 	}
 	return nil
+}
+
+// isRecordingDisabled also holds before the commit that applies the schedule's policy.
+func (d *draft) isRecordingDisabled() bool {
+	return d.head.Lesson.IsRecordingDisabled || d.roster.schedule.policy.RecordingDisabled
+}
+
+// disableRecording also cancels a recording that waits for its first member.
+func (d *draft) disableRecording() {
+	if d.head.Lesson.IsRecordingDisabled = true; d.head.Settings.Recording.StartUnixMs == 0 {
+		d.head.Settings.Recording = signaling.Recording{}
+	}
+}
+
+// PredictRecording returns the recording that a member would find who joins now.
+func (r *Roster) PredictRecording() signaling.Recording {
+	d, recording := &draft{roster: r, head: r.head}, r.head.Settings.Recording
+	switch scope := d.getStartPolicy().Record; {
+	case d.isRecordingDisabled() && recording.StartUnixMs == 0:
+		return signaling.Recording{}
+	case scope != "":
+		return signaling.Recording{Status: signaling.RecordingWaiting, Scope: scope}
+	}
+	return recording
 }
 
 func (d *draft) startRecording(request *Request) {
@@ -82,16 +110,31 @@ func (d *draft) stopRecording(*Request) {
 	d.head.Settings.Recording = signaling.Recording{}
 }
 
-// updateRecording runs after a batch. The last member's departure ends the recording, and the next join starts another.
+// endRecording follows the last member's departure. Only under LessonPolicy.Record does the next join start another
+// recording, with no wider scope than the policy's or this one's, and paused if this one is.
+func (d *draft) endRecording() {
+	d.endRecorderSession(ReasonRemoved)
+	recording, policyScope := &d.head.Settings.Recording, d.roster.schedule.policy.Record
+	if recording.StartUnixMs = 0; policyScope == "" || d.isRecordingDisabled() {
+		*recording = signaling.Recording{}
+	} else if policyScope == signaling.ScopeTeachers {
+		recording.Scope = policyScope
+	}
+}
+
+// updateRecording runs after a batch.
 func (d *draft) updateRecording() {
 	recording := &d.head.Settings.Recording
-	if d.memberCount == 0 {
-		d.endRecorderSession(ReasonRemoved)
-		recording.StartUnixMs = 0
-	} else if recording.Status != "" {
+	if d.memberCount > 0 && recording.Status != "" {
 		recording.StartUnixMs = cmp.Or(recording.StartUnixMs, d.unixMs)
+	} else if recording.StartUnixMs != 0 {
+		d.endRecording()
+	} else {
+		d.endRecorderSession(ReasonRemoved)
 	}
 	if recording.Status == signaling.RecordingRunning && !d.findRecord(signaling.RecorderID).IsMember() {
 		recording.Status = signaling.RecordingWaiting
 	}
+	d.updateRecordedPeriod(signaling.RoleTeacher)
+	d.updateRecordedPeriod(signaling.RoleStudent)
 }

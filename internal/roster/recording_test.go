@@ -83,7 +83,7 @@ func TestLastDepartureEndsTheRecordingAndKeepsNoLessonState(t *testing.T) {
 	require.False(t, w.HasLessonState())
 	w.wallTime = w.wallTime.Add(time.Second)
 	w.addMembers(signaling.RoleTeacher, "other")
-	require.Equal(t, w.wallTime.UnixMilli(), w.GetSettings().Recording.StartUnixMs)
+	require.Zero(t, w.GetSettings().Recording)
 }
 
 func TestRefusedRecordingActionsChangeNothing(t *testing.T) {
@@ -107,5 +107,57 @@ func TestPolicyStartsTheRecordingOnce(t *testing.T) {
 	w.moderate(signaling.ActionStopRecording, "")
 	w.takeOver()
 	w.addMembers(signaling.RoleStudent, "a")
+	require.Zero(t, w.GetSettings().Recording)
+}
+
+func (w *writer) makeRecordingStart(scope signaling.RecordingScope) *roster.Request {
+	return w.makeRequest("teacher", roster.Request{Moderate: &signaling.Moderate{Action: signaling.ActionStartRecording, Scope: scope}})
+}
+
+func TestOnlyThePolicyRecordsAfterTheLastDeparture(t *testing.T) {
+	for _, test := range []struct{ policyScope, teacherScope, expectedScope signaling.RecordingScope }{
+		{"", signaling.ScopeEveryone, ""},
+		{signaling.ScopeTeachers, signaling.ScopeEveryone, signaling.ScopeTeachers},
+		{signaling.ScopeEveryone, signaling.ScopeTeachers, signaling.ScopeTeachers},
+		{signaling.ScopeEveryone, signaling.ScopeEveryone, signaling.ScopeEveryone},
+	} {
+		w := newWriter(t, roster.Options{})
+		w.policy = &signaling.LessonPolicy{Record: test.policyScope, OpenWithoutTeacher: true}
+		w.takeOver()
+		w.addMembers(signaling.RoleTeacher, "teacher")
+		w.requireCode("", w.makeRecordingStart(test.teacherScope))
+		w.leaveMeeting("teacher")
+		w.takeOver()
+		w.addMembers(signaling.RoleStudent, "a")
+		require.Equal(t, test.expectedScope, w.GetSettings().Recording.Scope, test)
+		require.Equal(t, test.expectedScope != "", w.NeedsRecorder(), test)
+	}
+}
+
+func TestRecordingDisabledRefusesAWiderScopeAndOutlastsAnEdit(t *testing.T) {
+	w := newWriter(t, roster.Options{})
+	w.policy = &signaling.LessonPolicy{Record: signaling.ScopeTeachers}
+	w.takeOver()
+	w.addMembers(signaling.RoleTeacher, "teacher")
+	w.requireCode("", w.makeRecorderJoin())
+	for _, policy := range []signaling.LessonPolicy{{RecordingDisabled: true}, {}} {
+		w.policy = &policy
+		w.takeOver()
+		w.requireCode(signaling.CodeRecordingDisabled, w.makeRecordingStart(signaling.ScopeEveryone))
+		w.requireCode("", w.makeRecordingStart(signaling.ScopeTeachers))
+	}
+	w.moderate(signaling.ActionPauseRecording, "")
+	w.requireCode(signaling.CodeRecordingDisabled, w.makeRecordingStart(""))
+}
+
+func TestRecordingDisabledCancelsARecordingThatHasNotStarted(t *testing.T) {
+	w := newWriter(t, roster.Options{})
+	w.policy = &signaling.LessonPolicy{}
+	w.takeOver()
+	w.requireCode("", &roster.Request{OperatorID: "portal", Moderate: &signaling.Moderate{Action: signaling.ActionStartRecording}})
+	// Version b5090c41 could store both fields.
+	w.policy = &signaling.LessonPolicy{Record: signaling.ScopeEveryone, RecordingDisabled: true}
+	w.takeOver()
+	w.addMembers(signaling.RoleTeacher, "teacher")
 	require.Zero(t, w.GetSettings().Recording)
 }

@@ -23,19 +23,24 @@ var errRoomsClosed = rejectRequest("the breakout rooms are not open")
 type RoomMove struct {
 	Version uint64
 	Room    uint8
+	// UnixMs is the time of that commit.
+	UnixMs int64
 }
 
 // GetRooms returns the committed breakout rooms.
 func (r *Roster) GetRooms() signaling.Rooms { return r.head.Rooms }
 
 // findRoomAt returns the participant's room in the roster with version.
-func (p *Participant) findRoomAt(version uint64) uint8 {
+func (p *Participant) findRoomAt(version uint64) uint8 { return p.findMoveAt(version).Room }
+
+// findMoveAt returns the participant's last move in the roster with version, or the zero one, which leads to the main room.
+func (p *Participant) findMoveAt(version uint64) RoomMove {
 	for _, move := range slices.Backward(p.RoomMoves) {
 		if move.Version <= version {
-			return move.Room
+			return move
 		}
 	}
-	return signaling.MainRoom
+	return RoomMove{}
 }
 
 func (h *Head) isRoomTimerDue(unixMs int64) bool {
@@ -186,5 +191,5 @@ func (d *draft) moveParticipant(participant *Participant, room uint8) {
 	d.roomParticipantCount += int(min(room, 1)) - int(min(participant.Room, 1))
 	version, moves := d.roster.version+1, participant.RoomMoves
 	participant.Room, participant.Screen, participant.Stops.Screen = room, false, version
-	participant.RoomMoves = append(slices.Clone(moves[max(0, len(moves)-maxRoomMoveCount+1):]), RoomMove{version, room})
+	participant.RoomMoves = append(slices.Clone(moves[max(0, len(moves)-maxRoomMoveCount+1):]), RoomMove{version, room, d.unixMs})
 }

@@ -57,6 +57,8 @@ type Head struct {
 	AdmitAllVersion uint64
 	// Stops has the actions on all participants but the teachers.
 	Stops StopVersions
+	// TeacherPeriod and StudentPeriod select the captions for the recording. Viewers count as students.
+	TeacherPeriod, StudentPeriod RecordedPeriod
 	// PrunedVersion is the newest version of any deleted record. No delta can start before it.
 	PrunedVersion uint64
 	// Version is the version of the commit that last wrote the head.

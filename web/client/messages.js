@@ -66,7 +66,7 @@
  */
 
 /**
- * Caption shows speech as text to the members of the sender's room. It has Text or Audio. A session sends the next one after the answer to the previous one.
+ * Caption shows speech as text to the members who have been in the sender's room since its start. It has Text or Audio. A session sends the next one after the answer to the previous one.
  * @typedef {object} Caption
  * @property {string} [text] Text needs a teacher or Member.Captioner.
  * @property {string} [speaker_id] SpeakerID is the member of the same room whose speech Text is. The default is the sender.
@@ -75,6 +75,7 @@
  * @property {number} [room] Room, if set, refuses the caption unless the sender is still in that room. For the HTTP API it selects the room.
  * @property {number} [start_unix_ms] StartUnixMs is the start of the speech on the clock of ServerMessage.UnixMs. The default is DurationMs before the commit.
  * @property {number} [duration_ms]
+ * @property {number} [roster_version] RosterVersion is the version that the client had at the start of Audio, which is refused if a teacher has muted the sender since. The default is the version of the session's last applied Join, Change or Moderate.
  */
 
 /**
@@ -148,6 +149,7 @@
  * @property {TransportReference} [report_silence] ReportSilence says that a connected transport receives nothing, or answers an UplinkTimeout.
  * @property {QualityReport} [quality] Quality describes the recent media, for the history.
  * @property {Empty} [heartbeat] Heartbeat asks the client's gateway for a heartbeat, and shows the owner that the client runs. See RecorderTimeout.
+ * @property {RecordingNotice} [confirm_recording] ConfirmRecording answers ServerMessage.RecordingNotice.
  * @property {number} [lobby_version] LobbyVersion accompanies ActionAdmitAll. It is the last Lobby.Version before the first attempt, also in a retry. Zero stands for the lobby at the attempt's arrival.
  */
 
@@ -203,6 +205,7 @@
  * @property {Subscribe} [subscribe] Subscribe restores the tiles of a resuming client.
  * @property {boolean} [compact_hands] CompactHands permits RosterDelta.Hands, whose entries have an eighth of the size of those in Updated.
  * @property {boolean} [compact_students] CompactStudents permits StudentColumns in snapshots and deltas.
+ * @property {boolean} [confirms_recording] ConfirmsRecording declares that the client answers a RecordingNotice. Otherwise it is recorded once the notice has been sent.
  * @property {ChatPosition} [chat_position] ChatPosition asks for the lesson's chat messages after it. The zero position precedes all, and nil replays none.
  * @property {number} [lesson_id] LessonID is Joined.LessonID, for a client that resumes, or replaces an expired session on its own. Such a rejoin is refused with CodeMeetingEnded if that lesson was ended for all, and with CodeRemoved or CodeSessionReplaced if the participant was removed or joined after RosterVersion. A source that a teacher has stopped since stays off.
  * @property {number} [requested_lesson_id] RequestedLessonID selects a scheduled lesson, unless the token names one. It is Timetable.Lesson.ID for a repeated join, and the ID of another lesson of the Timetable to change to that one in a new session. Without either, the join enters the open lesson.
@@ -240,6 +243,7 @@
  * @property {number} [start_unix_ms]
  * @property {number} [end_unix_ms] EndUnixMs is zero if the schedule has no end.
  * @property {RecordingScope} [record] Record is the scope with which the client's own lesson is or will be recorded.
+ * @property {boolean} [record_paused] RecordPaused means that this recording has the status RecordingPaused.
  */
 
 /**
@@ -320,6 +324,13 @@
  * @property {string} participant_id
  * @property {string} [name]
  * @property {number} option
+ */
+
+/**
+ * NoticeProgress tells the recorder whose media it may not store yet. Both fields have member indexes.
+ * @typedef {object} NoticeProgress
+ * @property {number[]} [pending] Pending comes with Joined. It has the members who have not confirmed the RecordingNotice to this owner gateway.
+ * @property {number[]} [confirmed] Confirmed has those who have done so since the previous message.
  */
 
 /**
@@ -411,6 +422,12 @@
  * @property {RecordingStatus} status
  * @property {RecordingScope} scope
  * @property {number} [start_unix_ms] StartUnixMs identifies the recording within its lesson. It is zero while the lesson has no member.
+ */
+
+/**
+ * RecordingNotice asks a client with Join.ConfirmsRecording to send it back after it has applied the same message's roster, in which the recording runs. Until then, none of its media is stored.
+ * @typedef {object} RecordingNotice
+ * @property {number} id ID differs for each session of a recorder.
  */
 
 /**
@@ -506,6 +523,8 @@
  * @property {number} [unix_ms] UnixMs comes with Joined. From this time of the owner gateway, a client with a wrong clock computes the time until Rooms.EndUnixMs.
  * @property {Poll} [poll] Poll is the lesson's latest one. It is sent with Joined and after each change that the receiver may see.
  * @property {CaptionMessage[]} [captions] Captions follows the commit of captions of the receiver's room. With Joined, it repeats the session's recent ones.
+ * @property {RecordingNotice} [recording_notice] RecordingNotice is sent to the members within the scope when a recorder joins, and with Joined until it is confirmed.
+ * @property {NoticeProgress} [notice_progress] NoticeProgress is sent only to the recorder.
  * @property {boolean} [chat_gap] ChatGap says that messages before those of Chat may be missing.
  * @property {ChatMessage[]} [chat] Chat has chat messages in order, the receiver's own included.
  * @property {ChatPosition} [chat_position] ChatPosition comes with Chat and ChatGap. It is the value for the next Join.ChatPosition.
@@ -606,7 +625,9 @@
  * @typedef {object} TokenCheck
  * @property {ErrorBody} [error] Error is the refusal that a join with the token would get.
  * @property {boolean} [can_record] CanRecord is Joined.CanRecord.
- * @property {RecordingScope} [record] Record is the scope of the meeting's running recording, or else LessonPolicy.Record.
+ * @property {RecordingScope} [record] Record and RecordPaused are as in Lesson, for the lesson that a join with the token would enter.
+ * @property {boolean} [record_paused]
+ * @property {boolean} [record_unknown] RecordUnknown means that the lesson's state could not be read, so it may be recorded. Record is then ScopeEveryone.
  */
 
 /**

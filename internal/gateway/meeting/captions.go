@@ -65,7 +65,7 @@ func (m *Meeting) handleCaption(client *Client, message *Message) {
 	audio := message.Caption.Audio
 	message.Caption.Audio, message.isUntranscribed = nil, len(audio) > 0
 	switch request := (&roster.Request{Origin: client.origin, ID: message.RequestID, Caption: message.Caption}); {
-	case len(audio) == 0 || !m.roster.NeedsTranscription(request):
+	case len(audio) == 0 || !m.roster.NeedsTranscription(m.services.System.ReadWallClock(), request):
 		m.submitRequest(client, message)
 	case m.services.Transcriber == nil:
 		m.sendError(client, message.RequestID, errTranscriptionDisabled)

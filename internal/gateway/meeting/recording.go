@@ -1,7 +1,6 @@
 package meeting
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"time"
@@ -15,10 +14,7 @@ import (
 // placementInterval is how long a placed recorder may take to join before another is requested.
 const placementInterval = 2 * time.Second
 
-var (
-	errRecordingDisabled  = &signaling.Error{Code: signaling.CodeInvalidRequest, Message: config.ErrRecordingDisabled.Error()}
-	errRecordingForbidden = &signaling.Error{Code: signaling.CodeRecordingDisabled, Message: "recording is turned off for this lesson"}
-)
+var errRecordingDisabled = &signaling.Error{Code: signaling.CodeInvalidRequest, Message: config.ErrRecordingDisabled.Error()}
 
 // Recorders is the cluster's fleet of recorders. Its methods block.
 type Recorders interface {
@@ -50,8 +46,6 @@ func (m *Meeting) submitToRoster(request *roster.Request, handleError func(*sign
 		submitWithRefusal(nil)
 	case m.services.Recorders == nil:
 		submitWithRefusal(errRecordingDisabled)
-	case m.isRecordingForbidden():
-		submitWithRefusal(errRecordingForbidden)
 	default:
 		m.services.System.StartTask(func() {
 			refusal := m.services.Recorders.CheckCapacity(m.ctx)
@@ -60,20 +54,13 @@ func (m *Meeting) submitToRoster(request *roster.Request, handleError func(*sign
 	}
 }
 
-func (m *Meeting) isRecordingForbidden() bool {
-	own := lesson.Find(m.lessons.Load().all, m.getScheduledID())
-	return own != nil && own.Policy.RecordingDisabled
-}
-
-// getAnnouncedScope returns signaling.Lesson.Record, which also reaches the lobby.
-func (m *Meeting) getAnnouncedScope() signaling.RecordingScope {
-	if m.services.Recorders == nil {
-		return ""
+// getAnnouncedRecording returns the values of signaling.Lesson.Record and RecordPaused, which also reach the lobby.
+func (m *Meeting) getAnnouncedRecording() (scope signaling.RecordingScope, isPaused bool) {
+	recording := m.roster.PredictRecording()
+	if m.services.Recorders == nil && recording.Status == signaling.RecordingWaiting {
+		return "", false
 	}
-	if own := lesson.Find(m.lessons.Load().all, m.getScheduledID()); own != nil && m.roster.GetLesson().ID == 0 {
-		return cmp.Or(own.Policy.Record, m.roster.GetSettings().Recording.Scope)
-	}
-	return m.roster.GetSettings().Recording.Scope
+	return recording.Scope, recording.Status == signaling.RecordingPaused
 }
 
 // placeRecorder requests a recorder while the roster waits for one.

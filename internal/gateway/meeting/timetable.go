@@ -99,7 +99,7 @@ func (m *Meeting) buildTimetable() signaling.Timetable {
 	} else if open != nil && open.StartUnixMs < timetable.Lesson.StartUnixMs {
 		timetable.Previous, timetable.PreviousIsOpen = describeLesson(open), true
 	}
-	timetable.Lesson.Record = m.getAnnouncedScope()
+	timetable.Lesson.Record, timetable.Lesson.RecordPaused = m.getAnnouncedRecording()
 	return timetable
 }
 

@@ -127,6 +127,15 @@ func TestPartialUpdateKeepsOtherFieldsAndMoveKeepsIDAndDuration(t *testing.T) {
 	require.True(t, proto.Equal(expected, leader.listSchedules()[0]), "schedule is %v", leader.listSchedules()[0])
 }
 
+func TestPartialUpdateValidatesTheMergedPolicy(t *testing.T) {
+	leader := newTestLeader(t, 1)
+	lessonID := leader.addLesson(0)
+	require.NoError(t, leader.updateLesson(&clusterpb.Schedule{LessonId: lessonID, Policy: &clusterpb.LessonPolicy{Record: "everyone"}}, "policy.record"))
+	edit := &clusterpb.Schedule{LessonId: lessonID, Policy: &clusterpb.LessonPolicy{RecordingDisabled: true}}
+	require.ErrorContains(t, leader.updateLesson(edit, "policy.recording_disabled"), "policy.record and policy.recording_disabled are both set")
+	require.NoError(t, leader.updateLesson(edit, "policy.recording_disabled", "policy.record"))
+}
+
 func TestIDOfMovedLessonIsNotReused(t *testing.T) {
 	leader := newTestLeader(t, 1)
 	movedID := leader.addLesson(1000)

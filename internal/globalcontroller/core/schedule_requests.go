@@ -195,5 +195,5 @@ func (l *Leader) validateSchedule(schedule *clusterpb.Schedule) error {
 	case schedule.DeclaredSize == 0 || schedule.DeclaredSize > signaling.MaxMeetingSize:
 		return fmt.Errorf("declared_size is %d; expected 1 to %d", schedule.DeclaredSize, signaling.MaxMeetingSize)
 	}
-	return errors.Join(lesson.ValidateInterval(schedule.StartUnixMs, schedule.EndUnixMs), validateMeetingID(schedule.MeetingId))
+	return errors.Join(lesson.ValidateInterval(schedule.StartUnixMs, schedule.EndUnixMs), validateMeetingID(schedule.MeetingId), lesson.ValidatePolicy(lesson.RestorePolicy(schedule.Policy)))
 }

@@ -33,7 +33,7 @@ func convertCaptions(captions []roster.Caption) *clusterpb.CaptionsRecord {
 	for _, caption := range captions {
 		record.Captions = append(record.Captions, &clusterpb.CaptionsRecord_Caption{
 			Id: caption.ID, SpeakerId: caption.SpeakerID, Name: caption.Name, Text: caption.Text, Automatic: caption.Automatic, Room: uint32(caption.Room),
-			StartUnixMs: caption.StartUnixMs, DurationMs: caption.DurationMs, Version: caption.Version, UnixMs: caption.UnixMs, TeacherSpeech: caption.IsTeacherSpeech,
+			StartUnixMs: caption.StartUnixMs, DurationMs: caption.DurationMs, Version: caption.Version, UnixMs: caption.UnixMs, Recorded: caption.IsRecorded,
 		})
 	}
 	return record
@@ -43,7 +43,7 @@ func appendDecodedCaptions(captions []roster.Caption, value []byte) ([]roster.Ca
 	batch := &clusterpb.CaptionsRecord{}
 	err := store.DecodeRecord(value, batch)
 	for _, record := range batch.Captions {
-		captions = append(captions, roster.Caption{Version: record.Version, UnixMs: record.UnixMs, IsTeacherSpeech: record.TeacherSpeech, CaptionMessage: signaling.CaptionMessage{
+		captions = append(captions, roster.Caption{Version: record.Version, UnixMs: record.UnixMs, IsRecorded: record.Recorded, CaptionMessage: signaling.CaptionMessage{
 			ID: record.Id, SpeakerID: record.SpeakerId, Name: record.Name, Text: record.Text, Automatic: record.Automatic, Room: uint8(record.Room),
 			StartUnixMs: record.StartUnixMs, DurationMs: record.DurationMs,
 		}})

@@ -45,6 +45,9 @@ func convertHead(head *roster.Head, generation uint64) *clusterpb.RosterHeadReco
 		RecordingStatus:      string(head.Settings.Recording.Status),
 		RecordingScope:       string(head.Settings.Recording.Scope),
 		RecordingStartUnixMs: head.Settings.Recording.StartUnixMs,
+		RecordingDisabled:    head.Lesson.IsRecordingDisabled,
+		TeacherPeriod:        convertRecordedPeriod(head.TeacherPeriod),
+		StudentPeriod:        convertRecordedPeriod(head.StudentPeriod),
 	}
 }
 
@@ -66,11 +69,15 @@ func decodeHead(value []byte, version uint64) (roster.Head, uint64, error) {
 		UnusedSinceUnixMs: record.UnusedSinceUnixMs,
 		AdmitAllVersion:   record.AdmitAllVersion,
 		Rooms:             signaling.Rooms{Count: uint8(record.RoomCount), SelfSelect: record.RoomsSelfSelect, EndUnixMs: record.RoomsEndUnixMs},
+		TeacherPeriod:     restoreRecordedPeriod(record.TeacherPeriod),
+		StudentPeriod:     restoreRecordedPeriod(record.StudentPeriod),
 		Lesson: roster.Lesson{
 			ID:              record.LessonId,
 			IsTeacherAbsent: record.TeacherAbsent,
 			NeedsTeacher:    record.NeedsTeacher,
 			ActionDigests:   string(record.ActionDigests),
+
+			IsRecordingDisabled: record.RecordingDisabled,
 		},
 		Settings: signaling.Settings{
 			MuteAll:           record.MuteAll,
@@ -141,7 +148,7 @@ func convertParticipant(participant *roster.Participant) *clusterpb.ParticipantR
 		record.Waits = append(record.Waits, &clusterpb.ParticipantRecord_Wait{StartVersion: wait.StartVersion, EndVersion: wait.EndVersion})
 	}
 	for _, move := range participant.RoomMoves {
-		record.RoomMoves = append(record.RoomMoves, &clusterpb.ParticipantRecord_RoomMove{Version: move.Version, Room: uint32(move.Room)})
+		record.RoomMoves = append(record.RoomMoves, &clusterpb.ParticipantRecord_RoomMove{Version: move.Version, Room: uint32(move.Room), UnixMs: move.UnixMs})
 	}
 	for kind, restriction := range participant.Restrictions {
 		if restriction.ImposedBy != 0 {
@@ -189,7 +196,7 @@ func decodeParticipant(participantID string, value []byte, version uint64) (*ros
 		participant.LobbyEntry.Waits = append(participant.LobbyEntry.Waits, roster.Wait{StartVersion: wait.StartVersion, EndVersion: wait.EndVersion})
 	}
 	for _, move := range record.RoomMoves {
-		participant.RoomMoves = append(participant.RoomMoves, roster.RoomMove{Version: move.Version, Room: uint8(move.Room)})
+		participant.RoomMoves = append(participant.RoomMoves, roster.RoomMove{Version: move.Version, Room: uint8(move.Room), UnixMs: move.UnixMs})
 	}
 	for _, restriction := range record.Restrictions {
 		if restriction.Kind >= uint32(roster.RestrictionKindCount) {
@@ -213,6 +220,17 @@ func convertStops(stops roster.StopVersions) *clusterpb.StopVersionsRecord {
 
 func restoreStops(record *clusterpb.StopVersionsRecord) roster.StopVersions {
 	return roster.StopVersions{Microphone: record.GetMicrophone(), Camera: record.GetCamera(), Screen: record.GetScreen(), Hand: record.GetHand(), Session: record.GetSession()}
+}
+
+func convertRecordedPeriod(period roster.RecordedPeriod) *clusterpb.RecordedPeriodRecord {
+	if period == (roster.RecordedPeriod{}) {
+		return nil
+	}
+	return &clusterpb.RecordedPeriodRecord{StartVersion: period.StartVersion, StartUnixMs: period.StartUnixMs, EndUnixMs: period.EndUnixMs}
+}
+
+func restoreRecordedPeriod(record *clusterpb.RecordedPeriodRecord) roster.RecordedPeriod {
+	return roster.RecordedPeriod{StartVersion: record.GetStartVersion(), StartUnixMs: record.GetStartUnixMs(), EndUnixMs: record.GetEndUnixMs()}
 }
 
 func convertSession(session *roster.Session) *clusterpb.ParticipantRecord_Session {

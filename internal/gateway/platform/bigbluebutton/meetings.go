@@ -103,7 +103,8 @@ func listAddedRestrictions(stored, requested signaling.LessonPolicy) (fields []s
 		"policy.cameras_disabled":   requested.CamerasDisabled && !stored.CamerasDisabled,
 		"policy.screens_disabled":   requested.ScreensDisabled && !stored.ScreensDisabled,
 		"policy.teacher_absence":    requested.TeacherAbsence != "" && requested.TeacherAbsence != stored.TeacherAbsence,
-		"policy.recording_disabled": requested.RecordingDisabled && !stored.RecordingDisabled && stored.Record == "",
+		"policy.recording_disabled": requested.RecordingDisabled && !stored.RecordingDisabled,
+		"policy.record":             requested.RecordingDisabled && stored.Record != "",
 	} {
 		if isAdded {
 			fields = append(fields, field)
