@@ -68,6 +68,8 @@ type Client struct {
 	// wasRefusedForCapacity is set once the global leader has refused a join.
 	wasRefusedForCapacity bool
 	isClosed              bool
+	// confirmsRecording is that of the acknowledged join.
+	confirmsRecording bool
 	// sentVersion is the roster version that the client has after the queued messages.
 	sentVersion             uint64
 	encoding                rosterEncoding
@@ -207,6 +209,8 @@ func (m *Meeting) handleMessage(client *Client, message *Message) {
 		m.media.ReportMediaTimeout(m.now, client.session.index, message.ReportSilence.TransportID)
 	case message.Quality != nil:
 		m.recordQualityReport(client.session, message.Quality)
+	case message.ConfirmRecording != nil:
+		m.confirmNotice(client, message.ConfirmRecording.ID)
 	case message.Resync != nil:
 		client.sentVersion = 0
 		client.send(m.broadcast.addRosterUpdate(client, &signaling.ServerMessage{}))

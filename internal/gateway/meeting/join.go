@@ -254,6 +254,8 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 	client.join, client.isJoined, client.hasJoined = nil, true, true
 	delete(m.unjoined, client)
 	client.joins.Clear()
+	client.confirmsRecording = join.ConfirmsRecording
+	m.addJoinNotice(client, participant, reply)
 	client.send(m.broadcast.addFirstRoster(client, reply))
 	m.chat.replay(client, join.ChatPosition)
 	m.media.Connect(s.index)

@@ -73,6 +73,7 @@ type Meeting struct {
 	ending          endingState
 	limiter         identityLimiter
 	recorder        recorderState
+	notices         noticeState
 	captions        captionState
 	capacityRefusal capacityRefusal
 	// isEnforcing is what the teachers were last told.
@@ -138,6 +139,7 @@ func (m *Meeting) flush() {
 	m.forwarders.flush()
 	m.flushAssignment()
 	m.beginCommit()
+	m.flushNotices()
 	m.broadcast.flush()
 	m.flushLobby()
 	m.announceEnforcement()

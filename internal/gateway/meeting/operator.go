@@ -23,6 +23,8 @@ type Call struct {
 	ParticipantID string `json:"participant_id,omitempty"`
 	// MayBeStale answers a read from the committed roster without asking the store whether this gateway still owns the meeting.
 	MayBeStale bool `json:"may_be_stale,omitempty"`
+	// AsksForAnnouncement is answered from the committed roster, also in another lesson than LessonID. It needs no CallerID.
+	AsksForAnnouncement bool `json:"asks_for_announcement,omitempty"`
 }
 
 // IsWrite reports whether a repetition of the call could have a second effect.
@@ -34,6 +36,7 @@ type Reply struct {
 	Acknowledgement *signaling.Acknowledgement `json:"acknowledgement,omitempty"`
 	Meeting         *Description               `json:"meeting,omitempty"`
 	Participant     *ParticipantDescription    `json:"participant,omitempty"`
+	Announcement    *Announcement              `json:"announcement,omitempty"`
 }
 
 // Description is the state of a running meeting.
@@ -83,6 +86,10 @@ func (m *Meeting) RunCall(call *Call) *Reply {
 	m.tasks.Push(func() {
 		if m.isRejecting.Load() || m.roster == nil {
 			close(replies)
+			return
+		}
+		if call.AsksForAnnouncement {
+			replies <- &Reply{Announcement: m.buildAnnouncement(call.LessonID)}
 			return
 		}
 		if call.MayBeStale && !call.IsWrite() && call.LessonID == m.getScheduledID() {

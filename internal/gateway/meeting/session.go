@@ -26,6 +26,8 @@ type session struct {
 	isCounted bool
 	// client is nil while the session has no connection.
 	client *Client
+	// confirmedNoticeID is the last signaling.RecordingNotice that the client has confirmed to this owner.
+	confirmedNoticeID uint64
 	// qualityKey is nil until the session has a quality summary.
 	qualityKey              *eventdb.QualityKey
 	nextZoneRedirectionTime time.Duration

@@ -1,0 +1,97 @@
+package meeting
+
+import (
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/roster"
+)
+
+// A recorder stores nothing of a member whose client has not seen that the recording runs. A later member needs
+// no signaling.RecordingNotice, because the answer to its join has the settings and precedes its media.
+
+// Announcement is what a participant must know about a lesson's recording before the join.
+type Announcement struct {
+	// Scope and IsPaused are signaling.Lesson.Record and RecordPaused.
+	Scope    signaling.RecordingScope `json:"scope,omitempty"`
+	IsPaused bool                     `json:"paused,omitempty"`
+	// IsOtherLesson means that a join with Call.LessonID would not enter this roster.
+	IsOtherLesson bool `json:"other_lesson,omitempty"`
+}
+
+type noticeState struct {
+	// sentID is the last notice that the joined clients were sent.
+	sentID uint64
+	// confirmedIndexes is the next signaling.NoticeProgress.Confirmed.
+	confirmedIndexes []uint32
+}
+
+func (m *Meeting) buildAnnouncement(lessonID int64) *Announcement {
+	announcement := &Announcement{IsOtherLesson: lessonID == 0 && !m.isOpen() || lessonID != 0 && lessonID != m.getScheduledID() && lessonID != m.roster.GetLesson().ID}
+	announcement.Scope, announcement.IsPaused = m.getAnnouncedRecording()
+	return announcement
+}
+
+// getNoticeID returns zero without a recorder.
+func (m *Meeting) getNoticeID() uint64 {
+	if recorder := m.roster.FindRecorder(); recorder != nil {
+		return recorder.Session.JoinVersion
+	}
+	return 0
+}
+
+func (m *Meeting) needsNotice(participant *roster.Participant) bool {
+	noticeID := m.getNoticeID()
+	return participant.IsListed() && participant.Session.JoinVersion < noticeID && m.roster.GetSettings().Recording.Scope.IncludesRole(participant.Role) &&
+		m.sessions.byKey[getSessionKey(participant)].confirmedNoticeID != noticeID
+}
+
+// addJoinNotice completes the answer to the join of participant.
+func (m *Meeting) addJoinNotice(client *Client, participant *roster.Participant, answer *signaling.ServerMessage) {
+	if m.needsNotice(participant) {
+		answer.RecordingNotice = &signaling.RecordingNotice{ID: m.getNoticeID()}
+		m.confirmImplicitly(client)
+	}
+	if participant.Role != signaling.RoleRecorder {
+		return
+	}
+	answer.NoticeProgress = &signaling.NoticeProgress{}
+	for member := range m.roster.ListMembers() {
+		if m.needsNotice(member) {
+			answer.NoticeProgress.Pending = append(answer.NoticeProgress.Pending, member.Index)
+		}
+	}
+}
+
+// confirmImplicitly follows the notice to a client that does not answer one.
+func (m *Meeting) confirmImplicitly(client *Client) {
+	if !client.confirmsRecording {
+		m.confirmNotice(client, m.getNoticeID())
+	}
+}
+
+func (m *Meeting) confirmNotice(client *Client, noticeID uint64) {
+	if noticeID == m.getNoticeID() && m.needsNotice(m.roster.FindParticipant(client.origin.ParticipantID)) {
+		client.session.confirmedNoticeID = noticeID
+		m.notices.confirmedIndexes = append(m.notices.confirmedIndexes, client.session.index)
+	}
+}
+
+// flushNotices sends the notice of a new recorder to the members, and their confirmations to the recorder.
+func (m *Meeting) flushNotices() {
+	if noticeID := m.getNoticeID(); noticeID != m.notices.sentID {
+		m.notices = noticeState{sentID: noticeID}
+		m.broadcast.sendToSelected(&signaling.ServerMessage{RecordingNotice: &signaling.RecordingNotice{ID: noticeID}}, m.needsNotice)
+		for client := range sortClients(m.clients) {
+			if client.isJoined {
+				m.confirmImplicitly(client)
+			}
+		}
+	}
+	if len(m.notices.confirmedIndexes) == 0 {
+		return
+	}
+	// A recorder without a connection gets the pending members with its next Joined.
+	if client := m.sessions.findClient(m.roster.FindRecorder().Index); client != nil && client.isJoined {
+		client.send(&signaling.ServerMessage{NoticeProgress: &signaling.NoticeProgress{Confirmed: m.notices.confirmedIndexes}})
+	}
+	m.notices.confirmedIndexes = nil
+}

@@ -1,0 +1,58 @@
+package meeting
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+func (c *fakeCluster) addConfirmingStudent(participantID string) *participant {
+	p := c.newParticipant(participantID, signaling.RoleStudent)
+	p.join.ConfirmsRecording = true
+	require.NotNil(c.t, p.sendJoin().Joined)
+	return p
+}
+
+func (p *participant) findNotice() *signaling.RecordingNotice {
+	return p.findLast(func(message *signaling.ServerMessage) bool { return message.RecordingNotice != nil }).RecordingNotice
+}
+
+// listPendingIndexes returns the members whose media the recorder p may not store, according to its current connection.
+func (p *participant) listPendingIndexes() (indexes []uint32) {
+	for _, message := range p.receive().messages {
+		if progress := message.NoticeProgress; progress != nil {
+			indexes = slices.DeleteFunc(append(indexes, progress.Pending...), func(index uint32) bool { return slices.Contains(progress.Confirmed, index) })
+		}
+	}
+	return indexes
+}
+
+func TestRecorderLearnsWhoHasNotConfirmedTheNotice(t *testing.T) {
+	runScheduledLesson(t, func(t *testing.T, c *fakeCluster) {
+		recorded := makeLesson(ownLessonID, 0)
+		recorded.Policy = &clusterpb.LessonPolicy{Record: string(signaling.ScopeEveryone)}
+		c.setLessons(recorded)
+		teacher, attentive, stalled := c.addTeacher(), c.addConfirmingStudent("a"), c.addConfirmingStudent("b")
+		recorder := c.addMember(signaling.RecorderID, signaling.RoleRecorder, signaling.MemberState{})
+		require.NotNil(t, teacher.findNotice())
+		require.ElementsMatch(t, []uint32{attentive.index, stalled.index}, recorder.listPendingIndexes())
+
+		notice := attentive.findNotice()
+		require.Equal(t, signaling.RecordingRunning, attentive.replica.Settings.Recording.Status)
+		attentive.notify(signaling.ClientMessage{ConfirmRecording: notice})
+		stalled.notify(signaling.ClientMessage{ConfirmRecording: &signaling.RecordingNotice{ID: notice.ID - 1}})
+		require.Nil(t, c.addConfirmingStudent("late").findNotice())
+		require.Equal(t, []uint32{stalled.index}, recorder.listPendingIndexes())
+
+		c.replaceOwner()
+		require.Contains(t, recorder.resume().NoticeProgress.Pending, stalled.index)
+		notice = stalled.resume().RecordingNotice
+		stalled.notify(signaling.ClientMessage{ConfirmRecording: notice})
+		c.advance(stepDuration)
+		require.NotContains(t, recorder.listPendingIndexes(), stalled.index)
+	})
+}
