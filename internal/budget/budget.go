@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// cpuShare is the part of the CPU that is capacity. A loop with less idle time withholds enhancement layers.
-	cpuShare = 0.98
+	// cpuShare is the part of the CPU that is capacity, also after the failures that the Reserve covers. A loop with
+	// less idle time is late after each keyframe, and its viewers' base layers have no time left for a repair.
+	cpuShare = 0.88
 	// Base costs may fill these parts of the CPU and of the egress limit. Nothing can be
 	// shed beyond them, so the rest must hold keyframes, repairs, handshakes and a CPU that becomes slower.
 	// After one failure and with the default Options.FailoverReserve, the active base costs fit a CPU that is 30% slower.
@@ -56,7 +57,7 @@ func (k Kind) isJoin() bool { return k < KindRehoming }
 
 // Reserve is the capacity that each forwarder keeps for the members of a failed one.
 type Reserve struct {
-	// BaseShare is the share of the limit of base costs that stays free.
+	// BaseShare is the share that stays free of the limits of base costs, and of the CPU limit of full costs.
 	BaseShare float64
 	// ExtraShare changes the limits of running meetings. It is positive after a failure, so that they may grow
 	// as if the failed forwarder still ran. It is negative while other forwarders hold more than their capacity.
@@ -191,12 +192,18 @@ func (b *Budget) computeLimit(kind Kind) Cost {
 	}
 	return Cost{
 		Base: b.computeBaseLimit(computeBaseShare(keptCPUShare)*joinCPUShare/b.computeSurgeFactor(), computeBaseShare(b.reserve.GetKeptBaseShare())*baseEgressShare),
-		Full: b.scaleSupply(b.full, fullShare*cpuShare/(1-fullIdleCredit), fullShare),
+		Full: b.scaleSupply(b.full, fullShare*cpuShare*computeSurvivorFactor(b.reserve.BaseShare, b.options.FailoverReserve)/(1-fullIdleCredit), fullShare),
 	}
 }
 
 // ComputeRunningShare returns the share of the capacity that members of running meetings may fill.
 func ComputeRunningShare(failoverReserve float64) float64 { return 1 - failoverReserve/2 }
+
+// computeSurvivorFactor lowers the CPU limit of full costs so that running meetings leave baseShare of the capacity
+// free. The survivors of a failure would otherwise stay saturated, because a loop sheds layers only once it is late.
+func computeSurvivorFactor(baseShare, failoverReserve float64) float64 {
+	return min((1-baseShare)/ComputeRunningShare(failoverReserve), 1)
+}
 
 // computeSurgeFactor returns the CPU time of the base layers during a surge of cameras, as a multiple of their cost.
 func (b *Budget) computeSurgeFactor() float64 {

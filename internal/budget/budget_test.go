@@ -116,7 +116,7 @@ func TestCapacityFollowsTheCPUTimeOfDeliveredWork(t *testing.T) {
 		runLoops(b, time.Minute, 0.5, costFactor, false)
 		fillBudget(b, KindNewMeeting, stripCost)
 		loop := LoopSample{WorkCores: b.GetCommitted().Full.CPUTime.Seconds() / 4}
-		require.InDelta(t, 0.87, loop.ComputeUsedCores(costFactor), 0.04)
+		require.InDelta(t, 0.79, loop.ComputeUsedCores(costFactor), 0.04)
 	}
 }
 
@@ -291,4 +291,16 @@ func TestTransientWorkLowersOnlyTheFullCostFactor(t *testing.T) {
 	}
 	require.InDelta(t, 1, b.base.costFactor, 0.001)
 	require.InDelta(t, 0.5/0.6, b.full.costFactor, 0.001)
+}
+
+func TestSurvivorsOfAFailureHaveIdleTimeAtFullQuality(t *testing.T) {
+	for _, cost := range []Cost{ComputeViewerCost([]uint32{2}), stripCost, galleryCost} {
+		for forwarderCount := 3; forwarderCount <= 40; forwarderCount++ {
+			b := newTestBudget(1, 0)
+			b.SetReserve(Reserve{BaseShare: ComputeBaseReserve(1, forwarderCount, 1, int64(forwarderCount))})
+			fillBudget(b, KindRunningMeeting, cost)
+			survivor := LoopSample{WorkCores: b.GetCommitted().Full.CPUTime.Seconds() * float64(forwarderCount) / float64(forwarderCount-1)}
+			require.LessOrEqual(t, survivor.ComputeUsedCores(1), 0.88, "%d forwarders", forwarderCount)
+		}
+	}
 }

@@ -29,10 +29,9 @@ const (
 
 	// pictureInterval is that of a camera at 30 pictures per second.
 	pictureInterval = time.Second / 30
-	// The share of meetings whose services wait for a second picture rises from 0 to 1 between
-	// the first two utilizations, and the share that waits for a third between the other two.
-	lowPairUtilization, highPairUtilization     = 0.45, 0.6
-	lowTripleUtilization, highTripleUtilization = 0.88, 0.96
+	// The share of meetings whose services wait for a second picture rises from 0 to 1 between these utilizations.
+	// A wait for a third one and the lateness of a full loop would add up to a freeze (journal/bugs/admission-leaves-no-margin.md).
+	lowPairUtilization, highPairUtilization = 0.45, 0.6
 	// The poll interval rises with the share of meetings that wait for a second picture.
 	minPollInterval, maxPollInterval = time.Millisecond, 4 * time.Millisecond
 	// While the estimate is wideLinkHeadroom times the allocated rate, feedback causes no allocation in a deferred service.
@@ -52,7 +51,7 @@ type batchingPolicy struct {
 // getPollInterval returns the sleep of a busy loop, and its longest round of sending.
 // Waking for each datagram would cost more than handling it.
 func (p batchingPolicy) getPollInterval() time.Duration {
-	return minPollInterval + time.Duration(min(p.deferredPictureCount, 1)*float64(maxPollInterval-minPollInterval)).Truncate(tickDuration)
+	return minPollInterval + time.Duration(p.deferredPictureCount*float64(maxPollInterval-minPollInterval)).Truncate(tickDuration)
 }
 
 func selectBatching(governor *overload.Governor) (policy batchingPolicy) {
@@ -61,7 +60,7 @@ func selectBatching(governor *overload.Governor) (policy batchingPolicy) {
 		pressure := interpolate(lowPaddingUtilization, highPaddingUtilization)
 		policy.messageCostBytes = lowMessageCostBytes + int(pressure*(maxMessageCostBytes-lowMessageCostBytes))
 	}
-	policy.deferredPictureCount = interpolate(lowPairUtilization, highPairUtilization) + interpolate(lowTripleUtilization, highTripleUtilization)
+	policy.deferredPictureCount = interpolate(lowPairUtilization, highPairUtilization)
 	return policy
 }
 

@@ -80,7 +80,7 @@ func TestDeferMorePicturesAsUtilizationRises(t *testing.T) {
 	}
 	require.Zero(t, measureDelay(tickDuration*6/10))
 	require.InDelta(t, pictureInterval, measureDelay(tickDuration*3/10), float64(2*tickDuration))
-	require.InDelta(t, 2*pictureInterval, measureDelay(0), float64(2*tickDuration))
+	require.InDelta(t, pictureInterval, measureDelay(0), float64(2*tickDuration), "a full loop needs the rest of the deadline for its lateness")
 }
 
 func TestDeferredAudioIsRedundantAfterLossOnlyIfNegotiated(t *testing.T) {
@@ -179,7 +179,7 @@ func TestDeferredViewerKeepsItsVideoThroughALossBurstOnItsUplink(t *testing.T) {
 	s := newSimulation(1, 1, 0)
 	s.warmUp()
 	viewer := s.viewers[0]
-	require.Equal(t, 2*pictureInterval, viewer.session.batching.deferral)
+	require.Equal(t, pictureInterval, viewer.session.batching.deferral)
 	viewer.lostFeedbackCount = 12
 	for range 3000 {
 		s.runTicks(1)
@@ -188,5 +188,5 @@ func TestDeferredViewerKeepsItsVideoThroughALossBurstOnItsUplink(t *testing.T) {
 		require.Less(t, cursor.MeasureBacklog(s.getTime()), oldestFirstBacklog)
 	}
 	require.Zero(t, viewer.lostFeedbackCount)
-	require.Equal(t, 2*pictureInterval, viewer.session.batching.deferral)
+	require.Equal(t, pictureInterval, viewer.session.batching.deferral)
 }

@@ -266,7 +266,7 @@ func (s *simulation) warmUp() {
 
 func TestSaturatedLoopSendsEveryPictureInFewMessagesWithoutAllocating(t *testing.T) {
 	// 0.2 is the default of max_padding_share.
-	checkSaturatedLoop(t, 0.2, 0.18, 1)
+	checkSaturatedLoop(t, 0.2, 0.2, 1)
 	checkSaturatedLoop(t, 0.09, 0.1, 2)
 }
 
