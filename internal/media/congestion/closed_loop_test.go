@@ -28,6 +28,8 @@ type closedLoop struct {
 	arrivals, feedback []timedPacket
 	// aggregateBytes is the largest part of a burst that arrives at once, as a GSO packet does behind Linux's tbf.
 	aggregateBytes int
+	// probePacketBytes is the size of a probe's packets.
+	probePacketBytes int
 	// policer, if not nil, drops each packet that it would delay.
 	policer *link.Link
 	// stallEnd is the time until which the receiver reads no packet.
@@ -44,7 +46,7 @@ type timedPacket struct {
 
 func newClosedLoop(t *testing.T, config link.Config, initialKbps int) *closedLoop {
 	config.Delay = loopOneWayDelay
-	l := &closedLoop{controller: New(time.Hour, Config{InitialKbps: initialKbps}), link: link.New(config, 1), now: time.Hour}
+	l := &closedLoop{controller: New(time.Hour, Config{InitialKbps: initialKbps}), link: link.New(config, 1), now: time.Hour, probePacketBytes: testPacketBytes}
 	l.tiles[0] = allocation.Tile{Rates: allocation.NominalRates, MaxLayer: 2, Layer: allocation.Suspended}
 	l.resetExtremes()
 	l.advance(t, time.Second)
@@ -81,15 +83,15 @@ func (l *closedLoop) sendPicture() {
 	l.controller.SetRates(result.AllocatedKbps, result.DemandKbps)
 	l.lowestKbps, l.highestKbps = min(l.lowestKbps, result.AllocatedKbps), max(l.highestKbps, result.AllocatedKbps)
 	if l.controller.GetSendBudget(l.now) > 0 {
-		l.sendBytes(int(rateFromKbps(result.AllocatedKbps).getBytesIn(loopPictureInterval)))
+		l.sendBytes(int(rateFromKbps(result.AllocatedKbps).getBytesIn(loopPictureInterval)), testPacketBytes)
 	}
-	l.sendBytes(l.controller.TakeProbeBytes(l.now))
+	l.sendBytes(l.controller.TakeProbeBytes(l.now), l.probePacketBytes)
 }
 
-func (l *closedLoop) sendBytes(byteCount int) {
+func (l *closedLoop) sendBytes(byteCount, packetBytes int) {
 	firstIndex, isAggregated := len(l.arrivals), byteCount <= l.aggregateBytes
-	for ; byteCount > 0; byteCount -= testPacketBytes {
-		ipBytes := min(byteCount, testPacketBytes)
+	for ; byteCount > 0; byteCount -= packetBytes {
+		ipBytes := min(byteCount, packetBytes)
 		sequence := l.controller.RecordSentPacket(l.now, ipBytes)
 		if l.policer != nil {
 			if l.policer.GetQueueDelay(l.now) > 0 {

@@ -27,6 +27,8 @@ type lossTracker struct {
 	// runStart, runReceivedBytes and runLostBytes describe the packets since score was last 0.
 	runStart                       time.Duration
 	runReceivedBytes, runLostBytes float32
+	// lastLossTime is the send time of the latest report with a lost packet.
+	lastLossTime time.Duration
 	// ignoreUntil excludes the packets whose loss the transport's own overload explains.
 	ignoreUntil time.Duration
 }
@@ -73,8 +75,12 @@ func (c *Controller) reactToLoss(now time.Duration, r report) {
 
 func (c *Controller) updateLossScore(r report) {
 	l := &c.loss
-	if r.firstSendTime < l.ignoreUntil || r.lastSendTime-r.firstSendTime > minLossDuration {
-		// Neither an overload that is over nor an outage says what the path carries now.
+	if r.lostCount > 0 {
+		l.lastLossTime = r.lastSendTime
+	}
+	if r.firstSendTime < l.ignoreUntil || r.lastSendTime-r.firstSendTime > minLossDuration || r.lastSendTime-l.lastLossTime > stateDuration {
+		// Neither an overload that is over nor an outage says what the path carries now. The few
+		// packets of a transport without video would need many seconds to repay the score.
 		l.score = 0
 		return
 	}

@@ -33,6 +33,10 @@ const (
 	solicitationBytes    = 100
 	solicitationInterval = 200 * time.Millisecond
 
+	// Every reason to withhold a probe or a tile comes from feedback, and only feedback ends it. So a transport with unmet
+	// demand is idle for at most maxIdleDuration. Reports that are stateDuration apart would not count as consecutive.
+	maxIdleDuration = stateDuration / 2
+
 	// The estimate of a previous transport may be out of date. Up to initialProbeCount probes test it
 	// while the tiles wait for their keyframes.
 	initialProbeCount = 2
@@ -49,7 +53,8 @@ type prober struct {
 	// verificationEnd is the time until which padding tests whether a token bucket is nearly empty.
 	verificationEnd time.Duration
 	// paddedUntil is the time up to which continuous padding is sent.
-	paddedUntil time.Duration
+	paddedUntil   time.Duration
+	lastProbeTime time.Duration
 	// lastEstimate is the capacity estimate when nextTime was set. After a rise by reboundGain, the next probe is due at once.
 	lastEstimate rate
 	// initialProbeCount is the number of initial probes that remain.
@@ -78,6 +83,12 @@ func (c *Controller) TakeProbeBytes(now time.Duration) int {
 	}
 	if !c.history.isEmpty() && now-c.pacer.lastSendTime >= solicitationInterval {
 		probeBytes = max(probeBytes, solicitationBytes)
+	}
+	if c.demandRate > c.allocatedRate && now-max(c.pacer.lastSendTime, c.prober.lastProbeTime) >= maxIdleDuration {
+		probeBytes = max(probeBytes, minProbeBytes)
+	}
+	if probeBytes > 0 {
+		c.prober.lastProbeTime = now
 	}
 	c.counters.ProbeBytes += uint64(probeBytes)
 	return probeBytes

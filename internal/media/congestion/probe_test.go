@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/link"
+	"github.com/galewood-learning/galemeet/internal/media/allocation"
 )
 
 func TestProbesAloneRaiseALowEstimateUnderJitter(t *testing.T) {
@@ -39,4 +42,32 @@ func TestProbeUnderJitterIsLargerOnlyOnOwnLink(t *testing.T) {
 
 	controller.delay.queueDelay = standingQueueDelay
 	require.InDelta(t, 3000, controller.computeProbeBytes(), 1, "60 ms at the estimate")
+}
+
+// Only feedback ends a backoff or updates the queueing delay, and a transport without media causes none.
+func TestSuspendedTileReturnsAfterAnyCongestion(t *testing.T) {
+	for _, congestedKbps := range []float64{60, 100, 150, 300} {
+		for _, lossRate := range []float64{0, 0.2, 0.5} {
+			for _, crossKbps := range []int{0, 200, 1000} {
+				for duration := 2 * time.Second; duration <= 6*time.Second; duration += 500 * time.Millisecond {
+					l := newClosedLoop(t, link.Config{RateKbps: 20_000, QueueDuration: 200 * time.Millisecond}, 0)
+					l.probePacketBytes = paddingPacketBytes
+					idle := l.link.GetConfig()
+					congested := idle
+					congested.RateKbps, congested.LossRate = congestedKbps, lossRate
+					l.link.SetConfig(l.now, congested)
+					for range duration / (10 * time.Millisecond) {
+						if crossKbps > 0 {
+							l.link.Send(l.now, crossKbps*10/8)
+						}
+						l.advance(t, 10*time.Millisecond)
+					}
+					l.link.SetConfig(l.now, idle)
+					l.advance(t, 4*time.Second)
+					require.NotEqual(t, int8(allocation.Suspended), l.tiles[0].Layer,
+						"4 s after %v at %v kbps with a loss rate of %v and %d kbps of cross traffic", duration, congestedKbps, lossRate, crossKbps)
+				}
+			}
+		}
+	}
 }
