@@ -89,6 +89,11 @@ func (r *registry) restoreTiles() {
 	}
 }
 
+// withholdsTiles reports whether a transport is degraded. The loops then have no excess to shed, and so ask for no relief.
+func (r *registry) withholdsTiles() bool {
+	return slices.ContainsFunc(r.preemptible, func(p preemptibleTransport) bool { return p.transport.degradation != degradationNone })
+}
+
 func (r *registry) setDegradation(p preemptibleTransport, step degradation) {
 	p.transport.degradation = step
 	r.applyTiles(p.meeting, p.key, p.transport)

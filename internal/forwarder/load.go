@@ -93,7 +93,7 @@ func (r *registry) collectLoad(now time.Time) *clusterpb.ForwarderLoad {
 		loop.SetBaseOnly(r.budget.IsBaseOnly())
 		report.Shedding = report.Shedding || loop.GetStatistics().NeedsRelief
 	}
-	report.Shedding = report.Shedding || report.Starved || r.budget.IsBaseOnly()
+	report.Shedding = report.Shedding || report.Starved || r.budget.IsBaseOnly() || r.withholdsTiles()
 	r.reportReachability(now, report)
 	return report
 }

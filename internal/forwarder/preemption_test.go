@@ -65,6 +65,14 @@ func TestReservedTilesPreemptTheNewestPreemptibleTransport(t *testing.T) {
 	require.Equal(t, 4, f.subscribeGallery(1, 1))
 }
 
+func TestForwarderAsksForReliefWhileItWithholdsTiles(t *testing.T) {
+	f := startOvercommittedForwarder(t)
+	for _, tileCount := range []uint32{gallerySlotCount - 1, gallerySlotCount, 1} {
+		f.subscribeGallery(1, tileCount)
+		require.Equal(t, tileCount == gallerySlotCount, f.registry.collectLoad(time.Now()).Shedding, "%d tiles", tileCount)
+	}
+}
+
 func TestPreemptibleTransportGetsAReservationOnceItFits(t *testing.T) {
 	f := startOvercommittedForwarder(t)
 	f.execute(&clusterpb.Command{Kind: &clusterpb.Command_Commit{Commit: makeGalleryKey(4)}})
