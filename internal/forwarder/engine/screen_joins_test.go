@@ -47,3 +47,21 @@ func TestNewcomersReceiveScreenWithinThreeSecondsBesideNarrowViewer(t *testing.T
 		}
 	})
 }
+
+func TestUnchangingScreenStartsAfterTheLossOfItsFirstPicture(t *testing.T) {
+	for loopIndex := range 2 {
+		m := newWireMeeting(t, 1)
+		client := m.addClient()
+		screen := client.addSource(signaling.SourceScreen, 1)
+		screen.isPaused = true
+		screen.computeDelay = func(wireStamp, bool) time.Duration {
+			if screen.keyframeRequestCount == 0 {
+				return lostDelay
+			}
+			return 0
+		}
+		client.connectTo(0)
+		requireStartAt(t, screen, 0, m.addViewer(loopIndex, 0, screen))
+		require.Equal(t, 1, screen.keyframeRequestCount)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
+	"github.com/galewood-learning/galemeet/internal/media/keyframe"
 	"github.com/galewood-learning/galemeet/internal/media/packetlog"
 	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
@@ -68,6 +69,9 @@ type uplink struct {
 	// senderReport is the publisher's latest clock mapping, which arrived at senderReportTime.
 	senderReport     rtcppacket.ClockMapping
 	senderReportTime time.Duration
+
+	// firstKeyframeDeadline is zero until a viewer waits for the connected publisher's first packet.
+	firstKeyframeDeadline time.Duration
 
 	workBucket     overload.Bucket
 	earlyKeyframes earlyKeyframeBudget
@@ -250,11 +254,24 @@ func (p *publishing) scheduleReferenceTime() {
 	p.scheduleFeedback(p.session.loop.now + twcc.FeedbackInterval)
 }
 
+// isAwaitingFirstKeyframe reports whether the keyframe with which a publisher starts unasked may still arrive. In an
+// adoption, it may have taken the previous path. If all its packets are lost, an unchanging screen reveals no gap.
+func (u *uplink) isAwaitingFirstKeyframe(now time.Duration) bool {
+	switch {
+	case !u.getLog().IsEmpty():
+		return false
+	case !u.session.isConnected():
+		return true
+	case u.firstKeyframeDeadline == 0:
+		u.firstKeyframeDeadline = now + keyframe.DeferredInterval
+	}
+	return !u.session.isAdopted && now < u.firstKeyframeDeadline
+}
+
 // sendRequests sends the stream's due repair and keyframe requests to the publisher, and reports whether repairs remain.
 func (u *uplink) sendRequests() (hasPendingRepairs bool) {
 	now := u.session.loop.now
-	// A publisher starts with a keyframe unasked, but in an adoption it may have sent that on the previous path.
-	if (!u.getLog().IsEmpty() || u.session.config.Adopted != nil && u.session.isConnected()) && u.pollKeyframeRequest(now) {
+	if !u.isAwaitingFirstKeyframe(now) && u.pollKeyframeRequest(now) {
 		u.needsKeyframe = true
 	}
 	hasRequests := u.needsKeyframe && u.ssrc != 0
