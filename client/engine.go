@@ -111,7 +111,7 @@ func (e *Engine) HandleMessage(now time.Duration, connection ConnectionID, messa
 	}
 	if message.Speaker != nil {
 		// An observer that selects its tiles at the RosterEvent needs the speaker of the same message.
-		e.meeting.speaker = *message.Speaker
+		e.meeting.speaker, e.meeting.announcedSpeaker = *message.Speaker, *message.Speaker
 	}
 	isJoinAnswer := e.membership.handleAnswer(now, message)
 	e.meeting.applyRoster(now, message)

@@ -25,7 +25,9 @@ type meetingReplica struct {
 	rooms         signaling.Rooms
 	assignment    *signaling.Assignment
 	speaker       signaling.Speaker
-	chat          chatState
+	// announcedSpeaker is the gateway's last speaker. It differs from speaker while the forwarder selects a camera.
+	announcedSpeaker signaling.Speaker
+	chat             chatState
 	// captionIDs has those of the latest captions.
 	captionIDs []string
 	// ownerClockOffset is the owner gateway's Unix time minus the engine's time.

@@ -318,3 +318,20 @@ func TestCameraThatTheForwarderSelectsIsDeliveredAndNamesTheSpeaker(t *testing.T
 	require.Equal(t, []Event{SpeakerEvent{signaling.Speaker{Current: speakerIndex}}}, speakerEvents)
 	require.Equal(t, signaling.MakeSourceID(speakerIndex, signaling.SourceCamera), h.deliveries[len(h.deliveries)-1].SourceID)
 }
+
+func TestSelectionThatArrivesAfterTheGatewaysSpeakerEndsWithThatSpeaker(t *testing.T) {
+	h, forwarder := startConnected(t)
+	const selectedIndex = 7
+	announced := signaling.Speaker{Current: 8, Previous: selectedIndex}
+	h.receive(&signaling.ServerMessage{Speaker: &announced})
+	for number, kind := range []signaling.SourceKind{signaling.SourceSelectedCamera, signaling.SourceCamera} {
+		packets := forwarder.buildPicture(uint32(number+1), 1, true)
+		for index := range packets {
+			packets[index].header.SourceID = uint32(signaling.MakeSourceID(selectedIndex, kind))
+		}
+		forwarder.sendPackets(packets...)
+	}
+	speakerEvents := slices.DeleteFunc(h.events, func(event Event) bool { _, isSpeaker := event.(SpeakerEvent); return !isSpeaker })
+	require.Equal(t, SpeakerEvent{announced}, speakerEvents[len(speakerEvents)-1])
+	require.Equal(t, announced, h.engine.GetSpeaker())
+}

@@ -124,6 +124,11 @@ func (m *mediaConnection) resendChangedTiles(announced []signaling.Tile) {
 func (m *mediaConnection) observeSelection(now time.Duration, slot *videoSlot, packet *Packet) {
 	previousID := slot.selectedID
 	if slot.selectedID = 0; !packet.isSelected {
+		// The packets of a selection can arrive after a newer message of the gateway, which does not repeat it.
+		if previousID != 0 && m.meeting.speaker != m.meeting.announcedSpeaker {
+			m.meeting.speaker = m.meeting.announcedSpeaker
+			m.emitEvent(now, SpeakerEvent{m.meeting.speaker})
+		}
 		return
 	}
 	slot.selectedID = packet.SourceID

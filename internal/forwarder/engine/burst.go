@@ -158,7 +158,10 @@ func (b *burstBuilder) appendDatagram(message []byte, index uint8, datagramBytes
 	slot, output := b.packets[index].slot, &b.packets[index].output
 	// A literal would be built on the stack and copied, and that copy waits for all earlier stores.
 	var header rtpheader.Header
-	header.Position, header.Timestamp, header.SourceID, header.Marker = output.Position, output.Timestamp, output.SourceID|uint32(slot.kindBits), output.Marker
+	header.Position, header.Timestamp, header.SourceID, header.Marker = output.Position, output.Timestamp, output.SourceID, output.Marker
+	if output.IsSelected {
+		header.SourceID |= uint32(signaling.SourceSelectedCamera)
+	}
 	header.SSRC, header.PayloadType = slot.ssrc, s.vp9PayloadType
 	header.HasPadding, header.Size = datagramBytes > size.Bytes, rtpheader.ComputeDownlinkSize(datagramBytes-size.Bytes)
 	packetIndex, body := output.Index, datagram[header.Size:datagramBytes-srtp.TagBytes]

@@ -23,8 +23,6 @@ type slot struct {
 	source   *source
 	index    uint8
 	maxLayer int8
-	// kindBits are added to the CSRC. They turn a camera into signaling.SourceSelectedCamera.
-	kindBits uint8
 	ssrc     uint32
 	// rtxIndex is the next SRTP index of the slot's RTX stream.
 	rtxIndex        uint64
@@ -113,9 +111,8 @@ func (v *viewing) applySubscriptions() {
 		if slot.source == nil {
 			slot.bindSource(s.meeting.ensureSource(tile.SourceId))
 		}
-		if slot.maxLayer, slot.kindBits = int8(tile.MaxLayer), 0; tile.SourceId == v.selectedCameraID {
-			slot.kindBits = uint8(signaling.SourceSelectedCamera)
-		}
+		slot.maxLayer = int8(tile.MaxLayer)
+		slot.cursor.SetSelected(tile.SourceId == v.selectedCameraID)
 		slot.cursor.SkipThrough(v.findPosition(tile.SourceId))
 		slot.source.raiseDemand(int(tile.MaxLayer) + 1)
 		v.tileSlots, v.hasScreen = append(v.tileSlots, slot), v.hasScreen || slot.source.isScreen

@@ -8,6 +8,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 )
 
@@ -72,4 +73,37 @@ func TestOtherTilesAreTheCandidatesWithoutTheSpeaker(t *testing.T) {
 		}
 		require.Equal(t, c.expectedIDs, sourceIDs, "%v with selectedID %d", c.speakerTile, c.selectedID)
 	}
+}
+
+// A client takes a selected packet after an unselected one for a new selection.
+func TestRetransmissionKeepsTheSourceIDOfItsFirstTransmission(t *testing.T) {
+	m := newWireMeeting(t, 1)
+	previous, speaker := m.addPublisher(signaling.SourceCamera, 1), m.addClient()
+	camera := speaker.addSource(signaling.SourceCamera, 1)
+	speaker.addSource(signaling.SourceMicrophone, 1)
+	speaker.connectTo(0)
+	viewer := m.addViewer(0, 0)
+	session := viewer.getSession()
+	session.viewing.setTiles([]*clusterpb.Tile{{SourceId: previous.id, FollowsSpeaker: true}})
+	session.meeting.state.HasOwner = func() bool { return false }
+	var newest, repair rtpheader.Header
+	viewer.dropsPacket = func(header rtpheader.Header) bool {
+		if header.PayloadType == wireVP9Type {
+			newest = header
+		} else if header.PayloadType == wireRTXType && header.SourceID != 0 {
+			repair = header
+		}
+		return false
+	}
+	m.advanceTime(3 * time.Second)
+	lost := newest
+	require.Equal(t, camera.id|uint32(signaling.SourceSelectedCamera), lost.SourceID)
+
+	session.meeting.state.HasOwner = nil
+	session.viewing.setTiles([]*clusterpb.Tile{{SourceId: camera.id, FollowsSpeaker: true}})
+	viewer.sendRTCP(rtcppacket.AppendNACK(nil, 1, lost.SSRC, []uint32{uint32(lost.SequenceNumber)}))
+	m.advanceTime(100 * time.Millisecond)
+	require.Equal(t, camera.id, newest.SourceID)
+	require.Equal(t, lost.Position, repair.Position)
+	require.Equal(t, lost.SourceID, repair.SourceID)
 }

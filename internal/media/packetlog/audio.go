@@ -91,7 +91,7 @@ func (r *rewriter) ReadAudioRepair(sequence uint16, output *Output, storage *Pac
 		return false
 	}
 	record.repairCount++
-	source.fillOutput(packet, index, packet.Marker, output)
+	source.fillOutput(packet, index, r.encodeFlags(packet.Marker), output)
 	joinFrames(source.log, record.joinedCount, output, storage)
 	var blockStorage [opus.MaxRedundantCount]opus.Block
 	blocks := listBlocks(blockStorage[:0], source.log, output.Packet, int(record.RedundantCount))

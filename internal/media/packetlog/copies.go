@@ -25,7 +25,7 @@ func (c *Cursor) ReadCopy(now time.Duration, maxLayer int, output *Output) bool 
 		if age := c.measureQueueDelay(now, packet); age < copyDelay {
 			return false
 		} else if age <= maxCopyAge {
-			c.current.fillOutput(packet, c.nextCopyIndex, sent.flags&markerFlag != 0, output)
+			c.current.fillOutput(packet, c.nextCopyIndex, sent.flags, output)
 			c.nextCopyIndex++
 			return true
 		}

@@ -22,7 +22,8 @@ const (
 
 	markerFlag                 = 0x80
 	lostFlag                   = 0x40
-	countMask                  = 0x3f
+	selectedFlag               = 0x20
+	countMask                  = 0x1f
 	retransmissionTickDuration = 8 * time.Millisecond
 )
 
@@ -37,6 +38,8 @@ type Output struct {
 	PictureIDOffset    uint16
 	TemporalBaseOffset uint8
 	Marker             bool
+	// IsSelected is the argument of SetSelected at the packet's first transmission.
+	IsSelected bool
 }
 
 // mapping translates one uninterrupted stretch of a log to a slot's numbering.
@@ -56,7 +59,7 @@ type sentPacket struct {
 	sequence uint16
 	// transportSequence is that of the latest transmission.
 	transportSequence uint16
-	// flags has markerFlag, lostFlag if feedback has not confirmed that transmission, and the number of retransmissions.
+	// flags has markerFlag, selectedFlag, lostFlag if feedback has not confirmed that transmission, and the number of retransmissions.
 	flags uint8
 	// retransmissionTick is the wrapping time of the latest one, in units of retransmissionTickDuration.
 	retransmissionTick uint8
@@ -70,6 +73,7 @@ type rewriter struct {
 	lastTimestamp uint32
 	lastPictureID uint16
 	lastTemporal  uint8
+	isSelected    bool
 	// history is indexed by index mod historyLength. Audio slots have audioHistory instead.
 	// Both are slices, because the nil check of an array pointer would load the array's first cache line.
 	history      []sentPacket
@@ -147,13 +151,10 @@ func (l *Log) ConvertToTicks(duration time.Duration) uint32 {
 }
 
 func (r *rewriter) rewritePacket(packet *Packet, marker bool, output *Output) {
-	r.current.fillOutput(packet, r.nextIndex, marker, output)
+	flags := r.encodeFlags(marker)
+	r.current.fillOutput(packet, r.nextIndex, flags, output)
 	if r.history != nil {
-		sent := sentPacket{sequence: uint16(packet.Sequence)}
-		if marker {
-			sent.flags = markerFlag
-		}
-		r.history[r.nextIndex%historyLength] = sent
+		r.history[r.nextIndex%historyLength] = sentPacket{sequence: uint16(packet.Sequence), flags: flags}
 		r.current.sent.addPacket(r.nextIndex, packet.Sequence)
 	}
 	r.nextIndex++
@@ -162,12 +163,26 @@ func (r *rewriter) rewritePacket(packet *Packet, marker bool, output *Output) {
 	r.lastTemporal = packet.TemporalBaseIndex + output.TemporalBaseOffset
 }
 
-func (m *mapping) fillOutput(packet *Packet, index uint64, marker bool, output *Output) {
+// encodeFlags returns the sentPacket.flags of a first transmission.
+func (r *rewriter) encodeFlags(marker bool) (flags uint8) {
+	if marker {
+		flags = markerFlag
+	}
+	if r.isSelected {
+		flags |= selectedFlag
+	}
+	return flags
+}
+
+func (m *mapping) fillOutput(packet *Packet, index uint64, flags uint8, output *Output) {
 	// A literal would be built on the stack and copied, and that copy waits for all earlier stores.
-	output.Packet, output.Index, output.Marker = packet, index, marker
+	output.Packet, output.Index, output.Marker, output.IsSelected = packet, index, flags&markerFlag != 0, flags&selectedFlag != 0
 	output.Position, output.SourceID, output.Timestamp = m.log.GetPosition(packet), m.log.sourceID, m.mapTimestamp(packet.Timestamp)
 	output.PictureIDOffset, output.TemporalBaseOffset = m.pictureIDOffset, m.temporalBaseOffset
 }
+
+// SetSelected sets Output.IsSelected of the following packets, for a source that the forwarder has selected instead of the viewer.
+func (r *rewriter) SetSelected(isSelected bool) { r.isSelected = isSelected }
 
 // GetLastArrivalTime returns when the packet that the slot sent last had reached the forwarder.
 func (r *rewriter) GetLastArrivalTime() time.Duration { return r.lastArrivalTime }
@@ -208,7 +223,7 @@ func (r *rewriter) ReadRetransmission(sequence uint16, output *Output) bool {
 		return false
 	}
 	sent.flags++
-	source.fillOutput(packet, index, sent.flags&markerFlag != 0, output)
+	source.fillOutput(packet, index, sent.flags, output)
 	return true
 }
 
@@ -225,6 +240,10 @@ func (r *rewriter) RecordRetransmission(now, minInterval time.Duration, output *
 }
 
 // measureTickAge returns the time from a retransmissionTick until now, which wraps after 2 s.
+// It is zero for the next tick, which can begin at once.
 func measureTickAge(now time.Duration, tick uint8) time.Duration {
-	return time.Duration(uint8(now/retransmissionTickDuration)-tick) * retransmissionTickDuration
+	if tickCount := uint8(now/retransmissionTickDuration) - tick; tickCount > 1 {
+		return time.Duration(tickCount) * retransmissionTickDuration
+	}
+	return 0
 }
