@@ -1,26 +1,20 @@
 package database
 
 import (
-	"cmp"
 	"context"
 	"database/sql"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
-	"sync"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/stdlib"
-	"golang.org/x/sync/errgroup"
 )
 
 const (
 	// minCopiedRowCount is where COPY repays its further round trips.
 	minCopiedRowCount = 500
-	// sideTransactionCount is the number of further server processes that InsertBeside uses.
-	sideTransactionCount = 2
 	// uniqueViolationCode is an SQLSTATE.
 	uniqueViolationCode = "23505"
 )
@@ -135,25 +129,6 @@ func (t *Transaction) InsertRows(ctx context.Context, table, columnNames string,
 		}
 	}
 	return t.ExecuteForRows(ctx, columnNames, rows, fmt.Sprintf("INSERT INTO %s (%s) SELECT * FROM input WHERE true ON CONFLICT DO NOTHING", table, columnNames))
-}
-
-// InsertBeside is transaction.InsertRows followed by run. In PostgreSQL, many rows are instead inserted during run, by
-// transactions of their own. Those commit once run has succeeded, and so before transaction. The keys of rows must be distinct.
-func (d *Database) InsertBeside(ctx context.Context, transaction *Transaction, table, columnNames string, rows [][]any, run func() error) error {
-	if d.isEmbedded || len(rows) < sideTransactionCount*minCopiedRowCount {
-		return cmp.Or(transaction.InsertRows(ctx, table, columnNames, rows), run())
-	}
-	runOnce := sync.OnceValue(run)
-	var writers errgroup.Group
-	writers.Go(runOnce)
-	for part := range slices.Chunk(rows, len(rows)/sideTransactionCount+1) {
-		writers.Go(func() error {
-			return d.RunTransaction(ctx, func(side *Transaction) error {
-				return cmp.Or(side.InsertRows(ctx, table, columnNames, part), runOnce())
-			})
-		})
-	}
-	return writers.Wait()
 }
 
 // copyRows adds rows with COPY, which is faster than ON CONFLICT. It adds none if a key exists.

@@ -45,6 +45,8 @@ type Database struct {
 	// migrationLock serializes the callers of migrateSchema until isMigrated is set.
 	migrationLock *semaphore.Weighted
 	isMigrated    atomic.Bool
+	// guard, unless nil, replaces migrateSchema: see WithGuard.
+	guard func(context.Context) error
 }
 
 // Open returns the database that cluster selects, without connecting to it. An embedded one must exist by its first use: see Prepare.
@@ -95,6 +97,22 @@ func openPostgreSQL(cluster *config.Cluster) (*sql.DB, error) {
 	return stdlib.OpenDB(*options), nil
 }
 
+// WithGuard returns a Database with the connections of d that calls guard before each query and transaction, and
+// fails with its error. guard must have queried d before it first succeeds. The result also refuses a retired database.
+func (d *Database) WithGuard(guard func(context.Context) error) *Database {
+	return &Database{pool: d.pool, isEmbedded: d.isEmbedded, guard: guard}
+}
+
+func (d *Database) prepareAccess(ctx context.Context) error {
+	if d.guard != nil {
+		return d.guard(ctx)
+	}
+	return d.migrateSchema(ctx)
+}
+
+// IsEmbedded reports whether the engine is SQLite.
+func (d *Database) IsEmbedded() bool { return d.isEmbedded }
+
 // DisableIdleConnections closes each connection after its use.
 func (d *Database) DisableIdleConnections() { d.pool.SetMaxIdleConns(0) }
 
@@ -124,7 +142,7 @@ type Transaction struct {
 
 // RunTransaction commits the statements of run unless it fails. After an error of the commit, the outcome is unknown.
 func (d *Database) RunTransaction(ctx context.Context, run func(*Transaction) error) error {
-	if err := d.migrateSchema(ctx); err != nil {
+	if err := d.prepareAccess(ctx); err != nil {
 		return err
 	}
 	connection, err := d.pool.Conn(ctx)
@@ -141,6 +159,10 @@ func (d *Database) RunTransaction(ctx context.Context, run func(*Transaction) er
 		if _, err := transaction.ExecContext(ctx, beginStatement); err != nil {
 			return err
 		}
+	}
+	// An import holds the write lock until it has retired its source.
+	if err := d.checkRetirement(ctx, transaction); err != nil {
+		return err
 	}
 	if err := run(&Transaction{transaction, connection, d.isEmbedded}); err != nil {
 		return err
@@ -177,7 +199,10 @@ func (t *Transaction) ExecuteStatement(ctx context.Context, statement string, ar
 
 // QueryContext implements Querier.
 func (d *Database) QueryContext(ctx context.Context, query string, arguments ...any) (*sql.Rows, error) {
-	if err := d.migrateSchema(ctx); err != nil {
+	if err := d.prepareAccess(ctx); err != nil {
+		return nil, err
+	}
+	if err := d.checkRetirement(ctx, d.pool); err != nil {
 		return nil, err
 	}
 	return d.pool.QueryContext(ctx, query, arguments...)
@@ -223,4 +248,12 @@ func (d *Database) WaitForWriters(ctx context.Context, table string) error {
 		_, err := transaction.ExecContext(ctx, "LOCK TABLE "+table+" IN SHARE MODE")
 		return err
 	})
+}
+
+// OverwriteDeletedRows removes the copies of deleted rows from the embedded database's write-ahead log.
+func (d *Database) OverwriteDeletedRows(ctx context.Context) (err error) {
+	for isBusy := d.isEmbedded; isBusy && err == nil; {
+		err = d.pool.QueryRowContext(ctx, "PRAGMA wal_checkpoint(TRUNCATE)").Scan(&isBusy, new(int), new(int))
+	}
+	return err
 }

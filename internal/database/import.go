@@ -20,36 +20,80 @@ const importBatchRowCount = 2000
 
 var invalidNamePattern = regexp.MustCompile(`\W`)
 
-// ImportEmbedded replaces the content of a database that has taken no event with that of the embedded one at path,
-// in one transaction, and returns the number of rows. That includes the ID by which the store knows its database.
+// ErrRetired means that an embedded database was the source of an import.
+var ErrRetired = errors.New("the embedded history database was imported into another one; set history.database_url_file in the cluster file and restart this process")
+
+// checkRetirement returns ErrRetired for the result of WithGuard if ImportEmbedded has set the user_version of the file.
+func (d *Database) checkRetirement(ctx context.Context, querier Querier) error {
+	if !d.isEmbedded || d.guard == nil {
+		return nil
+	}
+	isRetired, err := QueryValue[bool](ctx, querier, "PRAGMA user_version")
+	if isRetired {
+		return ErrRetired
+	}
+	return err
+}
+
+// EndRetirement makes the source of an import usable again.
+func (d *Database) EndRetirement(ctx context.Context) (err error) {
+	if d.isEmbedded {
+		_, err = d.ExecuteStatement(ctx, "PRAGMA user_version = 0")
+	}
+	return err
+}
+
+// OpenFile is Open for the embedded database at path.
+func OpenFile(path string) (*Database, error) {
+	return Open(&config.Cluster{History: config.History{EmbeddedFile: path}})
+}
+
+// ImportEmbedded replaces the content of a database that has no history with that of the embedded one at path, and returns the
+// number of rows. That includes the ID by which the store knows its database. It retires the source, which takes no write meanwhile.
+// Only the last commit can fail with an effect: the source is then retired, and a repetition completes the import.
 func (d *Database) ImportEmbedded(ctx context.Context, path string) (rowCount int64, _ error) {
-	source, err := Open(&config.Cluster{History: config.History{EmbeddedFile: path}})
+	source, err := OpenFile(path)
 	if err != nil {
 		return 0, err
 	}
 	defer source.Close()
-	tables, err := QueryRows(ctx, source, func(name *string) []any { return []any{name} },
-		"SELECT name FROM sqlite_schema WHERE type = 'table' AND name NOT LIKE 'sqlite%' AND name NOT LIKE 'goose%'")
-	if err != nil {
+	if err := source.migrateSchema(ctx); err != nil {
 		return 0, fmt.Errorf("%s: %w", path, err)
 	}
-	snapshot, err := source.pool.BeginTx(ctx, &sql.TxOptions{ReadOnly: true})
-	if err != nil {
-		return 0, err
-	}
-	defer snapshot.Rollback() //nolint:errcheck // It has written nothing.
 	err = d.RunTransaction(ctx, func(target *Transaction) error {
-		if isUsed, err := QueryValue[bool](ctx, target, "SELECT EXISTS (SELECT 1 FROM outbox_cursors)"); err != nil || isUsed {
+		isUsed, err := QueryValue[bool](ctx, target, "SELECT EXISTS (SELECT 1 FROM outbox_cursors) OR EXISTS (SELECT 1 FROM recordings)")
+		if err != nil || isUsed {
 			return cmp.Or(err, errors.New("the database that the cluster file selects already has a history; expected an empty one"))
 		}
-		for _, table := range tables {
-			copiedCount, err := copyTable(ctx, snapshot, target, table)
-			if rowCount += copiedCount; err != nil {
-				return fmt.Errorf("copy table %s: %w", table, err)
+		return source.RunTransaction(ctx, func(locked *Transaction) (err error) {
+			if rowCount, err = copyTables(ctx, locked.Tx, target); err == nil {
+				_, err = locked.ExecContext(ctx, "PRAGMA user_version = 1")
 			}
-		}
-		return nil
+			return err
+		})
 	})
+	return rowCount, err
+}
+
+// ReplaceContent copies the embedded database source over d in one transaction, so other processes may have d open.
+func (d *Database) ReplaceContent(ctx context.Context, source *Database) error {
+	return source.RunTransaction(ctx, func(locked *Transaction) error {
+		return d.RunTransaction(ctx, func(target *Transaction) error {
+			_, err := copyTables(ctx, locked.Tx, target)
+			return err
+		})
+	})
+}
+
+func copyTables(ctx context.Context, source *sql.Tx, target *Transaction) (rowCount int64, _ error) {
+	tables, err := QueryRows(ctx, source, func(name *string) []any { return []any{name} },
+		"SELECT name FROM sqlite_schema WHERE type = 'table' AND name NOT LIKE 'sqlite%' AND name NOT LIKE 'goose%'")
+	for _, table := range tables {
+		copiedCount, err := copyTable(ctx, source, target, table)
+		if rowCount += copiedCount; err != nil {
+			return 0, fmt.Errorf("copy table %s: %w", table, err)
+		}
+	}
 	return rowCount, err
 }
 

@@ -3,11 +3,8 @@ package events
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
-	"strconv"
-	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -26,6 +23,8 @@ const (
 	outboxIDKey = statePrefix + "outbox-id"
 	// databaseIDKey holds the ID of the one database that takes the records.
 	databaseIDKey = statePrefix + "database-id"
+	// movedKey exists once PostgreSQL has had the ID of databaseIDKey, which an import leaves in the embedded database and its copies too.
+	movedKey = statePrefix + "database-moved"
 	// deletedKey holds, as JSON, the Watermark of the newest deleted records.
 	deletedKey = statePrefix + "deleted"
 
@@ -89,38 +88,6 @@ func (o *Outbox) readOrCreateValue(ctx context.Context, key, initialValue string
 	return value, err
 }
 
-// ErrOtherDatabase keeps a process with a wrong cluster file from splitting the history.
-var ErrOtherDatabase = errors.New("the cluster's history is in another database than the one that this cluster file selects; " +
-	"correct the section history, copy an embedded database with galemeet history import, or start anew with galemeet history attach")
-
-// ReadID returns the ID of the outbox. The first call attaches the database with databaseID, and any other then gets ErrOtherDatabase.
-func (o *Outbox) ReadID(ctx context.Context, databaseID string) (string, error) {
-	if o.shardNumber != sharding.GlobalGroup {
-		globalID, err := NewOutbox(o.global).ReadID(ctx, databaseID)
-		return globalID + "/" + strconv.Itoa(o.shardNumber), err
-	}
-	attachedID, err := o.readOrCreateValue(ctx, databaseIDKey, databaseID)
-	if err != nil {
-		return "", err
-	}
-	if attachedID != databaseID {
-		return "", ErrOtherDatabase
-	}
-	return o.readOrCreateValue(ctx, outboxIDKey, rand.Text())
-}
-
-// GetStoreID returns the part of outboxID that all groups of one store share.
-func GetStoreID(outboxID string) string {
-	storeID, _, _ := strings.Cut(outboxID, "/")
-	return storeID
-}
-
-// AttachDatabase replaces the attached database.
-func (o *Outbox) AttachDatabase(ctx context.Context, databaseID string) error {
-	_, err := o.commitTransaction(ctx, nil, []clientv3.Op{clientv3.OpPut(databaseIDKey, databaseID)})
-	return err
-}
-
 // WriteBarrier adds a record without events, and returns its version, which is newer than every acknowledged commit.
 func (o *Outbox) WriteBarrier(ctx context.Context) (uint64, error) {
 	generation, guards, err := o.guardGeneration(ctx)
@@ -143,6 +110,11 @@ func (o *Outbox) guardGeneration(ctx context.Context) (uint64, []clientv3.Cmp, e
 	return generation, []clientv3.Cmp{clientv3.Compare(clientv3.Value(store.GenerationKey), "=", store.FormatGeneration(generation))}, err
 }
 
+// IdentifyGeneration is store.Client.IdentifyGeneration for the group of the outbox.
+func (o *Outbox) IdentifyGeneration(ctx context.Context) (store.Generation, error) {
+	return o.client.IdentifyGeneration(ctx)
+}
+
 // ReadReportedTime is store.Client.ReadReportedTime.
 func (o *Outbox) ReadReportedTime(ctx context.Context) (time.Time, error) {
 	return o.global.ReadReportedTime(ctx)
@@ -162,8 +134,8 @@ func (o *Outbox) ReadPage(ctx context.Context, afterKey string, options ...clien
 
 // FollowRecords calls handleRecords with the records of whole transactions after version, in commit order.
 // It returns nil if the store no longer has those changes.
-func (o *Outbox) FollowRecords(ctx context.Context, version uint64, handleRecords func([]Record) error) error {
-	return o.client.FollowChanges(ctx, outboxPrefix, version, func(update store.Update) error {
+func (o *Outbox) FollowRecords(ctx context.Context, generationID string, version uint64, handleRecords func([]Record) error) error {
+	return o.client.FollowChanges(ctx, outboxPrefix, generationID, version, func(update store.Update) error {
 		var records []Record
 		for _, entry := range update.Entries {
 			if !entry.IsDeleted {

@@ -25,6 +25,14 @@ func (p Position) ContainsAll(other Position) bool {
 	return true
 }
 
+// GetLastVersion returns the highest version in p, or 0.
+func (p Position) GetLastVersion() (version uint64) {
+	for generation, revision := range p {
+		version = max(version, store.NewVersion(generation, revision))
+	}
+	return version
+}
+
 // ExtendTo returns a Position that also has the records of version's generation up to version. It does not change p.
 func (p Position) ExtendTo(version uint64) Position {
 	if p.Contains(version) {

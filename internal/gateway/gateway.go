@@ -139,7 +139,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		return err
 	}
 	defer stopHistoryWorkers()
-	stopRecorder, err := startQualityRecorder(environment, g.registry.services)
+	stopRecorder, err := startQualityRecorder(environment, g.store, g.registry.services)
 	if err != nil {
 		return err
 	}

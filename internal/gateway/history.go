@@ -29,8 +29,9 @@ func startHistoryWorkers(environment *node.Environment, storeClient *store.Clien
 	if err != nil {
 		return nil, err
 	}
-	tables := eventdb.New(opened)
-	sender, err := webhook.NewSender(environment, events.NewOutbox(storeClient), tables)
+	outbox := events.NewOutbox(storeClient)
+	tables := eventdb.NewAttached(opened, outbox)
+	sender, err := webhook.NewSender(environment, outbox, tables)
 	if err != nil {
 		return nil, errors.Join(err, opened.Close())
 	}
@@ -47,13 +48,13 @@ func startHistoryWorkers(environment *node.Environment, storeClient *store.Clien
 }
 
 // startQualityRecorder sets services.Quality. Every gateway writes summaries, so none keeps a connection between its writes.
-func startQualityRecorder(environment *node.Environment, services *meeting.Services) (stopRecorder func(), _ error) {
+func startQualityRecorder(environment *node.Environment, storeClient *store.Client, services *meeting.Services) (stopRecorder func(), _ error) {
 	opened, err := database.Open(environment.Config)
 	if err != nil {
 		return nil, err
 	}
 	opened.DisableIdleConnections()
-	services.Quality = quality.NewRecorder(eventdb.New(opened).WriteQuality)
+	services.Quality = quality.NewRecorder(eventdb.NewAttached(opened, events.NewOutbox(storeClient)).WriteQuality)
 	ctx, cancel := context.WithCancel(context.Background())
 	var worker sync.WaitGroup
 	worker.Go(func() { services.Quality.Run(ctx, environment.Logger) })

@@ -33,7 +33,8 @@ func (g *gateway) enableRecording() (stopFinisher func(), _ error) {
 	})
 	g.registry.services.Recorders = recorders
 	g.router.recordingNotices = &recordingNotices{findRunningScope: recorders.FindRunningScope, client: g.admin}
-	tables, outbox := eventdb.New(opened), events.NewOutbox(g.store)
+	outbox := events.NewOutbox(g.store)
+	tables := eventdb.NewAttached(opened, outbox)
 	work := &finisher.Finisher{
 		Tables: tables, Objects: objects, IsRecordingOpen: g.admin.IsRecordingOpen, ConfirmTime: g.store.ConfirmTime,
 		ReadClusterTime: func(ctx context.Context) (time.Time, error) { return tables.ReadClusterTime(ctx, outbox) },

@@ -20,8 +20,10 @@ const (
 	maxWriteDelay = 15 * time.Minute
 	// maxBackoffExponent lets the delay between the writes of an impaired session double up to 315 s.
 	maxBackoffExponent = 6
-	// idleTimeout frees the summary of a session that has ended, or moved to another owner. An unwritten one is kept twice as long.
+	// idleTimeout frees the summary of a session that has ended, or moved to another owner.
 	idleTimeout = 5 * time.Minute
+	// maxPostponementCount frees a summary whose session never reaches the database. That takes an hour of flushes without an error.
+	maxPostponementCount = int(time.Hour / flushInterval)
 	// maxEntryCount bounds the memory. It is far above the sessions that one gateway can own.
 	maxEntryCount = 500_000
 	// maxBatchRowCount bounds the time for which a flush holds the lock of the embedded database.
@@ -36,6 +38,8 @@ type entry struct {
 	version, writtenVersion, writeCount int
 	// An impairment up to impairedVersion is written with a backoff, and a change up to finalVersion at once.
 	impairedVersion, finalVersion int
+	// postponementCount counts the flushes at which the database lacked the session.
+	postponementCount int
 }
 
 func (e *entry) isWriteDue(now time.Time) bool {
@@ -52,13 +56,13 @@ func (e *entry) isWriteDue(now time.Time) bool {
 
 // Recorder collects the summaries of the sessions that a gateway owns. It is safe for concurrent use, and only Run waits for the database.
 type Recorder struct {
-	writeRows func(context.Context, []eventdb.QualityRow) error
+	writeRows func(context.Context, []eventdb.QualityRow) (postponedIndexes []int, _ error)
 	mutex     sync.Mutex
 	entries   map[eventdb.QualityKey]*entry
 }
 
 // NewRecorder takes eventdb.Tables.WriteQuality.
-func NewRecorder(writeRows func(context.Context, []eventdb.QualityRow) error) *Recorder {
+func NewRecorder(writeRows func(context.Context, []eventdb.QualityRow) (postponedIndexes []int, _ error)) *Recorder {
 	return &Recorder{writeRows: writeRows, entries: map[eventdb.QualityKey]*entry{}}
 }
 
@@ -135,27 +139,30 @@ func (r *Recorder) flushEntries(ctx context.Context, now time.Time) error {
 			rows[index], versions[index] = eventdb.QualityRow{QualityKey: e.key, CreatedUnixMs: createdUnixMs, SummaryJSON: encodeSummary(&e.summary, createdUnixMs)}, e.version
 			r.mutex.Unlock()
 		}
-		if err := r.writeRows(ctx, rows); err != nil {
+		postponedIndexes, err := r.writeRows(ctx, rows)
+		if err != nil {
 			return err
 		}
 		// Only this goroutine uses these fields.
 		for index, e := range batch {
-			e.writtenVersion, e.writeTime, e.writeCount = versions[index], now, e.writeCount+1
+			if slices.Contains(postponedIndexes, index) && e.postponementCount < maxPostponementCount {
+				e.postponementCount++
+			} else {
+				e.writtenVersion, e.writeTime, e.writeCount = versions[index], now, e.writeCount+1
+			}
 		}
 	}
 	return nil
 }
 
-// collectDueEntries also frees the idle entries.
+// collectDueEntries also frees the idle entries that are written.
 func (r *Recorder) collectDueEntries(now time.Time) (dueEntries []*entry) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for key, e := range r.entries {
-		timeout := idleTimeout
 		if e.isWriteDue(now) {
-			dueEntries, timeout = append(dueEntries, e), 2*idleTimeout
-		}
-		if now.Sub(e.changeTime) >= timeout {
+			dueEntries = append(dueEntries, e)
+		} else if now.Sub(e.changeTime) >= idleTimeout {
 			delete(r.entries, key)
 		}
 	}

@@ -62,9 +62,9 @@ func TestPeriodBeforeFailoverNamesFailedForwarder(t *testing.T) {
 func TestRecorderLimitsWritesAndFreesIdleSessions(t *testing.T) {
 	for lossPermille, expectedWriteCount := range map[uint32]int{0: 4, 100: 14} {
 		var written []eventdb.QualityRow
-		recorder := NewRecorder(func(_ context.Context, rows []eventdb.QualityRow) error {
+		recorder := NewRecorder(func(_ context.Context, rows []eventdb.QualityRow) ([]int, error) {
 			written = append(written, rows...)
-			return nil
+			return nil, nil
 		})
 		for elapsed := flushInterval; elapsed < time.Hour; elapsed += flushInterval {
 			if elapsed%signaling.ImpairedQualityReportInterval == 0 && elapsed <= 45*time.Minute {
@@ -81,15 +81,26 @@ func TestRecorderLimitsWritesAndFreesIdleSessions(t *testing.T) {
 	}
 }
 
-func TestRecorderRetriesFailedWriteUntilSummaryExpires(t *testing.T) {
+func TestRecorderKeepsSummaryUntilDatabaseHasItsSession(t *testing.T) {
 	errDown := errors.New("the database is down")
-	recorder := NewRecorder(func(context.Context, []eventdb.QualityRow) error { return errDown })
+	postponedIndexes, writeErr := []int{0}, errDown
+	recorder := NewRecorder(func(context.Context, []eventdb.QualityRow) ([]int, error) { return postponedIndexes, writeErr })
 	for range 2 * maxEventCount {
 		recorder.RecordEvent(startTime, eventdb.QualityKey{}, KindFailover, "f1")
 	}
-	require.Len(t, recorder.entries[eventdb.QualityKey{}].summary.Events, maxEventCount)
-	for _, elapsed := range []time.Duration{0, idleTimeout, 2 * idleTimeout} {
-		require.ErrorIs(t, recorder.flushEntries(t.Context(), startTime.Add(elapsed)), errDown)
+	recorded := recorder.entries[eventdb.QualityKey{}]
+	require.Len(t, recorded.summary.Events, maxEventCount)
+	endTime := startTime.Add(24 * time.Hour)
+	for _, flushTime := range []time.Time{startTime, startTime.Add(idleTimeout), endTime, endTime} {
+		require.ErrorIs(t, recorder.flushEntries(t.Context(), flushTime), errDown)
+	}
+	writeErr = nil
+	for range maxPostponementCount {
+		require.NoError(t, recorder.flushEntries(t.Context(), endTime))
+		require.True(t, recorded.isWriteDue(endTime))
+	}
+	for range 2 {
+		require.NoError(t, recorder.flushEntries(t.Context(), endTime))
 	}
 	require.Empty(t, recorder.entries)
 }

@@ -75,7 +75,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	defer opened.Close()
 	r := &recorder{
 		environment: environment, options: options, httpClient: httpClient, scopesByJob: map[*clusterpb.RecordingJob]signaling.RecordingScope{},
-		spool: newSpool(options.DataDirectory, destination, eventdb.New(opened), environment.Logger),
+		spool: newSpool(options.DataDirectory, destination, eventdb.NewUsed(opened), environment.Logger),
 	}
 	r.registerMetrics()
 	var maintenance sync.WaitGroup

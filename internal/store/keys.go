@@ -63,6 +63,8 @@ const (
 	defragmentationKey = "defragmentation"
 	// GenerationKey holds the store's format and the cluster generation: see FormatGeneration.
 	GenerationKey = "generation"
+	// GenerationIDKey holds Generation.ID. No other key sorts between GenerationKey and it.
+	GenerationIDKey = GenerationKey + "-id"
 	// BarrierKey has an empty value. It is written with every change that can falsify the
 	// guards of another writer, so one comparison of its version replaces those of a whole group.
 	BarrierKey = "barrier"

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -105,7 +106,7 @@ func (m *Member) WaitUntilReady(ctx context.Context) error {
 	}
 	return m.client.Retry(ctx, func(ctx context.Context, etcd *clientv3.Client) error {
 		_, err := etcd.Txn(ctx).If(GuardVersion(GenerationKey, 0)...).
-			Then(clientv3.OpPut(GenerationKey, FormatGeneration(FirstGeneration))).Commit()
+			Then(clientv3.OpPut(GenerationKey, FormatGeneration(FirstGeneration)), clientv3.OpPut(GenerationIDKey, rand.Text())).Commit()
 		return err
 	})
 }

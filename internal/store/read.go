@@ -113,6 +113,11 @@ type Update struct {
 // that it needs was compacted or the store was restored.
 func (c *Client) Follow(ctx context.Context, prefix string, handleUpdate func(Update) error) error {
 	for {
+		// If a restore separates the two reads, the watch finds another generation and ends.
+		generation, err := c.IdentifyGeneration(ctx)
+		if err != nil {
+			return err
+		}
 		snapshot, err := c.Read(ctx, prefix)
 		if err != nil {
 			return err
@@ -120,7 +125,7 @@ func (c *Client) Follow(ctx context.Context, prefix string, handleUpdate func(Up
 		if err := handleUpdate(Update{IsSnapshot: true, Entries: snapshot.Entries, Version: snapshot.Version}); err != nil {
 			return err
 		}
-		watch := prefixWatch{client: c, prefix: prefix, version: snapshot.Version, handleUpdate: handleUpdate}
+		watch := prefixWatch{client: c, prefix: prefix, generation: generation, version: snapshot.Version, handleUpdate: handleUpdate}
 		if err := watch.run(ctx); !errors.Is(err, errHistoryUnavailable) {
 			return err
 		}
@@ -132,6 +137,8 @@ var errHistoryUnavailable = errors.New("store history is unavailable")
 type prefixWatch struct {
 	client *Client
 	prefix string
+	// generation is the only one whose revisions continue version.
+	generation Generation
 	// version is the last version up to which all changes were delivered.
 	version      uint64
 	handleUpdate func(Update) error
@@ -147,11 +154,11 @@ func (w *prefixWatch) run(ctx context.Context) error {
 		if !clock.Sleep(ctx, retryInterval) {
 			return ctx.Err()
 		}
-		generation, err := w.client.ReadGeneration(ctx)
+		generation, err := w.client.IdentifyGeneration(ctx)
 		if err != nil {
 			return err
 		}
-		if generation != GetGeneration(w.version) {
+		if generation != w.generation {
 			return errHistoryUnavailable
 		}
 	}
@@ -161,12 +168,12 @@ func (w *prefixWatch) run(ctx context.Context) error {
 // fails, has no leader or stops responding.
 func (w *prefixWatch) watchMember(ctx context.Context, index int32, member *clientv3.Client) error {
 	watchContext, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
-	monitorDone, generation := make(chan struct{}), GetGeneration(w.version)
+	monitorDone := make(chan struct{})
 	defer func() { cancel(); <-monitorDone }()
 	go func() {
 		defer close(monitorDone)
 		defer cancel()
-		w.monitorMember(watchContext, index, member, generation)
+		w.monitorMember(watchContext, index, member)
 	}()
 	return w.deliverChanges(ctx, member.Watch(watchContext, w.prefix, clientv3.WithPrefix(), clientv3.WithRev(GetRevision(w.version)+1), clientv3.WithProgressNotify()))
 }
@@ -175,14 +182,14 @@ func (w *prefixWatch) watchMember(ctx context.Context, index int32, member *clie
 // The etcd client would otherwise wait for that one member indefinitely. The read is
 // linearizable, because a member with a stalled disk still answers serializable ones.
 // It waits for an overloaded leader, because leaving it would take the client's commits along.
-func (w *prefixWatch) monitorMember(ctx context.Context, index int32, member *clientv3.Client, expectedGeneration uint64) {
+func (w *prefixWatch) monitorMember(ctx context.Context, index int32, member *clientv3.Client) {
 	for clock.Sleep(ctx, watchCheckInterval) {
-		var generation uint64
+		var generation Generation
 		err := w.client.attemptOnMember(ctx, index, member, func(ctx context.Context, member *clientv3.Client) (err error) {
 			generation, err = readGeneration(ctx, member)
 			return err
 		})
-		if err != nil || generation != expectedGeneration {
+		if err != nil || generation != w.generation {
 			return
 		}
 	}
@@ -211,22 +218,4 @@ func (w *prefixWatch) deliverChanges(ctx context.Context, responses clientv3.Wat
 		}
 	}
 	return ctx.Err()
-}
-
-// ReadGeneration returns the cluster generation, linearizably. It retries until
-// ctx ends.
-func (c *Client) ReadGeneration(ctx context.Context) (generation uint64, err error) {
-	err = c.Retry(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
-		generation, err = readGeneration(ctx, member)
-		return err
-	})
-	return generation, err
-}
-
-func readGeneration(ctx context.Context, member *clientv3.Client) (uint64, error) {
-	response, err := member.Get(ctx, GenerationKey)
-	if err != nil {
-		return 0, err
-	}
-	return parseGeneration(response.Kvs)
 }

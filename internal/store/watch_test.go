@@ -65,7 +65,7 @@ func followServer(t *testing.T, server *watchServer) {
 	require.Eventually(t, func() bool { return getSelectedAddress(t, client) == addresses[1] }, testTimeout, 10*time.Millisecond)
 	var follower sync.WaitGroup
 	follower.Go(func() {
-		_ = client.FollowChanges(t.Context(), "quiet/", store.NewVersion(store.FirstGeneration, 1), func(store.Update) error { return nil })
+		_ = client.FollowChanges(t.Context(), "quiet/", "", store.NewVersion(store.FirstGeneration, 1), func(store.Update) error { return nil })
 	})
 	t.Cleanup(func() {
 		follower.Wait()

@@ -28,7 +28,7 @@ type Session struct {
 	EndReason   string
 }
 
-// isNotEnded excludes an open session whose end is committed ahead of the rest of its batch. Unlike NOT EXISTS, it is never planned as a join.
+// isNotEnded excludes an open session whose join was inserted again after its end. Unlike NOT EXISTS, it is never planned as a join.
 const isNotEnded = `(SELECT 1 FROM ended_sessions WHERE (meeting_id, joined_ms, participant_id, lesson_id, discriminator) =
 	(open_sessions.meeting_id, open_sessions.joined_ms, open_sessions.participant_id, open_sessions.lesson_id, 0)) IS NULL`
 

@@ -34,7 +34,7 @@ func TestCaptionsAreInNoLogAndEndWithErasureOrRetention(t *testing.T) {
 		require.Equal(t, backlog, f.listBacklog())
 		require.Empty(t, f.listAudit("math"))
 
-		_, err := f.EraseParticipant(t.Context(), "typist")
+		err := f.EraseParticipant(t.Context(), "typist")
 		require.NoError(t, err)
 		require.Equal(t, []string{"teacher\x00"}, listTexts())
 		_, err = f.DeleteBefore(t.Context(), startTime.Add(day))

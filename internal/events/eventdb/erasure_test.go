@@ -2,6 +2,8 @@ package eventdb
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +11,9 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/database"
 	"github.com/galewood-learning/galemeet/internal/database/databasetest"
+	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/events/eventstest"
+	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
 // SQLite runs one write at a time.
@@ -27,10 +32,7 @@ func TestErasureIncludesRowOfOverlappingWrite(t *testing.T) {
 			erasureResult := make(chan error, 1)
 			require.NoError(t, write.runTransaction(t.Context(), func(transaction *database.Transaction) error {
 				_, err := transaction.ExecContext(t.Context(), "INSERT INTO "+write.table+" VALUES ("+write.values+")")
-				go func() {
-					_, err := tables.EraseParticipant(t.Context(), "ada")
-					erasureResult <- err
-				}()
+				go func() { erasureResult <- tables.EraseParticipant(t.Context(), "ada") }()
 				for waiterCount := 0; err == nil && waiterCount == 0 && len(erasureResult) == 0; time.Sleep(time.Millisecond) {
 					waiterCount, err = database.QueryValue[int](t.Context(), transaction, "SELECT count(*) FROM pg_locks WHERE NOT granted")
 				}
@@ -42,4 +44,77 @@ func TestErasureIncludesRowOfOverlappingWrite(t *testing.T) {
 			require.Zero(t, rowCount)
 		})
 	}
+}
+
+func newErasure(participantID string, untilTime time.Time) roster.Event {
+	return roster.Event{Kind: events.KindChanged, Detail: ActionErase, ParticipantID: participantID, UnixMs: untilTime.UnixMilli()}
+}
+
+func (f *fixture) completeErasures() {
+	for hadWork := true; hadWork; {
+		var err error
+		hadWork, err = f.ContinueErasures(f.t.Context())
+		require.NoError(f.t, err)
+	}
+}
+
+// Shards are inserted independently, and a scan inserts the fleet's records apart from those of the meetings.
+func TestInsertedErasureCoversEarlierEventsInAnyOrder(t *testing.T) {
+	runWithTables(t, func(t *testing.T, f *fixture) {
+		erasureTime := startTime.Add(time.Minute)
+		newEvents := func(participantID string, joinTime time.Time) []roster.Event {
+			unixMs := joinTime.UnixMilli()
+			return append(eventstest.NewSession(1, participantID, joinTime, time.Hour),
+				roster.Event{Kind: roster.EventModerated, UnixMs: unixMs, ParticipantID: participantID, Name: "Name " + participantID},
+				roster.Event{Kind: roster.EventModerated, UnixMs: unixMs, ActorID: participantID},
+				roster.Event{Kind: roster.EventCaption, UnixMs: unixMs, LessonID: 1, ParticipantID: participantID, Detail: fmt.Sprintf(`{"start_unix_ms":%d}`, unixMs)})
+		}
+		for participantID, listBatches := range map[string]func(erasure, others []events.StoredEvent) [][]events.StoredEvent{
+			"first": func(erasure, others []events.StoredEvent) [][]events.StoredEvent {
+				return [][]events.StoredEvent{erasure, others}
+			},
+			"last": func(erasure, others []events.StoredEvent) [][]events.StoredEvent {
+				return [][]events.StoredEvent{others, erasure}
+			},
+			"together": func(erasure, others []events.StoredEvent) [][]events.StoredEvent {
+				return [][]events.StoredEvent{others[:1], slices.Concat(erasure, others[1:])}
+			},
+		} {
+			meetingID := "class-" + participantID
+			others := f.newCommit(meetingID, slices.Concat(newEvents(participantID, startTime), newEvents(participantID, erasureTime.Add(time.Millisecond)))...)
+			for _, batch := range listBatches(f.newCommit(events.FleetID, newErasure(participantID, erasureTime)), others) {
+				require.NoError(t, f.InsertEvents(t.Context(), &f.cursor, batch))
+				_, err := f.database.ExecuteStatement(t.Context(), "UPDATE webhook_state SET last_sequence_number = last_sequence_number + $1", 3*maxScannedEventCount)
+				require.NoError(t, err)
+			}
+			f.completeErasures()
+			// One session, two audit records, one caption and four webhook events are later than the erasure.
+			rowCount, err := f.CountParticipantRows(t.Context(), participantID)
+			require.NoError(t, err)
+			require.EqualValues(t, 8, rowCount, participantID)
+			sessions, err := f.ListSessions(t.Context(), Filter{MeetingID: meetingID}, nil, 10)
+			require.NoError(t, err)
+			require.Len(t, sessions, 1)
+			require.Greater(t, sessions[0].JoinUnixMs, erasureTime.UnixMilli())
+			require.Len(t, f.listAudit(meetingID), 4)
+			require.Empty(t, f.listAudit(meetingID)[0].Name)
+		}
+	})
+}
+
+func TestNewestRetentionAppliesInAnyOrder(t *testing.T) {
+	runWithTables(t, func(t *testing.T, f *fixture) {
+		newChange := func(action string) []events.StoredEvent {
+			return f.newCommit(events.FleetID, roster.Event{Kind: events.KindChanged, Detail: action})
+		}
+		older, newer, recordings := newChange("set_retention:48h0m0s"), newChange("set_retention:72h0m0s"), newChange("set_recording_retention:24h0m0s")
+		for _, batch := range [][]events.StoredEvent{recordings, newer, older} {
+			require.NoError(t, f.InsertEvents(t.Context(), &f.cursor, batch))
+		}
+		for kind, expected := range map[RetentionKind]time.Duration{HistoryRetention: 3 * day, RecordingRetention: day} {
+			retention, err := f.ReadRetention(t.Context(), kind)
+			require.NoError(t, err)
+			require.Equal(t, expected, retention)
+		}
+	})
 }

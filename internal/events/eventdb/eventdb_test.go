@@ -186,7 +186,7 @@ func TestErasureLeavesOnlyItsOwnRecord(t *testing.T) {
 			roster.Event{Kind: roster.EventModerated, ParticipantID: "ada", Name: "Name ada", ActorID: "bo"}, roster.Event{Kind: roster.EventModerated, ActorID: "ada"})...)
 		f.insertCommit(startTime, events.FleetID, roster.Event{Kind: events.KindChanged, Detail: ActionErase, ParticipantID: "ada"})
 		require.NoError(t, f.SetAside(t.Context(), f.listBacklog()[0], 400))
-		_, err := f.EraseParticipant(t.Context(), "ada")
+		err := f.EraseParticipant(t.Context(), "ada")
 		require.NoError(t, err)
 		rejected, err := f.ListRejected(t.Context(), "", 10)
 		require.NoError(t, err)

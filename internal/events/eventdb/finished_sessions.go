@@ -17,7 +17,7 @@ const (
 
 	selectFinishedSessions = "SELECT * FROM input WHERE CASE WHEN (SELECT 1 FROM open_sessions" + matchesInput + ") IS NULL THEN coalesce(" +
 		"(SELECT true FROM ended_sessions" + matchesInput + "), " +
-		"(SELECT true FROM audit_events WHERE participant_id = input.participant_id AND action = '" + ActionErase + "' LIMIT 1)) END"
+		"(SELECT true FROM erasures WHERE participant_id = input.participant_id)) END"
 )
 
 // findFinishedSessions takes the values of sessionKeyColumns for each session.

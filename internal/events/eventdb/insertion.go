@@ -88,16 +88,22 @@ func (t *Tables) InsertEvents(ctx context.Context, cursor *Cursor, stored []even
 // Inserting events again, up to the newest, changes nothing.
 func (t *Tables) InsertBatch(ctx context.Context, cursor *Cursor, batch *Batch) error {
 	return t.commitWithCursor(ctx, cursor, func(transaction *database.Transaction) error {
-		remaining, err := omitRepeatedLeaves(ctx, transaction, batch.events)
-		if err == nil && len(remaining) < len(batch.events) {
+		anonymized, err := applyErasures(ctx, transaction, batch.events)
+		if err != nil {
+			return err
+		}
+		remaining := batch.events
+		if anonymized != nil {
+			remaining = anonymized
+		}
+		remaining, err = omitRepeatedLeaves(ctx, transaction, remaining)
+		if err == nil && (anonymized != nil || len(remaining) < len(batch.events)) {
 			batch, err = NewBatch(remaining)
 		}
 		if err != nil {
 			return err
 		}
-		// Ended sessions cost the most. They may be committed first, because ListSessions prefers them to open ones.
-		return t.database.InsertBeside(ctx, transaction, "ended_sessions", sessionKeyColumns+", discriminator, name, role, left_ms, end_reason",
-			slices.Collect(maps.Values(batch.endedRows)), func() error { return batch.writeRows(ctx, transaction, cursor) })
+		return batch.writeRows(ctx, transaction, cursor)
 	})
 }
 
@@ -113,14 +119,16 @@ func (b *Batch) addEvent(event *events.StoredEvent) error {
 	switch {
 	case event.Origin == clusterpb.EventOrigin_EVENT_ORIGIN_WEBHOOK_IMPORT:
 	case event.Kind == roster.EventCaption:
-		b.captionRows = append(b.captionRows, buildCaptionRow(event))
+		if event.ParticipantID != ErasedID {
+			b.captionRows = append(b.captionRows, buildCaptionRow(event))
+		}
 		return nil
 	case event.Kind == roster.EventJoined || event.Kind == roster.EventLeft:
 		b.addSessionEvent(event)
 	default:
 		b.addAuditEvent(event)
 	}
-	if event.Kind == events.KindChanged || event.Origin == clusterpb.EventOrigin_EVENT_ORIGIN_LOG_IMPORT {
+	if event.Kind == events.KindChanged || event.Origin == clusterpb.EventOrigin_EVENT_ORIGIN_LOG_IMPORT || event.ParticipantID == ErasedID || event.ActorID == ErasedID {
 		return nil
 	}
 	described := events.DescribeEvent(event)
@@ -142,6 +150,9 @@ func (b *Batch) addSessionEvent(event *events.StoredEvent) {
 		lesson = interval{key.joinedMs, lastMs}
 	}
 	b.lessons[key.lessonKey] = interval{min(lesson.firstMs, key.joinedMs), max(lesson.lastMs, lastMs)}
+	if event.ParticipantID == ErasedID {
+		return
+	}
 	if event.Kind == roster.EventJoined {
 		b.openedRows[key] = key.listValues(name, string(event.Role), int64(event.RosterVersion))
 		return
@@ -189,12 +200,14 @@ func (b *Batch) writeRows(ctx context.Context, transaction *database.Transaction
 	}
 	// The first error causes the later ones.
 	return cmp.Or(
+		transaction.InsertRows(ctx, "ended_sessions", sessionKeyColumns+", discriminator, name, role, left_ms, end_reason", slices.Collect(maps.Values(b.endedRows))),
 		transaction.DeleteRows(ctx, "open_sessions", sessionKeyColumns, b.closedKeys),
 		transaction.InsertRows(ctx, "open_sessions", sessionKeyColumns+", name, role, roster_version, outbox_id", appendColumn(slices.Collect(maps.Values(b.openedRows)), cursor.OutboxID)),
 		transaction.ExecuteForRows(ctx, "meeting_id, lesson_id, first_ms, last_ms, recorded_ms", lessonRows, upsertLesson),
 		transaction.InsertRows(ctx, "audit_events", auditKeyColumns+
 			", roster_version, lesson_id, event_ms, kind, action, participant_id, name, role, actor_id, token_id, recorded_ms", appendColumn(b.auditRows, cursor.Inserted.UnixMs)),
 		transaction.DeleteRows(ctx, "audit_events", auditKeyColumns, b.retractedKeys),
+		applyRetentions(ctx, transaction, b.events),
 		transaction.InsertRows(ctx, "captions", captionColumns, b.captionRows),
 		b.writeWebhookRows(ctx, transaction, cursor.Inserted.UnixMs),
 	)

@@ -25,22 +25,32 @@ type QualityRow struct {
 	Name, Role string
 }
 
-// WriteQuality inserts or replaces rows. It omits those whose participant has no session in the lesson, which has then expired or been erased.
-func (t *Tables) WriteQuality(ctx context.Context, rows []QualityRow) error {
+// WriteQuality inserts or replaces rows, and omits those that an erasure covers. It returns the indexes of the others
+// whose participant has no session in the lesson. The join of such a row is usually still in the outbox.
+func (t *Tables) WriteQuality(ctx context.Context, rows []QualityRow) (postponedIndexes []int, _ error) {
 	const columnNames = "lesson_id, member_index, created_ms, meeting_id, participant_id, summary_json"
 	// The concatenation excludes the primary key, whose use would read all sessions of an assembly for each row.
 	const isSameParticipant = "(participant_id, meeting_id || '', lesson_id) = (input.participant_id, input.meeting_id, input.lesson_id)"
+	const isNotErased = "(SELECT 1 FROM erasures WHERE participant_id = input.participant_id AND erased_ms >= input.created_ms) IS NULL"
 	values := make([][]any, len(rows))
 	for index, row := range rows {
 		values[index] = []any{row.LessonID, int64(row.MemberIndex), row.CreatedUnixMs, row.MeetingID, row.ParticipantID, row.SummaryJSON}
 	}
-	return t.database.RunTransaction(ctx, func(transaction *database.Transaction) error {
-		return transaction.ExecuteForRows(ctx, columnNames, values, `INSERT INTO quality_summaries (`+columnNames+`) SELECT * FROM input WHERE coalesce(
-				(SELECT 1 FROM open_sessions WHERE `+isSameParticipant+` LIMIT 1),
-				(SELECT 1 FROM ended_sessions WHERE `+isSameParticipant+`
-					AND joined_ms >= (SELECT first_ms FROM lessons WHERE (meeting_id, lesson_id) = (input.meeting_id, input.lesson_id)) LIMIT 1)) = 1
-			ON CONFLICT (lesson_id, meeting_id, member_index, created_ms) DO UPDATE SET summary_json = excluded.summary_json`)
+	err := t.database.RunTransaction(ctx, func(transaction *database.Transaction) error {
+		sessions := make([][]any, len(rows))
+		for index, row := range rows {
+			sessions[index] = []any{int64(index), row.LessonID, row.CreatedUnixMs, row.MeetingID, row.ParticipantID}
+		}
+		const hasSession = `coalesce((SELECT 1 FROM open_sessions WHERE ` + isSameParticipant + ` LIMIT 1), (SELECT 1 FROM ended_sessions WHERE ` + isSameParticipant + `
+			AND joined_ms >= (SELECT first_ms FROM lessons WHERE (meeting_id, lesson_id) = (input.meeting_id, input.lesson_id)) LIMIT 1), 0) = 1`
+		// This precedes the insertion, so a session that appears between the two only repeats the write.
+		var err error
+		postponedIndexes, err = database.QueryForRows(ctx, transaction, "row_index, lesson_id, created_ms, meeting_id, participant_id", sessions,
+			func(index *int) []any { return []any{index} }, "SELECT row_index FROM input WHERE NOT "+hasSession+" AND "+isNotErased)
+		return cmp.Or(err, transaction.ExecuteForRows(ctx, columnNames, values, "INSERT INTO quality_summaries ("+columnNames+") SELECT * FROM input WHERE "+hasSession+" AND "+isNotErased+
+			" ON CONFLICT (lesson_id, meeting_id, member_index, created_ms) DO UPDATE SET summary_json = excluded.summary_json"))
 	})
+	return postponedIndexes, err
 }
 
 // ListQuality returns up to limit summaries of a lesson's attendees, in order of member index and creation.
@@ -59,6 +69,6 @@ func (t *Tables) ListQuality(ctx context.Context, lesson *Lesson, limit int) ([]
 	for index, row := range rows {
 		rows[index].Name, rows[index].Role = attendeesByID[row.ParticipantID].Name, attendeesByID[row.ParticipantID].Role
 	}
-	// An erasure in progress has deleted the sessions first.
+	// A write that overlaps an erasure stays until ContinueErasures.
 	return slices.DeleteFunc(rows, func(row QualityRow) bool { return attendeesByID[row.ParticipantID].ParticipantID == "" }), cmp.Or(err, attendeeErr)
 }

@@ -20,7 +20,9 @@ func TestQualityFollowsErasureAndRetention(t *testing.T) {
 			for index, participantID := range []string{"ada", "bo", "absent"} {
 				rows = append(rows, QualityRow{QualityKey: QualityKey{"math", 7, uint32(index + 1), participantID}, SummaryJSON: summaryJSON})
 			}
-			require.NoError(t, f.WriteQuality(t.Context(), rows))
+			postponedIndexes, err := f.WriteQuality(t.Context(), rows)
+			require.NoError(t, err)
+			require.Contains(t, postponedIndexes, 2)
 			participantIDs, err := database.QueryRows(t.Context(), f.database, func(id *string) []any { return []any{id} }, "SELECT participant_id FROM quality_summaries ORDER BY 1")
 			require.NoError(t, err)
 			return participantIDs
@@ -36,9 +38,10 @@ func TestQualityFollowsErasureAndRetention(t *testing.T) {
 		require.Len(t, rows, 2)
 		require.Equal(t, "second", rows[1].SummaryJSON)
 
-		_, err = f.EraseParticipant(t.Context(), "ada")
-		require.NoError(t, err)
+		f.insertCommit(startTime, events.FleetID, newErasure("ada", startTime))
 		require.Equal(t, []string{"bo"}, writeSummaries("after the erasure"))
+		f.insertCommit(startTime, "math", eventstest.NewSession(7, "ada", startTime.Add(time.Minute), time.Hour)...)
+		require.Equal(t, []string{"bo"}, writeSummaries("after a later session"))
 		_, err = f.DeleteBefore(t.Context(), startTime.Add(day))
 		require.NoError(t, err)
 		require.Empty(t, writeSummaries("after the expiry"))

@@ -3,18 +3,15 @@ package eventdb
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/database"
+	"github.com/galewood-learning/galemeet/internal/events"
 )
 
 const (
-	// ActionErase is the audit action of an erasure. Its record keeps the participant ID, so that it can be repeated after a restore.
-	ActionErase = "erase_participant"
-	// ErasedID replaces a participant ID in the audit logs. It is not a valid ID.
-	ErasedID = "(erased)"
-
 	// These bound the time for which one deletion delays insertions.
 	maxDeletedLessonCount = 100
 	maxDeletedEventCount  = 5000
@@ -39,10 +36,39 @@ func (t *Tables) ReadRetention(ctx context.Context, kind RetentionKind) (time.Du
 	return time.Duration(seconds) * time.Second, err
 }
 
-// SetRetention changes the result of ReadRetention.
+// SetRetention changes the result of ReadRetention in this database alone. A cluster's retention is set by a record with GetAction.
 func (t *Tables) SetRetention(ctx context.Context, kind RetentionKind, retention time.Duration) error {
-	_, err := t.database.ExecuteStatement(ctx, "UPDATE history_settings SET "+string(kind)+"_seconds = $1", int64(retention.Seconds()))
+	return t.database.RunTransaction(ctx, func(transaction *database.Transaction) error { return kind.storeRetention(ctx, transaction, retention) })
+}
+
+func (k RetentionKind) storeRetention(ctx context.Context, transaction *database.Transaction, retention time.Duration) error {
+	_, err := transaction.ExecContext(ctx, "UPDATE history_settings SET "+string(k)+"_seconds = $1", int64(retention.Seconds()))
 	return err
+}
+
+// GetAction returns the audit action that sets the retention of kind to the duration after its colon.
+func (k RetentionKind) GetAction() string { return "set_" + string(k) }
+
+// applyRetentions follows the insertion of inserted into the audit log. A scan inserts the records in any order, so the log's newest one applies.
+func applyRetentions(ctx context.Context, transaction *database.Transaction, inserted []events.StoredEvent) error {
+	for _, kind := range []RetentionKind{HistoryRetention, RecordingRetention} {
+		prefix := kind.GetAction() + ":"
+		if !slices.ContainsFunc(inserted, func(event events.StoredEvent) bool {
+			return event.RosterKey == events.FleetID && strings.HasPrefix(event.Detail, prefix)
+		}) {
+			continue
+		}
+		action, err := database.QueryValue[string](ctx, transaction,
+			"SELECT action FROM audit_events WHERE meeting_id = $1 AND substr(action, 1, length($2)) = $2 ORDER BY commit_order DESC LIMIT 1", events.FleetID, prefix)
+		retention, parseErr := time.ParseDuration(strings.TrimPrefix(action, prefix))
+		if err = cmp.Or(err, parseErr); err == nil {
+			err = kind.storeRetention(ctx, transaction, retention)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // DeleteBefore deletes a bounded number of the ended lessons and audit events that were recorded before horizon, and returns that number.
@@ -67,38 +93,4 @@ func (t *Tables) DeleteBefore(ctx context.Context, horizon time.Time) (deletedCo
 		return 0, err
 	}
 	return deletedCount, nil
-}
-
-// EraseParticipant deletes a participant's sessions, captions and webhook events, and removes the ID and name from the audit logs.
-// It returns the number of changed rows. After an error, a repetition completes it.
-func (t *Tables) EraseParticipant(ctx context.Context, participantID string) (rowCount int64, _ error) {
-	const deleteEvents, deleteRows = "DELETE FROM %s WHERE participant_id = $1 OR actor_id = $1", "DELETE FROM %s WHERE participant_id = $1"
-	// An insertion that has found an open session must commit first. Later ones omit that session's leave.
-	err := t.runExclusively(ctx, func(transaction *database.Transaction) (err error) {
-		rowCount, err = transaction.ExecuteStatement(ctx, fmt.Sprintf(deleteRows, "open_sessions"), participantID)
-		return err
-	})
-	executeStatement := func(statement string) {
-		if err == nil {
-			var changedCount int64
-			changedCount, err = t.database.ExecuteStatement(ctx, statement, participantID)
-			rowCount += changedCount
-		}
-	}
-	executeStatement("UPDATE audit_events SET participant_id = '" + ErasedID + "', name = '' WHERE participant_id = $1 AND action <> '" + ActionErase + "'")
-	executeStatement("UPDATE audit_events SET actor_id = '" + ErasedID + "' WHERE actor_id = $1")
-	executeStatement(fmt.Sprintf(deleteRows, "captions"))
-	executeStatement("UPDATE captions SET actor_id = '" + ErasedID + "' WHERE actor_id = $1")
-	// A write to derivedTable needs a row in sourceTable, and may have read that row before its deletion.
-	for _, deletion := range []struct{ template, sourceTable, derivedTable string }{
-		{deleteEvents, "webhook_events", "rejected_events"},
-		{deleteRows, "ended_sessions", "quality_summaries"},
-	} {
-		executeStatement(fmt.Sprintf(deletion.template, deletion.sourceTable))
-		if err == nil {
-			err = t.database.WaitForWriters(ctx, deletion.derivedTable)
-		}
-		executeStatement(fmt.Sprintf(deletion.template, deletion.derivedTable))
-	}
-	return rowCount, err
 }

@@ -31,33 +31,34 @@ func (i *Ingester) WaitUntilCurrent(ctx context.Context, meetingIDs ...string) e
 	waits, ctx := errgroup.WithContext(ctx)
 	for shardNumber := range shardCount + 1 {
 		if len(meetingIDs) == 0 || slices.ContainsFunc(meetingIDs, func(id string) bool { return events.SelectShard(id, shardCount) == shardNumber }) {
-			waits.Go(func() error {
-				_, err := i.selectShard(shardNumber).waitForOutbox(ctx)
-				return err
-			})
+			waits.Go(func() error { return i.selectShard(shardNumber).waitForOutbox(ctx) })
 		}
 	}
 	return waits.Wait()
 }
 
 // waitForOutbox is WaitUntilCurrent for i.outbox alone.
-func (i *Ingester) waitForOutbox(ctx context.Context) (outboxID string, _ error) {
+func (i *Ingester) waitForOutbox(ctx context.Context) error {
+	generation, err := i.outbox.IdentifyGeneration(ctx)
+	if err != nil {
+		return err
+	}
 	_, outboxID, err := i.tables.VerifyAttachment(ctx, i.outbox)
 	if err != nil {
-		return "", err
+		return err
 	}
 	version, err := i.outbox.WriteBarrier(ctx)
 	if err != nil {
-		return "", err
+		return err
 	}
 	for interval := minPollInterval; clock.Sleep(ctx, interval); interval = min(interval+interval/4, maxPollInterval) {
 		cursor, err := i.tables.ReadCursor(ctx, outboxID)
 		if err != nil && ctx.Err() == nil {
-			return "", err
+			return err
 		}
-		if cursor.Inserted.Position.Contains(version) && cursor.ReconciledGeneration == store.GetGeneration(version) {
-			return outboxID, nil
+		if cursor.GenerationID == generation.ID && cursor.Inserted.Position.Contains(version) && cursor.ReconciledGeneration == store.GetGeneration(version) {
+			return nil
 		}
 	}
-	return "", errBehind
+	return errBehind
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/events"
@@ -18,7 +17,9 @@ import (
 // copier inserts records during one term. After any error its cursor is invalid.
 type copier struct {
 	*Ingester
-	cursor eventdb.Cursor
+	generation store.Generation
+	cursor     eventdb.Cursor
+	limit      batchLimit
 	// clockReadTime is when cursor.Inserted.UnixMs was read from the store.
 	clockReadTime time.Time
 }
@@ -30,7 +31,13 @@ func (c *copier) copyRecords(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		generation := store.GetGeneration(version)
+		generation := c.generation.Number
+		if current, err := c.outbox.IdentifyGeneration(ctx); err != nil || current != c.generation {
+			return cmp.Or(err, events.ErrRestored)
+		}
+		if err := c.adoptGeneration(ctx, version); err != nil {
+			return err
+		}
 		if err := c.reportGap(ctx, version); err != nil {
 			return err
 		}
@@ -48,6 +55,22 @@ func (c *copier) copyRecords(ctx context.Context) error {
 	}
 }
 
+// adoptGeneration makes the cursor one of the term's generation, whose newest record has version.
+// A restore that could not read the database may have repeated the number of an earlier generation.
+func (c *copier) adoptGeneration(ctx context.Context, version uint64) error {
+	lastVersion, isOtherID := c.cursor.GetLastVersion(), c.cursor.GenerationID != c.generation.ID
+	c.cursor.GenerationID = c.generation.ID
+	if lastVersion <= version && (!isOtherID || store.GetGeneration(lastVersion) < c.generation.Number) {
+		return nil
+	}
+	c.failureCount.Inc()
+	c.logger.Error("the store repeats a generation of the history database, so event IDs can repeat; run galemeet backup and restore to raise it",
+		"generation", c.generation.Number, "database_generation", store.GetGeneration(lastVersion))
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	return c.tables.ForgetGenerations(ctx, &c.cursor, c.generation.Number)
+}
+
 // reportGap starts a scan up to version if the outbox has deleted records that the database lacks.
 func (c *copier) reportGap(ctx context.Context, version uint64) error {
 	deleted, err := c.outbox.ReadDeleted(ctx)
@@ -55,7 +78,7 @@ func (c *copier) reportGap(ctx context.Context, version uint64) error {
 		return err
 	}
 	startTime, endTime := formatTime(c.cursor.Inserted.UnixMs), formatTime(deleted.UnixMs)
-	c.gapCount.Inc()
+	c.cursor.UncountedGapCount++
 	c.logger.Error("the history database has gone back in time, and lacks events that the store has deleted", "start_time", startTime, "end_time", endTime)
 	gap := roster.Event{Kind: events.KindChanged, UnixMs: time.Now().UnixMilli(), ActorID: "policy/history", Detail: fmt.Sprintf("%s:%s/%s", ActionGap, startTime, endTime)}
 	if err := c.outbox.AddChanges(ctx, []events.StoredEvent{{RosterKey: events.FleetID, Event: gap}}); err != nil {
@@ -91,25 +114,39 @@ func (c *copier) reconcileSessions(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for batch := range slices.Chunk(corrections, maxBatchEventCount) {
-		if err := c.insertEvents(ctx, batch); err != nil {
-			return err
-		}
+	if err := c.insertEvents(ctx, corrections); err != nil {
+		return err
 	}
 	c.cursor.ReconciledGeneration = store.GetGeneration(version)
 	return c.insertEvents(ctx, nil)
 }
 
+// insertEvents commits the cursor as it is, with stored in as many batches as the limit requires.
 func (c *copier) insertEvents(ctx context.Context, stored []events.StoredEvent) error {
-	batch, err := eventdb.NewBatch(stored)
-	if err != nil {
-		return err
+	return c.splitEvents(stored, func(batch *eventdb.Batch, _ bool) error { return c.insertBatch(ctx, batch) })
+}
+
+// splitEvents calls handleBatch at least once. The cursor may pass stored only with the last batch. After a failure, the earlier ones are inserted again.
+func (c *copier) splitEvents(stored []events.StoredEvent, handleBatch func(batch *eventdb.Batch, isLast bool) error) error {
+	for isLast := false; !isLast; {
+		eventCount := min(len(stored), c.limit.getEventCount())
+		batch, err := eventdb.NewBatch(stored[:eventCount])
+		if stored, isLast = stored[eventCount:], eventCount == len(stored); err == nil {
+			err = handleBatch(batch, isLast)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return c.insertBatch(ctx, batch)
+	return nil
 }
 
 // insertBatch commits batch with the cursor.
 func (c *copier) insertBatch(ctx context.Context, batch *eventdb.Batch) error {
+	if err := c.insertionLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.insertionLock.Release(1)
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	if time.Since(c.clockReadTime) > time.Second {
@@ -119,9 +156,16 @@ func (c *copier) insertBatch(ctx context.Context, batch *eventdb.Batch) error {
 		}
 		c.cursor.Inserted.UnixMs, c.clockReadTime = clusterTime.UnixMilli(), time.Now()
 	}
+	// A command's process may have found the gap, and no alert reads its counter.
+	if c.hasMetrics {
+		c.gapCount.Add(float64(c.cursor.UncountedGapCount))
+		c.cursor.UncountedGapCount = 0
+	}
+	startTime := time.Now()
 	if err := c.tables.InsertBatch(ctx, &c.cursor, batch); err != nil {
 		return err
 	}
+	c.limit.recordInsertion(batch.CountEvents(), time.Since(startTime))
 	c.insertedCount.Add(float64(batch.CountEvents()))
 	return nil
 }

@@ -18,7 +18,7 @@ const (
 	maxQueuedUpdateCount = 4096
 )
 
-// versionedBatch has the events of whole store transactions up to version, since the cursor cannot point into one.
+// versionedBatch completes the store transactions up to version. That is 0 if it completes none, since the cursor cannot point into one.
 type versionedBatch struct {
 	batch   *eventdb.Batch
 	version uint64
@@ -31,12 +31,12 @@ func (c *copier) followRecords(ctx context.Context, version uint64) error {
 	updates, batches := make(chan []events.Record, maxQueuedUpdateCount), make(chan versionedBatch)
 	stages.Go(func() error {
 		defer close(updates)
-		return c.outbox.FollowRecords(ctx, version, func(records []events.Record) error { return sendValue(ctx, updates, records) })
+		return c.outbox.FollowRecords(ctx, c.generation.ID, version, func(records []events.Record) error { return sendValue(ctx, updates, records) })
 	})
 	stages.Go(func() error {
 		defer close(batches)
 		for records := range updates {
-			if err := buildBatches(ctx, collectRecords(records, updates), batches); err != nil {
+			if err := c.buildBatches(ctx, collectRecords(records, updates), batches); err != nil {
 				return err
 			}
 		}
@@ -76,7 +76,7 @@ func collectRecords(records []events.Record, updates <-chan []events.Record) []e
 	return records
 }
 
-func buildBatches(ctx context.Context, records []events.Record, batches chan<- versionedBatch) error {
+func (c *copier) buildBatches(ctx context.Context, records []events.Record, batches chan<- versionedBatch) error {
 	var stored []events.StoredEvent
 	for index, record := range records {
 		decoded, err := record.DecodeEvents()
@@ -84,14 +84,16 @@ func buildBatches(ctx context.Context, records []events.Record, batches chan<- v
 			return err
 		}
 		stored = append(stored, decoded...)
-		if index < len(records)-1 && (len(stored) < maxBatchEventCount || records[index+1].Version == record.Version) {
+		if index < len(records)-1 && (len(stored) < c.limit.getEventCount() || records[index+1].Version == record.Version) {
 			continue
 		}
-		batch, err := eventdb.NewBatch(stored)
-		if err == nil {
-			err, stored = sendValue(ctx, batches, versionedBatch{batch, record.Version}), nil
-		}
-		if err != nil {
+		err = c.splitEvents(stored, func(batch *eventdb.Batch, isLast bool) error {
+			if !isLast {
+				return sendValue(ctx, batches, versionedBatch{batch: batch})
+			}
+			return sendValue(ctx, batches, versionedBatch{batch, record.Version})
+		})
+		if stored = nil; err != nil {
 			return err
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
@@ -29,8 +30,6 @@ const (
 	stepTimeout = 30 * time.Second
 	// reconciliationTimeout allows for a million members.
 	reconciliationTimeout = 5 * time.Minute
-	// maxBatchEventCount ends a batch at the next boundary between records.
-	maxBatchEventCount = 20_000
 )
 
 // Ingester serves the outboxes of all groups. Its methods are safe for concurrent use.
@@ -45,6 +44,10 @@ type Ingester struct {
 	// MaintenanceInterval separates the passes that delete records and expired rows. It may be changed before Run.
 	MaintenanceInterval time.Duration
 
+	// insertionLock queues the shards, whose transactions exclude each other, before they take a connection and start their timeout.
+	insertionLock *semaphore.Weighted
+	hasMetrics    bool
+
 	insertedCount, failureCount, gapCount, droppedCount prometheus.Counter
 }
 
@@ -55,6 +58,7 @@ func New(client *store.Client, tables *eventdb.Tables, logger *slog.Logger, metr
 	}
 	return &Ingester{
 		client: client, outbox: events.NewOutbox(client), tables: tables, logger: logger, MaintenanceInterval: time.Minute,
+		insertionLock: semaphore.NewWeighted(1), hasMetrics: metrics != nil,
 		insertedCount: newCounter("history_events_total", "Events that were written to the history database."),
 		failureCount:  newCounter("event_maintenance_failures_total", "Failures to write events to the history database, or to delete expired ones."),
 		gapCount:      newCounter("history_gaps_total", "Times that the history database lacked events that the store had already deleted."),
@@ -84,17 +88,26 @@ func (i *Ingester) reportFailure(ctx context.Context, err error) {
 	}
 }
 
+// runTerm works for one generation, because a restore can replace the outbox's ID and the attached database.
 func (i *Ingester) runTerm(ctx context.Context) error {
+	generation, err := i.outbox.IdentifyGeneration(ctx)
+	if err != nil {
+		return err
+	}
 	databaseID, cursor, err := i.readCursor(ctx)
-	if err == nil && i.shardNumber != sharding.GlobalGroup && !cursor.IsStored() {
+	if err == nil && i.shardNumber != sharding.GlobalGroup {
 		err = i.waitForSources(ctx, &cursor)
 	}
 	if err != nil {
 		return err
 	}
 	workers, ctx := errgroup.WithContext(ctx)
-	workers.Go(func() error { return (&copier{Ingester: i, cursor: cursor}).copyRecords(ctx) })
+	workers.Go(func() error { return (&copier{Ingester: i, generation: generation, cursor: cursor}).copyRecords(ctx) })
 	workers.Go(func() error { return i.runMaintenance(ctx, databaseID) })
+	if i.shardNumber == sharding.GlobalGroup {
+		workers.Go(func() error { return i.runHeartbeat(ctx) })
+		workers.Go(func() error { return i.runErasures(ctx) })
+	}
 	return workers.Wait()
 }
 

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -19,6 +21,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/database"
 	"github.com/galewood-learning/galemeet/internal/database/databasetest"
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
@@ -39,7 +42,7 @@ type fixture struct {
 func newFixture(t testing.TB, cluster *config.Cluster) fixture {
 	client := storetest.Connect(t, storetest.StartMember(t))
 	require.NoError(t, client.ReportClock(t.Context(), "global-1", time.Now()))
-	return fixture{New(client, eventdb.New(databasetest.Open(t, cluster)), slog.New(slog.DiscardHandler), nil), t}
+	return fixture{New(client, eventdb.New(databasetest.Open(t, cluster)), slog.New(slog.DiscardHandler), prometheus.NewRegistry()), t}
 }
 
 func (f fixture) commitSession(participantID string) {
@@ -57,6 +60,16 @@ func (f fixture) commitMember(participantID string) roster.Event {
 	rosterstore.New(committer).Commit(participantID, storetest.SetOwner(f.t, f.client, participantID, "owner"), commit, func(status roster.CommitStatus, _ uint64) { statuses <- status })
 	require.Equal(f.t, roster.StatusApplied, <-statuses)
 	return commit.Events[0]
+}
+
+func (f fixture) addFleetChange(change roster.Event) {
+	change.Kind = events.KindChanged
+	require.NoError(f.t, f.outbox.AddChanges(f.t.Context(), []events.StoredEvent{{RosterKey: events.FleetID, Event: change}}))
+}
+
+// replaceGeneration writes the keys that a restore does.
+func (f fixture) replaceGeneration(number uint64, further ...clientv3.Op) {
+	eventstest.ApplyOperations(f.t, f.client, append(further, clientv3.OpPut(store.GenerationKey, store.FormatGeneration(number)), clientv3.OpPut(store.GenerationIDKey, rand.Text()))...)
 }
 
 func (f fixture) waitUntilCurrent() {
@@ -146,6 +159,10 @@ func TestDatabaseThatWentBackInTimeIsRefilledOrReportsGap(t *testing.T) {
 	stopWorker()
 	f.commitSession("bo")
 	copyDatabase(backupDirectory, server.GetDataDirectory())
+	// A command's ingester finds the gap.
+	stopWorker = eventstest.StartWorker(t, New(f.client, f.tables, f.logger, nil).Run)
+	f.requireHistory(3, "ada unknown", "bo left")
+	stopWorker()
 	eventstest.StartWorker(t, f.Run)
 	f.requireHistory(3, "ada unknown", "bo left")
 	require.EqualValues(t, 1, testutil.ToFloat64(f.gapCount))
@@ -191,11 +208,10 @@ func TestErasedSessionReturnsNeitherAtRestoreNorAtItsEnd(t *testing.T) {
 		eventstest.StartWorker(t, f.Run)
 		leave := f.commitMember("ada")
 		leave.Kind, leave.UnixMs, leave.Detail = roster.EventLeft, leave.UnixMs+1, "expired"
-		erasure := roster.Event{Kind: events.KindChanged, Detail: eventdb.ActionErase, ParticipantID: "ada"}
-		require.NoError(t, f.outbox.AddChanges(t.Context(), []events.StoredEvent{{RosterKey: events.FleetID, Event: erasure}}))
 		f.requireHistory(1, "ada ")
-		_, err := f.tables.EraseParticipant(t.Context(), "ada")
-		require.NoError(t, err)
+		f.addFleetChange(roster.Event{Detail: eventdb.ActionErase, ParticipantID: "ada", UnixMs: leave.JoinUnixMs})
+		f.waitUntilCurrent()
+		require.NoError(t, f.tables.EraseParticipant(t.Context(), "ada"))
 		eventstest.ApplyOperations(t, f.client, clientv3.OpPut(store.GenerationKey, store.FormatGeneration(2)))
 		f.requireHistory(0)
 		eventstest.CommitEvents(t, f.client, "ada", leave)
@@ -224,6 +240,10 @@ func TestNewOutboxEndsOpenSessionsOfPreviousOne(t *testing.T) {
 		previous.requireHistory(1, "ada ")
 		stopWorker()
 		next := newFixture(t, cluster)
+		_, _, err := next.readCursor(t.Context())
+		require.ErrorContains(t, err, "another store with generation 1")
+		// The rollback's restore has raised the generation.
+		next.replaceGeneration(2)
 		eventstest.StartWorker(t, next.Run)
 		next.requireHistory(2, "ada unknown")
 	})
@@ -279,6 +299,14 @@ func TestOtherDatabaseGetsNoEventUntilItIsAttached(t *testing.T) {
 	other.requireHistory(2, "ada left")
 }
 
+// requireAccess expects that a read and a write of tables return expected.
+func requireAccess(t *testing.T, tables *eventdb.Tables, expected error) {
+	t.Helper()
+	_, err := tables.FindRecording(t.Context(), "absent")
+	require.ErrorIs(t, err, expected)
+	require.ErrorIs(t, tables.RecordSender(t.Context(), time.Now()), expected)
+}
+
 func TestHistoryContinuesInPostgreSQLAfterImport(t *testing.T) {
 	t.Parallel()
 	embeddedPath := filepath.Join(t.TempDir(), "history.db")
@@ -287,16 +315,27 @@ func TestHistoryContinuesInPostgreSQLAfterImport(t *testing.T) {
 	f.commitSession("before")
 	f.requireHistory(2, "before left")
 	stopWorker()
+	source, copyPath := databasetest.Open(t, &config.Cluster{History: config.History{EmbeddedFile: embeddedPath}}), embeddedPath+".copy"
+	require.NoError(t, database.WriteSnapshot(t.Context(), &config.Cluster{History: config.History{EmbeddedFile: embeddedPath}}, copyPath))
+	gatewayTables, recorderTables := eventdb.NewAttached(source, f.outbox), eventdb.NewUsed(source)
 	f.commitSession("during")
 	opened := databasetest.Open(t, databasetest.StartPostgreSQL(t).GetCluster())
 	moved := fixture{New(f.client, eventdb.New(opened), f.logger, nil), t}
 	require.ErrorIs(t, moved.runTerm(t.Context()), events.ErrOtherDatabase)
+	for tables, expected := range map[*eventdb.Tables]error{
+		gatewayTables: nil, recorderTables: nil, eventdb.NewAttached(opened, f.outbox): events.ErrOtherDatabase, eventdb.NewUsed(opened): events.ErrOtherDatabase,
+	} {
+		requireAccess(t, tables, expected)
+	}
 	_, err := opened.ImportEmbedded(t.Context(), embeddedPath+".absent")
 	require.ErrorContains(t, err, "history.db.absent")
 	_, err = opened.ImportEmbedded(t.Context(), embeddedPath)
 	require.NoError(t, err)
+	requireAccess(t, recorderTables, database.ErrRetired)
+	requireAccess(t, gatewayTables, database.ErrRetired)
 	eventstest.StartWorker(t, moved.Run)
 	moved.requireHistory(4, "before left", "during left")
+	requireAccess(t, eventdb.NewAttached(databasetest.Open(t, &config.Cluster{History: config.History{EmbeddedFile: copyPath}}), f.outbox), events.ErrOtherDatabase)
 	_, err = opened.ImportEmbedded(t.Context(), embeddedPath)
 	require.ErrorContains(t, err, "already has a history")
 }

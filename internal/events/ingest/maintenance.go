@@ -18,32 +18,70 @@ const (
 	// in the outbox. A database that fails over to a replica within that lag loses nothing.
 	refillPassCount = 5
 	// stepInterval separates deletions, so that few commits and insertions wait for one.
-	stepInterval = 10 * time.Millisecond
+	stepInterval        = 10 * time.Millisecond
+	erasurePollInterval = time.Second
 )
 
 func (i *Ingester) runMaintenance(ctx context.Context, databaseID string) error {
-	var watermarks []events.Watermark
 	var deleted events.Position
 	for clock.Sleep(ctx, i.MaintenanceInterval) {
 		// The barrier causes an insertion, which detects an idle database that has gone back in time.
 		if _, err := i.outbox.WriteBarrier(ctx); err != nil {
 			return err
 		}
-		_, cursor, err := i.readCursor(ctx)
-		if watermarks = append(watermarks, cursor.Inserted); err == nil && len(watermarks) > refillPassCount {
-			// A position stays the same during a long scan, and each pass reads every key.
-			if cursor.Inserted.Position.ContainsAll(watermarks[0].Position) && !deleted.ContainsAll(watermarks[0].Position) {
-				deleted = watermarks[0].Position
-				err = i.deleteRecords(ctx, databaseID, watermarks[0])
-			}
-			watermarks = watermarks[1:]
+		inserted, err := i.selectDeletable(ctx)
+		// A position stays the same during a long scan, and each pass reads every key.
+		if err == nil && !deleted.ContainsAll(inserted.Position) {
+			deleted, err = inserted.Position, i.deleteRecords(ctx, databaseID, inserted)
 		}
 		if err != nil {
 			return err
 		}
-		// A resignation would discard the watermarks, so a failing expiry would keep the outbox from draining.
+		// A failing expiry must not stop the insertions.
 		if i.shardNumber == sharding.GlobalGroup {
 			i.reportFailure(ctx, i.deleteExpiredRows(ctx))
+		}
+	}
+	return ctx.Err()
+}
+
+// selectDeletable returns the records that the database has had for refillPassCount passes, which may be those of earlier terms.
+func (i *Ingester) selectDeletable(ctx context.Context) (events.Watermark, error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	_, cursor, err := i.readCursor(ctx)
+	if err != nil {
+		return events.Watermark{}, err
+	}
+	oldest, err := i.tables.ShiftWatermarks(ctx, &cursor, refillPassCount)
+	if !cursor.Inserted.Position.ContainsAll(oldest.Position) {
+		return events.Watermark{}, err
+	}
+	return oldest, err
+}
+
+// runHeartbeat tells the bootstrap or restore of another store that this one still uses the database.
+func (i *Ingester) runHeartbeat(ctx context.Context) error {
+	for clock.Sleep(ctx, eventdb.HeartbeatInterval) {
+		stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
+		if _, err := i.outbox.IdentifyGeneration(stepContext); err == nil {
+			_ = i.tables.RecordHeartbeat(stepContext) // The insertions report a database that fails.
+		}
+		cancel()
+	}
+	return ctx.Err()
+}
+
+// runErasures completes the erasures that a replay has inserted, or whose command has failed.
+func (i *Ingester) runErasures(ctx context.Context) error {
+	for interval := stepInterval; clock.Sleep(ctx, interval); {
+		stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
+		hadWork, err := i.tables.ContinueErasures(stepContext)
+		if cancel(); err != nil {
+			return err
+		}
+		if interval = erasurePollInterval; hadWork {
+			interval = stepInterval
 		}
 	}
 	return ctx.Err()

@@ -2,8 +2,6 @@ package ingest
 
 import (
 	"context"
-	"maps"
-	"slices"
 
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
@@ -29,28 +27,36 @@ func (c *copier) scanUntil(ctx context.Context, version uint64) error {
 
 // completeScan inserts the records in the order of their keys, which is the commit order within each roster.
 func (c *copier) completeScan(ctx context.Context, scan *eventdb.Scan) error {
-	generation := slices.Max(slices.Collect(maps.Keys(scan.Target)))
-	lastVersion := store.NewVersion(generation, scan.Target[generation])
-	var batch []events.StoredEvent
+	lastVersion, lastKey := scan.Target.GetLastVersion(), scan.LastKey
+	var stored []events.StoredEvent
+	insertStored := func(isComplete bool) error {
+		return c.splitEvents(stored, func(batch *eventdb.Batch, isLast bool) error {
+			if isLast && isComplete {
+				c.cursor.Inserted.Position, c.cursor.Scan = scan.Target, nil
+			} else if isLast {
+				scan.LastKey, stored = lastKey, nil
+			}
+			return c.insertBatch(ctx, batch)
+		})
+	}
 	for {
-		records, err := c.outbox.ReadPage(ctx, scan.LastKey)
+		records, err := c.outbox.ReadPage(ctx, lastKey)
 		if err != nil {
 			return err
 		}
 		if len(records) == 0 {
-			c.cursor.Inserted.Position, c.cursor.Scan = scan.Target, nil
-			return c.insertEvents(ctx, batch)
+			return insertStored(true)
 		}
 		for _, record := range records {
-			scan.LastKey = record.Key
+			lastKey = record.Key
 			// A newer record may have an older neighbor before LastKey, so it is left to the next pass.
 			if record.Version > lastVersion || c.cursor.Inserted.Position.Contains(record.Version) {
 				continue
 			}
 			decoded, err := record.DecodeEvents()
-			scan.Target, batch = scan.Target.ExtendTo(record.Version), append(batch, decoded...)
-			if err == nil && len(batch) >= maxBatchEventCount {
-				err, batch = c.insertEvents(ctx, batch), nil
+			scan.Target, stored = scan.Target.ExtendTo(record.Version), append(stored, decoded...)
+			if err == nil && len(stored) >= c.limit.getEventCount() {
+				err = insertStored(false)
 			}
 			if err != nil {
 				return err

@@ -2,7 +2,9 @@ package ingest
 
 import (
 	"context"
+	"errors"
 
+	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/sharding"
 )
@@ -21,13 +23,21 @@ func (i *Ingester) waitForSources(ctx context.Context, cursor *eventdb.Cursor) e
 	if err != nil {
 		return err
 	}
+	sourceNumbers := sharding.ListShards(i.shardNumber - 1)
 	cursor.SourceVersions = map[string]uint64{}
-	for index, sourceNumber := range sharding.ListShards(i.shardNumber - 1) {
-		outboxID, err := i.selectShard(sourceNumber).waitForOutbox(ctx)
-		if err != nil {
+	for index, sourceNumber := range sourceNumbers {
+		cursor.SourceVersions[events.FormatOutboxID(events.GetStoreID(cursor.OutboxID), sourceNumber)] = origin.SourceVersions[index]
+	}
+	// A stored cursor proves nothing: it may be that of a shard with the same number, which a restore has dropped.
+	checkContext, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	if err := i.tables.CheckSources(checkContext, cursor); !errors.Is(err, eventdb.ErrCursorChanged) {
+		return err
+	}
+	for _, sourceNumber := range sourceNumbers {
+		if err := i.selectShard(sourceNumber).waitForOutbox(ctx); err != nil {
 			return err
 		}
-		cursor.SourceVersions[outboxID] = origin.SourceVersions[index]
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -24,6 +25,9 @@ func TestNewShardInsertsItsEventsAfterThoseOfItsSource(t *testing.T) {
 		eventstest.CommitEvents(t, storetest.AddFirstShard(t, f.client).GetClient(), "math", session[1])
 		_, err := f.client.GetShards().ReadCount(t.Context())
 		require.NoError(t, err)
+		// A shard that a restore has dropped leaves its cursor.
+		_, dropped, err := f.selectShard(1).readCursor(t.Context())
+		require.NoError(t, errors.Join(err, f.tables.InsertEvents(t.Context(), &dropped, nil)))
 		eventstest.StartWorker(t, f.selectShard(1).serveOutbox)
 		require.Eventually(t, func() bool {
 			records, _ := f.outbox.ReadPage(t.Context(), "")

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,8 @@ type Change struct {
 	// Action may be followed by a colon and its target.
 	Action        string
 	ParticipantID string
+	// UnixMs replaces the local time unless it is zero.
+	UnixMs int64
 }
 
 // RecordChanges stores an audit record of each change. It precedes the changes, so that none can lack its record.
@@ -32,7 +35,7 @@ func (c *Client) applyAudited(ctx context.Context, caller *auth.Caller, apply fu
 	records := make([]events.StoredEvent, len(changes))
 	for index, change := range changes {
 		records[index] = events.StoredEvent{RosterKey: change.MeetingID, TokenID: caller.TokenID, Event: roster.Event{
-			Kind: events.KindChanged, UnixMs: time.Now().UnixMilli(), ActorID: "api/" + caller.ID, Detail: change.Action, ParticipantID: change.ParticipantID,
+			Kind: events.KindChanged, UnixMs: cmp.Or(change.UnixMs, time.Now().UnixMilli()), ActorID: "api/" + caller.ID, Detail: change.Action, ParticipantID: change.ParticipantID,
 		}}
 		// An index of the database would refuse a long ID, and with it every later event.
 		if max(len(change.MeetingID), len(change.ParticipantID)) > auth.MaxIDBytes {

@@ -20,6 +20,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/database"
 	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/node"
@@ -53,15 +54,23 @@ type Client struct {
 	onDemand    lookupQueue
 	// openDatabase is called on demand, because most commands run without the database's URL.
 	openDatabase         func() (*database.Database, error)
+	openTables           func() (*eventdb.Tables, error)
 	openRecordingStorage func() (storage.Storage, error)
 }
 
 // NewClient returns a client that reaches the store through storeClient.
 func NewClient(environment *node.Environment, storeClient *store.Client) *Client {
+	outbox, openDatabase := events.NewOutbox(storeClient), sync.OnceValues(func() (*database.Database, error) { return database.Open(environment.Config) })
 	return &Client{
 		environment: environment, leader: clusterpb.NewGlobalControllerClient(environment.GlobalLeader),
-		store: storeClient, outbox: events.NewOutbox(storeClient),
-		openDatabase:         sync.OnceValues(func() (*database.Database, error) { return database.Open(environment.Config) }),
+		store: storeClient, outbox: outbox, openDatabase: openDatabase,
+		openTables: sync.OnceValues(func() (*eventdb.Tables, error) {
+			opened, err := openDatabase()
+			if err != nil {
+				return nil, err
+			}
+			return eventdb.NewAttached(opened, outbox), nil
+		}),
 		openRecordingStorage: sync.OnceValues(func() (storage.Storage, error) { return storage.Open(environment.Config) }),
 		importSlot:           newImportSlot(),
 	}

@@ -39,9 +39,9 @@ func (c *Client) callDatabase(ctx context.Context, call func(context.Context, *e
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	opened, err := c.openDatabase()
+	tables, err := c.openTables()
 	if err == nil {
-		err = call(ctx, eventdb.New(opened))
+		err = call(ctx, tables)
 	}
 	if _, isRefusal := errors.AsType[*signaling.Error](err); err == nil || isRefusal {
 		return err

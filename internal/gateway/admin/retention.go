@@ -40,9 +40,20 @@ func (c *Client) SetRetention(ctx context.Context, caller *auth.Caller, kind eve
 	if err := validateRetention(retention); err != nil {
 		return err
 	}
-	return c.changeHistory(ctx, caller, newFleetChange("set_"+string(kind), retention.String()), func(ctx context.Context, tables *eventdb.Tables) error {
-		return tables.SetRetention(ctx, kind, retention)
+	return c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) error {
+		return c.commitChange(ctx, tables, caller, newFleetChange(kind.GetAction(), retention.String()))
 	})
+}
+
+// commitChange records a change that the insertion of its audit record applies, and waits for that.
+func (c *Client) commitChange(ctx context.Context, tables *eventdb.Tables, caller *auth.Caller, change Change) error {
+	if err := c.RecordChanges(ctx, caller, change); err != nil {
+		return err
+	}
+	if err := c.waitForEvents(ctx, tables, change.MeetingID); err != nil {
+		return fmt.Errorf("the change is stored, and applies once the history database has its record: %w", err)
+	}
+	return nil
 }
 
 // changeHistory is callHistory with an audit record.
@@ -57,38 +68,21 @@ func (c *Client) EraseParticipant(ctx context.Context, caller *auth.Caller, part
 	if err := auth.ValidateID("participant ID", participantID); err != nil {
 		return 0, RejectInput(err)
 	}
-	change := Change{MeetingID: events.FleetID, Action: eventdb.ActionErase, ParticipantID: participantID}
-	err = c.changeHistory(ctx, caller, change, func(ctx context.Context, tables *eventdb.Tables) (err error) {
-		rowCount, err = tables.EraseParticipant(ctx, participantID)
-		return err
+	err = c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
+		if rowCount, err = tables.CountParticipantRows(ctx, participantID); err != nil {
+			return err
+		}
+		// The tombstone has this time, so the caller's clock alone must not decide it.
+		clusterTime, err := tables.ReadClusterTime(ctx, c.outbox)
+		if err == nil {
+			err = c.commitChange(ctx, tables, caller, Change{MeetingID: events.FleetID, Action: eventdb.ActionErase, ParticipantID: participantID, UnixMs: clusterTime.UnixMilli()})
+		}
+		if err != nil {
+			return err
+		}
+		return tables.EraseParticipant(ctx, participantID)
 	})
 	return rowCount, err
-}
-
-// AttachDatabase makes the cluster write its events to the database of this cluster file.
-func (c *Client) AttachDatabase(ctx context.Context, caller *auth.Caller) (databaseID string, err error) {
-	err = c.callDatabase(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
-		databaseID, err = tables.ReadDatabaseID(ctx)
-		return err
-	})
-	if err != nil {
-		return "", err
-	}
-	return databaseID, c.applyAudited(ctx, caller, func() error {
-		return callStore(ctx, func(ctx context.Context) error { return c.outbox.AttachDatabase(ctx, databaseID) })
-	}, newFleetChange("attach_database", databaseID))
-}
-
-// ImportDatabase copies the embedded database at path into the empty one of this cluster file, and returns the number of rows.
-func (c *Client) ImportDatabase(ctx context.Context, caller *auth.Caller, path string) (rowCount int64, err error) {
-	opened, err := c.openDatabase()
-	if err == nil {
-		err = c.recordFleetChange(ctx, caller, "import_database", path)
-	}
-	if err != nil {
-		return 0, err
-	}
-	return opened.ImportEmbedded(ctx, path)
 }
 
 // Prune deletes the lessons, audit events and delivered webhook events that were recorded over retention ago, and returns their number.

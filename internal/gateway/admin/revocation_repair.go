@@ -25,9 +25,6 @@ func (r *Revocations) RepairFromAudit(ctx context.Context, client *Client) {
 
 func (r *Revocations) writeMissing(ctx context.Context, client *Client) error {
 	return client.callDatabase(ctx, func(ctx context.Context, tables *eventdb.Tables) error {
-		if _, _, err := tables.VerifyAttachment(ctx, client.outbox); err != nil {
-			return err
-		}
 		tokens, err := tables.ListRevokedTokens(ctx)
 		for _, token := range tokens {
 			if token.MeetingID == events.FleetID {

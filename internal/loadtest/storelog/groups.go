@@ -23,14 +23,16 @@ type group struct {
 func (r *Recorder) followGroup(ctx context.Context, shardNumber int, isNew bool) error {
 	client, followed := r.shards.GetClient(shardNumber), &r.groups[shardNumber]
 	if isNew {
+		generation, generationErr := client.IdentifyGeneration(ctx)
 		origin, version, err := client.ReadShardOrigin(ctx)
+		err = cmp.Or(generationErr, err)
 		for index, sourceVersion := range origin.GetSourceVersions() {
 			err = cmp.Or(err, r.waitForVersion(ctx, sharding.ListShards(shardNumber - 1)[index], sourceVersion))
 		}
 		if err != nil {
 			return err
 		}
-		if err := client.FollowChanges(ctx, "", version, followed.recordUpdate); err != nil {
+		if err := client.FollowChanges(ctx, "", generation.ID, version, followed.recordUpdate); err != nil {
 			return err
 		}
 	}

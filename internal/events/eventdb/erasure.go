@@ -1,0 +1,205 @@
+package eventdb
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/internal/database"
+	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/roster"
+)
+
+// An erasure is an event of the outbox. Its insertion stores a tombstone and deletes the earlier rows, and every
+// later insertion omits what the tombstone covers. The result is the same in any order, and after any replay.
+
+const (
+	// ActionErase is the audit action of an erasure. Its record keeps the participant ID, so that it can be repeated after a restore.
+	ActionErase = "erase_participant"
+	// ErasedID replaces a participant ID in the audit logs. It is not a valid ID.
+	ErasedID = "(erased)"
+
+	// maxScannedEventCount bounds one step through webhook_events, which has no index by participant.
+	maxScannedEventCount = 100_000
+	matchesParticipant   = "(participant_id = $1 OR actor_id = $1)"
+)
+
+// erasure covers a participant's sessions that began up to untilMs, and the other events up to that time.
+type erasure struct {
+	participantID string
+	untilMs       int64
+}
+
+func isErasure(event *events.StoredEvent) bool {
+	return event.Kind == events.KindChanged && event.Detail == ActionErase
+}
+
+// applyErasures stores and applies the erasures in batch. It returns batch with ErasedID wherever a tombstone covers it, or nil if none does.
+func applyErasures(ctx context.Context, transaction *database.Transaction, batch []events.StoredEvent) (anonymized []events.StoredEvent, _ error) {
+	minUnixMs := int64(math.MaxInt64)
+	for index := range batch {
+		event := &batch[index]
+		if minUnixMs = min(minUnixMs, getErasureTime(event)); !isErasure(event) {
+			continue
+		}
+		_, err := transaction.ExecContext(ctx, `INSERT INTO erasures SELECT $1, $2, 1, last_sequence_number FROM webhook_state WHERE true
+			ON CONFLICT (participant_id) DO UPDATE SET erased_ms = excluded.erased_ms, is_pending = 1, pending_sequence_number = excluded.pending_sequence_number
+			WHERE erasures.erased_ms < excluded.erased_ms`, event.ParticipantID, event.UnixMs)
+		if err = cmp.Or(err, erasure{event.ParticipantID, event.UnixMs}.eraseIndexedRows(ctx, transaction)); err != nil {
+			return nil, err
+		}
+	}
+	erasures, err := database.QueryRows(ctx, transaction, func(e *erasure) []any { return []any{&e.participantID, &e.untilMs} },
+		"SELECT participant_id, erased_ms FROM erasures WHERE erased_ms >= $1", minUnixMs)
+	if len(erasures) == 0 {
+		return nil, err
+	}
+	untilMsByID := map[string]int64{}
+	for _, stored := range erasures {
+		untilMsByID[stored.participantID] = stored.untilMs
+	}
+	anonymized = slices.Clone(batch)
+	for index := range anonymized {
+		event := &anonymized[index]
+		if untilMs, isErased := untilMsByID[event.ParticipantID]; isErased && getErasureTime(event) <= untilMs && !isErasure(event) {
+			event.ParticipantID, event.Name = ErasedID, ""
+		}
+		if untilMs, isErased := untilMsByID[event.ActorID]; isErased && event.UnixMs <= untilMs {
+			event.ActorID = ErasedID
+		}
+	}
+	return anonymized, nil
+}
+
+// getErasureTime returns the time that erasure.untilMs must reach to cover event.
+func getErasureTime(event *events.StoredEvent) int64 {
+	if event.Kind == roster.EventJoined || event.Kind == roster.EventLeft {
+		return event.JoinUnixMs
+	}
+	return event.UnixMs
+}
+
+// eraseIndexedRows omits the webhook's tables.
+func (e erasure) eraseIndexedRows(ctx context.Context, transaction *database.Transaction) error {
+	for _, statement := range []string{
+		"DELETE FROM open_sessions WHERE participant_id = $1 AND joined_ms <= $2",
+		"DELETE FROM ended_sessions WHERE participant_id = $1 AND joined_ms <= $2",
+		deleteQuality,
+		"UPDATE audit_events SET participant_id = '" + ErasedID + "', name = '' WHERE participant_id = $1 AND event_ms <= $2 AND action <> '" + ActionErase + "'",
+		"UPDATE audit_events SET actor_id = '" + ErasedID + "' WHERE actor_id = $1 AND event_ms <= $2",
+	} {
+		if _, err := transaction.ExecContext(ctx, statement, e.participantID, e.untilMs); err != nil {
+			return err
+		}
+	}
+	const keyColumns, hasKey = "lesson_id, meeting_id, roster_version, event_index", " WHERE (lesson_id, meeting_id, roster_version, event_index) IN (SELECT * FROM input)"
+	spokenKeys, err := e.listCoveredKeys(ctx, transaction, "SELECT caption_json, "+keyColumns+" FROM captions WHERE participant_id = $1", 4)
+	typedKeys, typedErr := e.listCoveredKeys(ctx, transaction, "SELECT caption_json, "+keyColumns+" FROM captions WHERE actor_id = $1", 4)
+	return cmp.Or(err, typedErr,
+		transaction.DeleteRows(ctx, "captions", keyColumns, spokenKeys),
+		transaction.ExecuteForRows(ctx, keyColumns, typedKeys, "UPDATE captions SET actor_id = '"+ErasedID+"'"+hasKey))
+}
+
+const deleteQuality = "DELETE FROM quality_summaries WHERE participant_id = $1 AND created_ms <= $2"
+
+// listCoveredKeys runs query, which selects the JSON of an events.Event or of a caption and keyColumnCount further columns. It returns those of the covered rows.
+func (e erasure) listCoveredKeys(ctx context.Context, transaction *database.Transaction, query string, keyColumnCount int, arguments ...any) (keys [][]any, _ error) {
+	type row struct {
+		encoded []byte
+		key     []any
+	}
+	rows, err := database.QueryRows(ctx, transaction, func(r *row) []any {
+		fields := []any{&r.encoded}
+		r.key = make([]any, keyColumnCount)
+		for index := range r.key {
+			fields = append(fields, &r.key[index])
+		}
+		return fields
+	}, query, append([]any{e.participantID}, arguments...)...)
+	for _, r := range rows {
+		var times struct {
+			Time        time.Time `json:"time"`
+			JoinedAt    time.Time `json:"joined_at"`
+			StartUnixMs int64     `json:"start_unix_ms"`
+		}
+		// A row without a readable time is erased too.
+		if json.Unmarshal(r.encoded, &times) != nil || cmp.Or(times.StartUnixMs, cmp.Or(times.JoinedAt, times.Time).UnixMilli()) <= e.untilMs {
+			keys = append(keys, r.key)
+		}
+	}
+	return keys, err
+}
+
+// eraseQueuedEvents makes one step down from lastNumber in the webhook's queue, and returns the number for the next step, or nil after the last one.
+func (t *Tables) eraseQueuedEvents(ctx context.Context, e erasure, lastNumber int64) (nextNumber *int64, _ error) {
+	err := t.database.RunTransaction(ctx, func(transaction *database.Transaction) error {
+		keys, err := e.listCoveredKeys(ctx, transaction, "SELECT event_json, sequence_number FROM webhook_events WHERE "+matchesParticipant+
+			" AND sequence_number > $2 AND sequence_number <= $3", 1, lastNumber-maxScannedEventCount, lastNumber)
+		if err = cmp.Or(err, transaction.DeleteRows(ctx, "webhook_events", "sequence_number", keys)); err == nil {
+			nextNumber, err = database.QueryValue[*int64](ctx, transaction, "SELECT max(sequence_number) FROM webhook_events WHERE sequence_number <= $1", lastNumber-maxScannedEventCount)
+		}
+		return err
+	})
+	if err != nil || nextNumber != nil {
+		return nextNumber, err
+	}
+	// A write to one of these tables needs a webhook event or a session, and may have read that row before its deletion.
+	if err := cmp.Or(t.database.WaitForWriters(ctx, "rejected_events"), t.database.WaitForWriters(ctx, "quality_summaries")); err != nil {
+		return nil, err
+	}
+	return nil, t.database.RunTransaction(ctx, func(transaction *database.Transaction) error {
+		keys, err := e.listCoveredKeys(ctx, transaction, "SELECT event_json, event_id FROM rejected_events WHERE "+matchesParticipant, 1)
+		_, qualityErr := transaction.ExecContext(ctx, deleteQuality, e.participantID, e.untilMs)
+		return cmp.Or(err, qualityErr, transaction.DeleteRows(ctx, "rejected_events", "event_id", keys))
+	})
+}
+
+// ContinueErasures does a bounded part of the work that the insertions of erasures have left, and reports whether there was any.
+func (t *Tables) ContinueErasures(ctx context.Context) (hadWork bool, _ error) {
+	var lastNumber int64
+	pending, err := database.QueryRows(ctx, t.database, func(e *erasure) []any { return []any{&e.participantID, &e.untilMs, &lastNumber} },
+		"SELECT participant_id, erased_ms, pending_sequence_number FROM erasures WHERE is_pending = 1 ORDER BY participant_id LIMIT 1")
+	if len(pending) == 0 {
+		return false, err
+	}
+	nextNumber, err := t.eraseQueuedEvents(ctx, pending[0], lastNumber)
+	if err == nil {
+		_, err = t.database.ExecuteStatement(ctx, "UPDATE erasures SET is_pending = $3, pending_sequence_number = $4 WHERE participant_id = $1 AND erased_ms = $2",
+			pending[0].participantID, pending[0].untilMs, convertFlag(nextNumber != nil), *cmp.Or(nextNumber, new(int64)))
+	}
+	return true, err
+}
+
+// CountParticipantRows returns the number of rows that EraseParticipant would change.
+func (t *Tables) CountParticipantRows(ctx context.Context, participantID string) (int64, error) {
+	query := "SELECT (SELECT count(*) FROM audit_events WHERE " + matchesParticipant + " AND action <> '" + ActionErase + "')"
+	for _, table := range []string{"open_sessions", "ended_sessions", "quality_summaries"} {
+		query += " + (SELECT count(*) FROM " + table + " WHERE participant_id = $1)"
+	}
+	for _, table := range []string{"captions", "webhook_events", "rejected_events"} {
+		query += " + (SELECT count(*) FROM " + table + " WHERE " + matchesParticipant + ")"
+	}
+	return database.QueryValue[int64](ctx, t.database, query, participantID)
+}
+
+// EraseParticipant completes an inserted erasure at once. It also covers the stored rows to which a fast clock has given a later time.
+// After an error, a repetition completes it.
+func (t *Tables) EraseParticipant(ctx context.Context, participantID string) error {
+	everything := erasure{participantID, math.MaxInt64}
+	var lastNumber *int64
+	// An insertion that has found an open session must commit first. Later ones omit that session's leave.
+	err := t.runExclusively(ctx, func(transaction *database.Transaction) (err error) {
+		lastNumber, err = database.QueryValue[*int64](ctx, transaction, "SELECT coalesce(max(sequence_number), 0) FROM webhook_events")
+		return cmp.Or(err, everything.eraseIndexedRows(ctx, transaction))
+	})
+	for err == nil && lastNumber != nil {
+		lastNumber, err = t.eraseQueuedEvents(ctx, everything, *lastNumber)
+	}
+	if err != nil {
+		return err
+	}
+	return t.database.OverwriteDeletedRows(ctx)
+}

@@ -1,0 +1,84 @@
+package ingest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/database/databasetest"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/events/eventstest"
+	"github.com/galewood-learning/galemeet/internal/roster"
+)
+
+func TestStoreThatRepeatsGenerationLosesNoSession(t *testing.T) {
+	t.Parallel()
+	databasetest.RunWithEachEngine(t, func(t *testing.T, cluster *config.Cluster) {
+		first, second := newFixture(t, cluster), newFixture(t, cluster)
+		stopWorker := eventstest.StartWorker(t, first.Run)
+		for range 20 {
+			first.waitUntilCurrent()
+		}
+		first.commitMember("ada")
+		first.requireHistory(1, "ada ")
+		stopWorker()
+		// Both stores are from one backup.
+		databaseID, cursor, err := first.readCursor(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, second.outbox.AttachDatabase(t.Context(), databaseID))
+		eventstest.ApplyOperations(t, second.client, clientv3.OpPut("history/outbox-id", cursor.OutboxID))
+		second.commitSession("bo")
+		// The second store passes the cursor before it is ingested.
+		for version := uint64(0); version <= cursor.GetLastVersion(); {
+			version, err = second.outbox.WriteBarrier(t.Context())
+			require.NoError(t, err)
+		}
+		eventstest.StartWorker(t, second.Run)
+		second.requireHistory(3, "ada unknown", "bo left")
+		require.EqualValues(t, 1, testutil.ToFloat64(second.failureCount))
+	})
+}
+
+// The migration of a backup of format 2 has no outbox ID.
+func TestTermEndsAtRestoreThatReplacesOutboxID(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, &config.Cluster{Directory: t.TempDir()})
+	eventstest.StartWorker(t, f.Run)
+	f.waitUntilCurrent()
+	f.replaceGeneration(2, clientv3.OpDelete("history/outbox-id"))
+	f.commitSession("ada")
+	f.requireHistory(2, "ada left")
+}
+
+func TestSecondStoreCannotUseDatabaseOfRunningOne(t *testing.T) {
+	t.Parallel()
+	cluster := &config.Cluster{Directory: t.TempDir()}
+	first, second := newFixture(t, cluster), newFixture(t, cluster)
+	eventstest.StartWorker(t, first.Run)
+	first.commitMember("ada")
+	require.Eventually(t, func() bool { return first.tables.RequireStoppedStore(t.Context()) != nil }, testTimeout, testInterval)
+	second.replaceGeneration(2)
+	_, _, err := second.readCursor(t.Context())
+	require.ErrorContains(t, err, "another running store")
+	first.requireHistory(1, "ada ")
+}
+
+func TestReplayRepeatsErasureAndRetention(t *testing.T) {
+	t.Parallel()
+	databasetest.RunWithEachEngine(t, func(t *testing.T, cluster *config.Cluster) {
+		f := newFixture(t, cluster)
+		f.commitSession("ada")
+		f.commitSession("bo")
+		f.addFleetChange(roster.Event{Detail: eventdb.ActionErase, ParticipantID: "ada", UnixMs: time.Now().UnixMilli()})
+		f.addFleetChange(roster.Event{Detail: "set_retention:48h0m0s"})
+		eventstest.StartWorker(t, f.Run)
+		f.requireHistory(2, "bo left")
+		retention, err := f.tables.ReadRetention(t.Context(), eventdb.HistoryRetention)
+		require.NoError(t, err)
+		require.Equal(t, 48*time.Hour, retention)
+	})
+}

@@ -1,0 +1,85 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/database/databasetest"
+	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/events/eventstest"
+	"github.com/galewood-learning/galemeet/internal/roster"
+)
+
+func TestCatchUpCompletesOnDatabaseThatFailsLargeBatches(t *testing.T) {
+	t.Parallel()
+	cluster := databasetest.StartPostgreSQL(t).GetCluster()
+	f := newFixture(t, cluster)
+	_, err := databasetest.Open(t, cluster).ExecuteStatement(t.Context(), `DO $do$ BEGIN
+		CREATE FUNCTION refuse_batch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'timeout'; END $$;
+		CREATE TRIGGER limit_batch BEFORE UPDATE ON webhook_state FOR EACH ROW WHEN (NEW.last_sequence_number - OLD.last_sequence_number > 500) EXECUTE FUNCTION refuse_batch();
+	END $do$`)
+	require.NoError(t, err)
+	var expectedSessions []string
+	// The first record alone exceeds the limit.
+	for _, sessionCount := range []int{300, 100, 100, 100, 100, 100, 100} {
+		var committed []roster.Event
+		for range sessionCount {
+			participantID := fmt.Sprint("s", len(expectedSessions))
+			committed, expectedSessions = append(committed, eventstest.NewSession(1, participantID, time.Now(), time.Hour)...), append(expectedSessions, participantID+" left")
+		}
+		eventstest.CommitEvents(t, f.client, "math", committed...)
+	}
+	eventstest.StartWorker(t, f.Run)
+	f.requireHistory(2*len(expectedSessions), expectedSessions...)
+}
+
+func TestBatchLimitFollowsLinkAndIgnoresRoundTrips(t *testing.T) {
+	for eventDuration, expectedRange := range map[time.Duration][2]int{time.Microsecond: {maxBatchEventCount, maxBatchEventCount}, time.Millisecond: {500, 1250}} {
+		var limit batchLimit
+		for range 20 {
+			limit.recordInsertion(limit.getEventCount(), 3*time.Second+time.Duration(limit.getEventCount())*eventDuration)
+		}
+		require.GreaterOrEqual(t, limit.getEventCount(), expectedRange[0])
+		require.LessOrEqual(t, limit.getEventCount(), expectedRange[1])
+	}
+}
+
+func TestLargeBatchesOfManyShardsNeedOneConnectionEach(t *testing.T) {
+	t.Parallel()
+	tables := eventdb.New(databasetest.Open(t, databasetest.StartPostgreSQL(t).GetCluster()))
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	var shards errgroup.Group
+	for shardNumber := range 32 {
+		var batch []events.StoredEvent
+		for index := range 1000 {
+			leave := eventstest.NewSession(1, fmt.Sprint("s", index), time.Now(), time.Hour)[1]
+			batch = append(batch, events.StoredEvent{RosterKey: fmt.Sprint("class-", shardNumber), Index: index, Event: leave})
+		}
+		shards.Go(func() error {
+			return tables.InsertEvents(ctx, &eventdb.Cursor{OutboxID: fmt.Sprint(shardNumber)}, batch)
+		})
+	}
+	require.NoError(t, shards.Wait())
+}
+
+func TestWatermarksOutlastTerm(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, &config.Cluster{Directory: t.TempDir()})
+	f.commitSession("ada")
+	stopWorker := eventstest.StartWorker(t, f.Run)
+	f.waitUntilCurrent()
+	stopWorker()
+	for passIndex := range refillPassCount + 1 {
+		deletable, err := New(f.client, f.tables, f.logger, nil).selectDeletable(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, passIndex == refillPassCount, len(deletable.Position) > 0)
+	}
+}
