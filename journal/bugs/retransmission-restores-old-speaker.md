@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestRetransmissionKeepsTheSourceIDOfItsFirstTransmission`, `TestSelectionThatArrivesAfterTheGatewaysSpeakerEndsWithThatSpeaker`, `speaker_selection.test.js`.
+**Test.** `TestRetransmissionKeepsTheSourceIDOfItsFirstTransmission`, `TestSelectionThatArrivesAfterTheGatewaysSpeakerEndsWithThatSpeaker`, `gateway_outage.test.js`.

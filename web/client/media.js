@@ -30,6 +30,7 @@ const FRAME_LIFETIME_MS = 4000;
  * @property {(offer: Offer) => Promise<unknown>} sendOffer
  * @property {() => void} onChange
  * @property {(memberIndex: number) => void} onSpeakerSelected The forwarder has selected a speaker, because it has no gateway.
+ * @property {() => void} onSelectionEnded The slot of the selected camera shows a subscribed source again.
  * @property {() => void} onAddressChange
  * @property {() => void} onPathRecovered
  * @property {() => number} getJoinedDurationMs Zero while no gateway has acknowledged the session.
@@ -69,6 +70,8 @@ export class MediaConnection {
   #slotStatus = new SlotStatusReader();
   /** @type {number | undefined} The source ID of the camera that the forwarder has selected. */
   #selectedID;
+  /** @type {number | undefined} Its slot, until that shows another source. */
+  #selectedSlot;
   /** The transport whose forwarder reported suspendedSourceIDs. */
   #statusTransportID = 0;
   #transportStartTime = 0;
@@ -469,8 +472,15 @@ export class MediaConnection {
     this.#spareTransport = null;
   }
 
-  /** @param {number | undefined} selectedID */
-  #followSelection(selectedID) {
+  /** @param {(number | undefined)[]} shownIDs */
+  #followSelection(shownIDs) {
+    const selectedID = shownIDs.find(isSelectedCamera);
+    if (selectedID) {
+      this.#selectedSlot = shownIDs.indexOf(selectedID);
+    } else if (this.#selectedSlot !== undefined && shownIDs[this.#selectedSlot]) {
+      this.#selectedSlot = undefined;
+      this.#listener.onSelectionEnded();
+    }
     if (selectedID === this.#selectedID) return;
     this.#selectedID = selectedID;
     // The slots have shown other sources than slotHistory knows of, so no earlier track can be kept.
@@ -494,7 +504,7 @@ export class MediaConnection {
     /** @type {Map<number, MediaStreamTrack>} */
     const tracks = new Map();
     const shownIDs = this.#selectedID || this.tiles.some((tile) => tile.follows_speaker) ? (this.transport?.listShownSources() ?? []) : [];
-    this.#followSelection(shownIDs.find(isSelectedCamera));
+    this.#followSelection(shownIDs);
     for (const tile of this.tiles) {
       const getTrack = (/** @type {number} */ sourceID) => this.transport?.getVideoTrack(tile.slot, sourceID) ?? null;
       const track = this.#selectedID ? this.#findTrackInAnySlot(tile, shownIDs) : this.#slotHistory.selectTrack(tile, getTrack, this.#videoTracks.get(tile.source_id));

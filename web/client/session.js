@@ -442,11 +442,23 @@ export class MeetingSession extends SessionEventTarget {
         if (index !== this.speaker.current) this.speaker = { current: index, previous: this.speaker.current };
         this.#dispatchChange();
       },
+      // The pictures of a selection can be shown after a newer message of the gateway, which does not repeat it.
+      onSelectionEnded: () => {
+        this.#applySpeakerMessage(this.#lastSpeakerMessage);
+        this.#dispatchChange();
+      },
       onPathRecovered: () => this.#connection.handlePathRecovery(),
       getJoinedDurationMs: () => this.#connection.getJoinedDurationMs(),
       onAddressChange: () => this.#connection.handleAddressChange(),
       onFailed: (error) => this.#handleFailure(error),
     });
+  }
+
+  /** @param {ServerMessage['speaker']} speaker */
+  #applySpeakerMessage(speaker) {
+    if (!speaker) return;
+    this.#lastSpeakerMessage = speaker;
+    this.speaker = { current: speaker.current, previous: speaker.previous ?? 0 };
   }
 
   async #openConnection() {
@@ -518,8 +530,7 @@ export class MeetingSession extends SessionEventTarget {
     const previousGeneration = this.#getRosterGeneration();
     const previousSelf = this.self;
     this.#updateRoster(message);
-    this.#lastSpeakerMessage = message.speaker ?? this.#lastSpeakerMessage;
-    if (message.speaker) this.speaker = { current: message.speaker.current, previous: message.speaker.previous ?? 0 };
+    this.#applySpeakerMessage(message.speaker);
     this.#media.handleMessage(message);
     this.lobby = message.lobby ?? this.lobby;
     this.timetable = message.timetable ?? (message.joined ? {} : this.timetable);

@@ -41,4 +41,18 @@ test('the main tile and its layers follow the speaker while no gateway runs, and
   });
   await viewer.waitForFunction(() => session.state === 'joined');
   await letSpeak('first');
+
+  // The pictures of a selection are shown after the gateway's newer speaker.
+  await viewer.evaluate(() => {
+    const { getContributingSources } = RTCRtpReceiver.prototype;
+    const selectedCameraID = (session.members.find(({ id }) => id === 'second').index << 2) | 3;
+    RTCRtpReceiver.prototype.getContributingSources = function () {
+      const sources = getContributingSources.call(this);
+      return globalThis.isSelectionShown && this.track.kind === 'video' ? sources.map((entry) => ({ ...entry, source: selectedCameraID })) : sources;
+    };
+    globalThis.isSelectionShown = true;
+  });
+  await viewer.waitForSelector('.tile.main[data-member-id="second"]');
+  await viewer.evaluate(() => (globalThis.isSelectionShown = false));
+  await viewer.waitForSelector('.tile.main[data-member-id="first"]');
 });
