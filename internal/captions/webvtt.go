@@ -26,12 +26,21 @@ type Cue struct {
 	Text       string `json:"text"`
 }
 
+func sortCues(cues []Cue) []Cue {
+	return slices.SortedStableFunc(slices.Values(cues), func(a, b Cue) int { return cmp.Compare(a.StartMs, b.StartMs) })
+}
+
+func (c *Cue) getDisplayTimes() (startMs, endMs int64) {
+	startMs = max(c.StartMs, 0)
+	return startMs, startMs + max(c.DurationMs, minCueDurationMs, readingMsPerCharacter*int64(utf8.RuneCountInString(c.Text)))
+}
+
 // EncodeWebVTT returns cues as a WebVTT file, in the order of their starts.
 func EncodeWebVTT(cues []Cue) []byte {
 	content := []byte("WEBVTT\n")
-	for _, cue := range slices.SortedStableFunc(slices.Values(cues), func(a, b Cue) int { return cmp.Compare(a.StartMs, b.StartMs) }) {
-		startMs, text := max(cue.StartMs, 0), escapeText(cue.Text)
-		endMs := startMs + max(cue.DurationMs, minCueDurationMs, readingMsPerCharacter*int64(utf8.RuneCountInString(cue.Text)))
+	for _, cue := range sortCues(cues) {
+		startMs, endMs := cue.getDisplayTimes()
+		text := escapeText(cue.Text)
 		if speaker := escapeText(cue.Speaker); speaker != "" {
 			text = "<v " + speaker + ">" + text
 		}

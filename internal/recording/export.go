@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/galewood-learning/galemeet/internal/captions"
@@ -38,11 +37,11 @@ func (m *Media) ExportMP4(ctx context.Context, outputPath string) error {
 		arguments = append(arguments, "-reinit_filter", "0", "-i", fileName)
 	}
 	if len(m.Captions) > 0 {
-		const subtitlesName = "subtitles.vtt"
-		if err := os.WriteFile(filepath.Join(workDirectory, subtitlesName), m.encodeSubtitles(), 0o600); err != nil {
+		const subtitlesName = "subtitles.mp4"
+		if err := os.WriteFile(filepath.Join(workDirectory, subtitlesName), captions.EncodeTimedText(m.Captions), 0o600); err != nil {
 			return err
 		}
-		arguments = append(arguments, "-i", subtitlesName, "-c:s", "mov_text")
+		arguments = append(arguments, "-i", subtitlesName, "-map", fmt.Sprintf("%d:s", len(m.Tracks)), "-c:s", "copy")
 	}
 	videoFilters, commands := m.buildVideoFilters()
 	if err := os.WriteFile(filepath.Join(workDirectory, commandsName), commands, 0o600); err != nil {
@@ -56,17 +55,6 @@ func (m *Media) ExportMP4(ctx context.Context, outputPath string) error {
 		return fmt.Errorf("ffmpeg: %w: %.2000s", err, output)
 	}
 	return os.Rename(filepath.Join(workDirectory, resultName), outputPath)
-}
-
-// encodeSubtitles puts each speaker into the text, because MP4 subtitles have no voice tags.
-func (x *Index) encodeSubtitles() []byte {
-	cues := slices.Clone(x.Captions)
-	for index, cue := range cues {
-		if cue.Speaker != "" {
-			cues[index].Speaker, cues[index].Text = "", cue.Speaker+": "+cue.Text
-		}
-	}
-	return captions.EncodeWebVTT(cues)
 }
 
 func (m *Media) copyTrack(ctx context.Context, track *IndexedTrack, path string) error {
