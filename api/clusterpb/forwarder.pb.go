@@ -399,9 +399,11 @@ type SyncMeeting struct {
 	// The sender does not know the publishers yet; the forwarder keeps its list.
 	KeepPublishers bool `protobuf:"varint,4,opt,name=keep_publishers,json=keepPublishers,proto3" json:"keep_publishers,omitempty"`
 	// signaling.Member.Room by member index, without the main room. A viewer gets only the sources of its own room.
-	Rooms         map[uint32]uint32 `protobuf:"bytes,60,rep,name=rooms,proto3" json:"rooms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rooms map[uint32]uint32 `protobuf:"bytes,60,rep,name=rooms,proto3" json:"rooms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The recording has signaling.ScopeTeachers, so the recorder's audio slots take the loudest teachers.
+	RecordsOnlyTeachers bool `protobuf:"varint,70,opt,name=records_only_teachers,json=recordsOnlyTeachers,proto3" json:"records_only_teachers,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SyncMeeting) Reset() {
@@ -467,6 +469,13 @@ func (x *SyncMeeting) GetRooms() map[uint32]uint32 {
 		return x.Rooms
 	}
 	return nil
+}
+
+func (x *SyncMeeting) GetRecordsOnlyTeachers() bool {
+	if x != nil {
+		return x.RecordsOnlyTeachers
+	}
+	return false
 }
 
 type RosterIndexes struct {
@@ -2307,7 +2316,7 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x04kindJ\x04\b\x10\x10\x11\"T\n" +
 	"\fTransportKey\x12!\n" +
 	"\fmember_index\x18\x01 \x01(\rR\vmemberIndex\x12!\n" +
-	"\ftransport_id\x18\x02 \x01(\rR\vtransportId\"\xf0\x02\n" +
+	"\ftransport_id\x18\x02 \x01(\rR\vtransportId\"\xa4\x03\n" +
 	"\vSyncMeeting\x12?\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1f.galemeet.cluster.v1.AssignmentR\n" +
@@ -2317,7 +2326,8 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"publishers\x12:\n" +
 	"\x06roster\x18\x03 \x01(\v2\".galemeet.cluster.v1.RosterIndexesR\x06roster\x12'\n" +
 	"\x0fkeep_publishers\x18\x04 \x01(\bR\x0ekeepPublishers\x12A\n" +
-	"\x05rooms\x18< \x03(\v2+.galemeet.cluster.v1.SyncMeeting.RoomsEntryR\x05rooms\x1a8\n" +
+	"\x05rooms\x18< \x03(\v2+.galemeet.cluster.v1.SyncMeeting.RoomsEntryR\x05rooms\x122\n" +
+	"\x15records_only_teachers\x18F \x01(\bR\x13recordsOnlyTeachers\x1a8\n" +
 	"\n" +
 	"RoomsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

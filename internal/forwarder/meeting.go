@@ -21,6 +21,8 @@ type meeting struct {
 	// events is the stream that sent the last SyncMeeting. The loops read it without the mutex.
 	events     atomic.Pointer[eventQueue]
 	publishers []*clusterpb.Publisher
+	// recordsOnlyTeachers is that of the last clusterpb.SyncMeeting.
+	recordsOnlyTeachers bool
 	// rooms is clusterpb.SyncMeeting.Rooms.
 	rooms map[uint32]uint32
 	// isFallback means that the members here have failed to reach another forwarder, so their failures show nothing about this one.
@@ -95,7 +97,7 @@ func (r *registry) syncMeeting(meetingID string, sender epochs, sync *clusterpb.
 		answer.Kind = &clusterpb.Event_MeetingSynced{MeetingSynced: r.reconcileTransports(m, sync.Roster.MemberIndexes)}
 	}
 	// A member that the roster lacks would count as one of the main room, so its transports are released first.
-	m.rooms = sync.Rooms
+	m.rooms, m.recordsOnlyTeachers = sync.Rooms, sync.RecordsOnlyTeachers
 	// The answer precedes the events that the loops repeat.
 	sendAnswer(answer)
 	r.relays.setMeeting(m.key, r.loops[m.loopIndexes[0]], others)
@@ -134,13 +136,14 @@ func (r *registry) reconcileTransports(m *meeting, memberIndexes []uint32) *clus
 func (r *registry) syncLoops(m *meeting, repeatEvents bool) {
 	for _, loopIndex := range m.loopIndexes {
 		state := engine.MeetingState{
-			Key:          m.key,
-			Forwarders:   m.otherForwarders,
-			Rooms:        m.rooms,
-			EmitEvent:    m.emitEvent,
-			HasOwner:     m.hasOwner,
-			Usage:        &m.usage,
-			RepeatEvents: repeatEvents,
+			Key:                 m.key,
+			Forwarders:          m.otherForwarders,
+			Rooms:               m.rooms,
+			RecordsOnlyTeachers: m.recordsOnlyTeachers,
+			EmitEvent:           m.emitEvent,
+			HasOwner:            m.hasOwner,
+			Usage:               &m.usage,
+			RepeatEvents:        repeatEvents,
 		}
 		for _, publisher := range m.publishers {
 			if upstream, isReachable := r.findUpstream(m, publisher, loopIndex); isReachable {

@@ -73,8 +73,11 @@ func (l *Loop) listSessions(yield func(*session) bool) {
 
 func (m *meeting) applyState(state MeetingState) {
 	hasRoomChange := !maps.Equal(m.state.Rooms, state.Rooms)
+	hasScopeChange := m.state.RecordsOnlyTeachers != state.RecordsOnlyTeachers
 	if m.state = state; hasRoomChange {
 		m.applyRooms()
+	} else if hasScopeChange {
+		m.assignAudioSlots(&m.mainRoom)
 	}
 	upstreams := make(map[relay.StreamID]Peer, len(state.Routes))
 	for _, route := range state.Routes {
@@ -148,15 +151,13 @@ func (m *meeting) runMaintenance() {
 	m.clientBytes, m.relayBytes = 0, 0
 }
 
-// observeAudio ranks an audio packet of stream. It reports whether the stream is among the loudest.
+// observeAudio ranks an audio packet of stream. It reports whether the stream is among the loudest, for viewers or for the recorder.
 func (m *meeting) observeAudio(stream *stream, level uint8) bool {
 	sourceID, room := stream.id.SourceID, stream.source.room
-	if room.speakers.ObservePacket(m.loop.now, sourceID, level, stream.isTeacher) {
-		for _, session := range m.listSessions() {
-			if session.viewing.room == room {
-				session.viewing.assignAudioSlots()
-			}
-		}
+	isRecorded := stream.isTeacher && m.state.RecordsOnlyTeachers && room == &m.mainRoom
+	hasTeacherChange := isRecorded && room.teachers.ObservePacket(m.loop.now, sourceID, level, true)
+	if room.speakers.ObservePacket(m.loop.now, sourceID, level, stream.isTeacher) || hasTeacherChange {
+		m.assignAudioSlots(room)
 	}
 	// Every loop of the meeting detects a change, each at its own time, and the speaker's loop reports it. The gateway
 	// keeps the last report, which can be one that the other loops never agreed with. An undisputed speaker corrects that.
@@ -169,5 +170,13 @@ func (m *meeting) observeAudio(stream *stream, level uint8) bool {
 			}})
 		}
 	}
-	return slices.Contains(room.speakers.Loudest, sourceID)
+	return slices.Contains(room.speakers.Loudest, sourceID) || isRecorded && slices.Contains(room.teachers.Loudest, sourceID)
+}
+
+func (m *meeting) assignAudioSlots(changed *room) {
+	for _, session := range m.listSessions() {
+		if session.viewing.room == changed {
+			session.viewing.assignAudioSlots()
+		}
+	}
 }

@@ -19,6 +19,8 @@ type room struct {
 	sessionCount int
 
 	speakers speaker.Selector
+	// teachers selects for a recorder under MeetingState.RecordsOnlyTeachers, so that no unrecorded source displaces a teacher.
+	teachers speaker.Selector
 	// reportedSpeaker is the last stream of speakers.Dominant that was handled. In a planned
 	// move, a speaker can become dominant on a relayed stream and then continue on this loop.
 	reportedSpeaker   relay.StreamID
@@ -64,6 +66,7 @@ func (m *meeting) removeMovedSpeakers(r *room) {
 	isMoved := func(sourceID uint32) bool {
 		return uint8(m.state.Rooms[signaling.SourceID(sourceID).GetMemberIndex()]) != r.number
 	}
+	r.teachers.RemoveSources(isMoved)
 	if r.speakers.RemoveSources(isMoved); isMoved(r.reportedSpeaker.SourceID) {
 		r.reportedSpeaker = relay.StreamID{}
 	}
@@ -72,6 +75,14 @@ func (m *meeting) removeMovedSpeakers(r *room) {
 // isInSessionRoom reports whether the slot has a source that its session may receive.
 func (s *slot) isInSessionRoom() bool {
 	return s.source != nil && s.source.room == s.session.viewing.room
+}
+
+// listAudibleSources returns the candidates for the session's audio slots, in the order of their priority.
+func (v *viewing) listAudibleSources() []uint32 {
+	if v.session.config.IsRecorder && v.session.meeting.state.RecordsOnlyTeachers {
+		return v.room.teachers.Loudest
+	}
+	return v.room.speakers.Loudest
 }
 
 func (v *viewing) enterRoom(entered *room) {

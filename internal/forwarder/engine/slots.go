@@ -128,7 +128,7 @@ func (v *viewing) assignAudioSlots() {
 	audioSlots := s.slots[s.videoSlotCount:]
 	selected := make([]uint32, 0, signaling.MaxAudioSlotCount)
 	isListening := s.isWatching() && !s.succession.isHeld
-	for _, sourceID := range v.room.speakers.Loudest {
+	for _, sourceID := range v.listAudibleSources() {
 		if isListening && len(selected) < len(audioSlots) && signaling.SourceID(sourceID).GetMemberIndex() != s.config.Key.MemberIndex {
 			selected = append(selected, sourceID)
 		}

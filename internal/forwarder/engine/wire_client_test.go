@@ -30,6 +30,8 @@ var wireExtensionIDs = rtpheader.ExtensionIDs{TransportSequence: 3, Position: 14
 // wireClient is a member of a wireMeeting. It fails the test at a packet that is out of order or repeated,
 // at a jump of a slot's picture ID, and at a retransmission that differs from the first transmission.
 type wireClient struct {
+	isTeacher, isRecorder bool
+
 	meeting    *wireMeeting
 	index      int
 	parameters *clusterpb.TransportParameters
@@ -104,7 +106,7 @@ func (c *wireClient) getUplinkPayloadType(negotiated uint32) uint8 {
 func (c *wireClient) connectTo(loopIndex int) {
 	key := SessionKey{MemberIndex: uint32(c.index + 1), TransportID: uint16(len(c.sessions) + 1)}
 	config := SessionConfig{
-		Key: key, Credentials: ice.Credentials{UsernameFragment: fmt.Sprint(key)}, Parameters: c.parameters, InitialEstimateKbps: 20_000, IsAdoptable: true,
+		Key: key, Credentials: ice.Credentials{UsernameFragment: fmt.Sprint(key)}, Parameters: c.parameters, InitialEstimateKbps: 20_000, IsAdoptable: true, IsRecorder: c.isRecorder,
 	}
 	if len(c.sessions) > 0 {
 		firstType := 3 * uint32(key.TransportID)

@@ -25,6 +25,8 @@ const (
 // wireMeeting runs one meeting on idle loops in virtual time. Unlike those of simulation, its
 // clients exchange only SRTP datagrams with the loops, and check the media by their senders' own numbers.
 type wireMeeting struct {
+	recordsOnlyTeachers bool
+
 	system.Real
 	Host
 	t      *testing.T
@@ -113,13 +115,13 @@ func (m *wireMeeting) advanceTime(duration time.Duration) {
 
 // syncRoutes gives each loop the sources that are on, on all transports of their publishers.
 func (m *wireMeeting) syncRoutes() {
-	state := MeetingState{Key: wireMeetingKey, EmitEvent: m.handleEvent, Usage: &Usage{}, Rooms: m.rooms}
+	state := MeetingState{Key: wireMeetingKey, EmitEvent: m.handleEvent, Usage: &Usage{}, Rooms: m.rooms, RecordsOnlyTeachers: m.recordsOnlyTeachers}
 	for _, client := range m.clients {
 		for _, source := range client.sources {
 			for _, s := range client.sessions {
 				if source.isOn && !s.isClosed {
 					stream := relay.StreamID{SourceID: source.id, Generation: s.config.Key.TransportID}
-					state.Routes = append(state.Routes, Route{Stream: stream, Upstream: Peer{LoopIndex: s.loop.index}})
+					state.Routes = append(state.Routes, Route{Stream: stream, Upstream: Peer{LoopIndex: s.loop.index}, IsTeacher: client.isTeacher})
 				}
 			}
 		}

@@ -3,14 +3,17 @@ package forwarding
 import (
 	"maps"
 	"slices"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
-// roomState is clusterpb.SyncMeeting.Rooms. It follows the committed roster.
+// roomState is clusterpb.SyncMeeting.Rooms and RecordsOnlyTeachers, which decide who hears whom. It follows the committed roster.
 type roomState struct {
-	byMemberIndex map[uint32]uint32
+	byMemberIndex       map[uint32]uint32
+	recordsOnlyTeachers bool
 	// isShared means that a queued command has byMemberIndex, so a change copies it.
 	isShared bool
-	// isUnsent means that some forwarder has a member in another room.
+	// isUnsent means that some forwarder has another state.
 	isUnsent bool
 }
 
@@ -35,5 +38,12 @@ func (r *roomState) shareRooms() map[uint32]uint32 {
 func (c *Coordinator) forgetRoom(memberIndex uint32) {
 	if !slices.ContainsFunc(c.forwarders, func(f *forwarder) bool { return !f.hasReported }) {
 		c.rooms.setRoom(memberIndex, 0)
+	}
+}
+
+// SetRecordingScope takes the committed scope, which is empty without a recording.
+func (c *Coordinator) SetRecordingScope(scope signaling.RecordingScope) {
+	if recordsOnlyTeachers := scope == signaling.ScopeTeachers; recordsOnlyTeachers != c.rooms.recordsOnlyTeachers {
+		c.rooms.recordsOnlyTeachers, c.rooms.isUnsent = recordsOnlyTeachers, true
 	}
 }

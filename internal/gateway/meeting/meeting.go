@@ -136,6 +136,7 @@ func (m *Meeting) flush() {
 	if m.roster == nil {
 		return
 	}
+	m.media.SetRecordingScope(m.roster.GetSettings().Recording.Scope)
 	m.forwarders.flush()
 	m.flushAssignment()
 	m.beginCommit()
