@@ -9,6 +9,7 @@ const MAX_REMEMBERED_ID_COUNT = 1000;
  * @property {number} [room] The room of the speech. The caption is refused if the sender has left it.
  * @property {number} [startUnixMs] The start of the speech, on the local clock.
  * @property {number} [durationMs]
+ * @property {number} [rosterVersion] The session's at the start of the speech. Audio is refused if a teacher has muted the sender since.
  */
 
 /**
@@ -16,9 +17,9 @@ const MAX_REMEMBERED_ID_COUNT = 1000;
  * @param {CaptionOptions} options
  * @param {number} clockOffsetMs The owner gateway's wall clock less the local one.
  */
-export function buildCaption(content, { speakerID, room, startUnixMs, durationMs = 0 }, clockOffsetMs) {
+export function buildCaption(content, { speakerID, room, startUnixMs, durationMs = 0, rosterVersion }, clockOffsetMs) {
   const body = typeof content === 'string' ? { text: content } : { audio: btoa(Array.from(content.audio, (byte) => String.fromCharCode(byte)).join('')), audio_format: content.format };
-  return { ...body, speaker_id: speakerID, room, start_unix_ms: startUnixMs && Math.round(startUnixMs + clockOffsetMs), duration_ms: Math.round(durationMs) };
+  return { ...body, speaker_id: speakerID, room, start_unix_ms: startUnixMs && Math.round(startUnixMs + clockOffsetMs), duration_ms: Math.round(durationMs), roster_version: rosterVersion };
 }
 
 /** Turns the gateway's captions and their repetitions into one event per caption. */

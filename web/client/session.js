@@ -113,6 +113,8 @@ export class MeetingSession extends SessionEventTarget {
   #lessonID = 0;
   /** The highest roster version of any session. The gateway lets no rejoin or change undo a later action of a teacher. */
   #seenVersion = 0;
+  /** @type {ServerMessage['recording_notice']} Waits for a snapshot. */
+  #unconfirmedNotice;
   /** When the member last received a message. The wall clock also runs while the computer sleeps. */
   #contactTimer = new ContactTimer();
   /** Whether a replacement session raises the hand. */
@@ -193,6 +195,11 @@ export class MeetingSession extends SessionEventTarget {
   /** Zero until the first join is acknowledged. */
   get lessonID() {
     return this.#lessonID;
+  }
+
+  /** The highest version of the roster that the client has had. */
+  get rosterVersion() {
+    return this.#seenVersion;
   }
 
   /** The known gateways, starting with the one that answered last. Pass them to the next session. */
@@ -350,7 +357,7 @@ export class MeetingSession extends SessionEventTarget {
    * @returns {Promise<void>} Resolved once the caption is stored. Captions keep their order.
    */
   async sendCaption(content, options = {}) {
-    await this.#connection.sendRequest({ caption: buildCaption(content, { room: this.room, ...options }, this.#clockOffsetMs) });
+    await this.#connection.sendRequest({ caption: buildCaption(content, { room: this.room, rosterVersion: this.rosterVersion, ...options }, this.#clockOffsetMs) });
   }
 
   /** @param {number} room A student needs `rooms.self_select`. */
@@ -501,6 +508,7 @@ export class MeetingSession extends SessionEventTarget {
       slot_layers: this.#options.slotLayers,
       compact_hands: true,
       compact_students: true,
+      confirms_recording: true,
       chat_position: this.#chat.position,
       offer: this.#joinOffer,
       lesson_id: this.#lessonID,
@@ -562,6 +570,16 @@ export class MeetingSession extends SessionEventTarget {
     }
     this.#stopDeniedSources(previousGeneration !== 0 && previousGeneration !== this.#getRosterGeneration(), previousSelf !== undefined && previousSelf.room !== this.self?.room);
     if (message.roster) this.#repeatLostStops();
+    this.#confirmRecording(message);
+  }
+
+  /**
+   * Permits the recording of the participant, after the event `change` with a roster that shows it.
+   * @param {ServerMessage} message
+   */
+  #confirmRecording({ recording_notice: notice = this.#unconfirmedNotice }) {
+    this.#unconfirmedNotice = this.#isResyncPending ? notice : undefined;
+    if (notice && !this.#isResyncPending) this.#connection.membership.send({ confirm_recording: notice });
   }
 
   /** A preview, and the empty roster between two sessions, have no version of their own. */

@@ -48,7 +48,7 @@ export class AutomaticCaptions {
     const track = isEnabled && self?.microphone ? this.#devices.tracks.microphone : null;
     if (this.#capture?.track === track && this.#capture?.room === room) return;
     this.#capture?.recorder.stop();
-    this.#capture = track && { track, room, recorder: new UtteranceRecorder(track, (utterance) => this.#sendUtterance(utterance, room)) };
+    this.#capture = track && { track, room, recorder: new UtteranceRecorder(track, () => this.#session.rosterVersion, (utterance) => this.#sendUtterance(utterance, room)) };
     this.#capture?.recorder.start().catch((error) => this.#reportFailure(error));
   }
 
@@ -56,13 +56,13 @@ export class AutomaticCaptions {
    * @param {Utterance} utterance
    * @param {number} room
    */
-  async #sendUtterance({ file, format, startUnixMs, durationMs }, room) {
+  async #sendUtterance({ file, format, startUnixMs, durationMs, rosterVersion }, room) {
     const session = this.#session;
     if (!session.settings.automatic_captions || session.room !== room || session.state === 'ended') return;
     if (this.#pendingCount >= MAX_PENDING_COUNT) return this.#reportFailure(`${MAX_PENDING_COUNT} utterances have no answer`);
     this.#pendingCount++;
     try {
-      await session.sendCaption({ audio: new Uint8Array(await file.arrayBuffer()), format }, { room, startUnixMs, durationMs });
+      await session.sendCaption({ audio: new Uint8Array(await file.arrayBuffer()), format }, { room, startUnixMs, durationMs, rosterVersion });
       this.#isFailing = false;
     } catch (error) {
       // A mute, a move or the session's end can overtake the last utterance.
