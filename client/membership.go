@@ -20,6 +20,10 @@ type membership struct {
 	stops      stopVersions
 	// joinDeadline is never once a join was acknowledged.
 	joinDeadline time.Duration
+	// startTime is when the application asked for the join.
+	startTime time.Duration
+	// hasWaited is set once the join has been in the lobby.
+	hasWaited bool
 	// joinTime is when the last join or resume was acknowledged.
 	joinTime time.Duration
 	// overloadCount counts the handshakes that gateways have refused. Connections that failed during an outage do not count.
@@ -38,7 +42,7 @@ func (m *membership) initialize(shared *environment, meeting *meetingReplica, me
 }
 
 func (m *membership) startJoin(now time.Duration) {
-	if m.config.JoinTimeout > 0 {
+	if m.startTime = now; m.config.JoinTimeout > 0 {
 		m.joinDeadline = now + m.config.JoinTimeout
 		m.scheduleTimer(m.joinDeadline)
 	}
@@ -46,6 +50,11 @@ func (m *membership) startJoin(now time.Duration) {
 }
 
 func (m *membership) openConnection(now time.Duration) {
+	if m.hasWaited && m.meeting.memberIndex == 0 && now-m.connection.lastMessageTime >= signaling.AutomaticRejoinTimeout {
+		// The meeting may have forgotten a removal or an end.
+		m.closeSession(now, fmt.Errorf("%w after %v without a message of the lobby: %w", ErrJoinTimeout, signaling.AutomaticRejoinTimeout, cmp.Or(m.lastError, ErrNoAnswer)))
+		return
+	}
 	if now >= m.requests.renewalTime {
 		m.sessionID, m.requests.join, m.requests.renewalTime = signaling.RenewSessionID(m.sessionID), nil, never
 	}
@@ -151,7 +160,7 @@ func (m *membership) sendJoin(now time.Duration) {
 		join.Speaker, join.LessonID = m.meeting.speaker, m.meeting.lessonID
 		join.Transports, join.SilentForwarder = m.media.listAnsweredTransports(), m.media.findSilentForwarder().Incarnation
 	} else {
-		join.RequestedLessonID = m.meeting.lessonID
+		join.RequestedLessonID, join.AgeMs = m.meeting.lessonID, (m.connection.openTime - m.startTime).Milliseconds()
 		if !m.config.DisableMedia {
 			join.Offer = m.media.buildOffer()
 		}

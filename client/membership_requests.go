@@ -146,7 +146,7 @@ func (m *membership) handleSuccess(now time.Duration, r *request, message *signa
 		}
 		return true
 	case sent.Join != nil && message.Waiting != nil:
-		r.deadline, m.joinDeadline = never, never
+		r.deadline, m.joinDeadline, m.hasWaited = never, never, true
 		m.connection.recordGateways(message.Waiting.GatewayURLs, message.Waiting.GatewayZones)
 		m.emitEvent(now, WaitingEvent{})
 	case sent.Offer != nil && message.Answer != nil:

@@ -275,8 +275,10 @@ type Assignment struct {
 	UnscheduledLessonId int64 `protobuf:"varint,20,opt,name=unscheduled_lesson_id,json=unscheduledLessonId,proto3" json:"unscheduled_lesson_id,omitempty"`
 	// For a key with a lesson ID: an unscheduled lesson of the meeting has members, and so may be the open one.
 	HasUnscheduledMembers bool `protobuf:"varint,21,opt,name=has_unscheduled_members,json=hasUnscheduledMembers,proto3" json:"has_unscheduled_members,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// With has_unscheduled_members: the unscheduled_lesson_id of that lesson's assignment, which is the time of its first join.
+	UnscheduledBeginUnixMs int64 `protobuf:"varint,22,opt,name=unscheduled_begin_unix_ms,json=unscheduledBeginUnixMs,proto3" json:"unscheduled_begin_unix_ms,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -414,6 +416,13 @@ func (x *Assignment) GetHasUnscheduledMembers() bool {
 	return false
 }
 
+func (x *Assignment) GetUnscheduledBeginUnixMs() int64 {
+	if x != nil {
+		return x.UnscheduledBeginUnixMs
+	}
+	return 0
+}
+
 // Lesson is lesson.Lesson.
 type Lesson struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -422,6 +431,8 @@ type Lesson struct {
 	StartUnixMs   int64                  `protobuf:"varint,3,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
 	EndUnixMs     int64                  `protobuf:"varint,4,opt,name=end_unix_ms,json=endUnixMs,proto3" json:"end_unix_ms,omitempty"`
 	Policy        *LessonPolicy          `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
+	IsOnDemand    bool                   `protobuf:"varint,6,opt,name=is_on_demand,json=isOnDemand,proto3" json:"is_on_demand,omitempty"`
+	IsDeleted     bool                   `protobuf:"varint,7,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +500,20 @@ func (x *Lesson) GetPolicy() *LessonPolicy {
 		return x.Policy
 	}
 	return nil
+}
+
+func (x *Lesson) GetIsOnDemand() bool {
+	if x != nil {
+		return x.IsOnDemand
+	}
+	return false
+}
+
+func (x *Lesson) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
 }
 
 // LessonPolicy is signaling.LessonPolicy.
@@ -1220,7 +1245,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\n" +
 	"public_url\x18\a \x01(\tR\tpublicUrl\x12#\n" +
 	"\rcapacity_kbps\x18\b \x01(\x04R\fcapacityKbps\x12\x18\n" +
-	"\aversion\x18( \x01(\tR\aversionJ\x04\b)\x10*\"\xf5\x04\n" +
+	"\aversion\x18( \x01(\tR\aversionJ\x04\b)\x10*\"\xb0\x05\n" +
 	"\n" +
 	"Assignment\x12\x1d\n" +
 	"\n" +
@@ -1244,13 +1269,18 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"memberKbps\x125\n" +
 	"\alessons\x18\x13 \x03(\v2\x1b.galemeet.cluster.v1.LessonR\alessons\x122\n" +
 	"\x15unscheduled_lesson_id\x18\x14 \x01(\x03R\x13unscheduledLessonId\x126\n" +
-	"\x17has_unscheduled_members\x18\x15 \x01(\bR\x15hasUnscheduledMembersJ\x04\b\x10\x10\x11\"\xad\x01\n" +
+	"\x17has_unscheduled_members\x18\x15 \x01(\bR\x15hasUnscheduledMembers\x129\n" +
+	"\x19unscheduled_begin_unix_ms\x18\x16 \x01(\x03R\x16unscheduledBeginUnixMsJ\x04\b\x10\x10\x11\"\xee\x01\n" +
 	"\x06Lesson\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12\"\n" +
 	"\rstart_unix_ms\x18\x03 \x01(\x03R\vstartUnixMs\x12\x1e\n" +
 	"\vend_unix_ms\x18\x04 \x01(\x03R\tendUnixMs\x129\n" +
-	"\x06policy\x18\x05 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\"\xc2\x03\n" +
+	"\x06policy\x18\x05 \x01(\v2!.galemeet.cluster.v1.LessonPolicyR\x06policy\x12 \n" +
+	"\fis_on_demand\x18\x06 \x01(\bR\n" +
+	"isOnDemand\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x18\a \x01(\bR\tisDeleted\"\xc2\x03\n" +
 	"\fLessonPolicy\x12\x19\n" +
 	"\bmute_all\x18\x01 \x01(\bR\amuteAll\x12\x16\n" +
 	"\x06locked\x18\x02 \x01(\bR\x06locked\x12\x14\n" +

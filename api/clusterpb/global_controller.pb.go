@@ -30,7 +30,7 @@ const (
 	ScheduleState_SCHEDULE_STATE_UNSPECIFIED ScheduleState = 0
 	// The lesson has members, so joins still resolve to it.
 	ScheduleState_SCHEDULE_STATE_DELETED ScheduleState = 1
-	// The lesson had been moved. The record keeps a new lesson at its first start from getting the same ID.
+	// The record keeps another lesson from getting the same ID.
 	ScheduleState_SCHEDULE_STATE_TOMBSTONE ScheduleState = 2
 )
 
@@ -200,6 +200,8 @@ type ResolveMeetingRequest struct {
 	// unscheduled assignment if that exists, else the call fails with NOT_FOUND. Zero selects by lesson.Resolve
 	// and lesson.KeepsUnscheduled; if that lesson has no members, lookup_only prefers the meeting's assignment with the most.
 	LessonId int64 `protobuf:"varint,14,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
+	// With resolve_lesson and no lesson_id: a teacher starts an unscheduled lesson if the meeting's last lesson is deleted and has ended.
+	IsTeacher bool `protobuf:"varint,15,opt,name=is_teacher,json=isTeacher,proto3" json:"is_teacher,omitempty"`
 	// The caller. Its zone is a new meeting's origin zone, and it is the preferred owner.
 	GatewayIncarnation uint64 `protobuf:"varint,2,opt,name=gateway_incarnation,json=gatewayIncarnation,proto3" json:"gateway_incarnation,omitempty"`
 	DeclaredSize       uint32 `protobuf:"varint,3,opt,name=declared_size,json=declaredSize,proto3" json:"declared_size,omitempty"`
@@ -268,6 +270,13 @@ func (x *ResolveMeetingRequest) GetLessonId() int64 {
 		return x.LessonId
 	}
 	return 0
+}
+
+func (x *ResolveMeetingRequest) GetIsTeacher() bool {
+	if x != nil {
+		return x.IsTeacher
+	}
+	return false
 }
 
 func (x *ResolveMeetingRequest) GetGatewayIncarnation() uint64 {
@@ -1381,7 +1390,9 @@ type Schedule struct {
 	// The leader sets it.
 	State ScheduleState `protobuf:"varint,12,opt,name=state,proto3,enum=galemeet.cluster.v1.ScheduleState" json:"state,omitempty"`
 	// Set if a learning platform has created the lesson.
-	OnDemand      *OnDemandLesson `protobuf:"bytes,13,opt,name=on_demand,json=onDemand,proto3" json:"on_demand,omitempty"`
+	OnDemand *OnDemandLesson `protobuf:"bytes,13,opt,name=on_demand,json=onDemand,proto3" json:"on_demand,omitempty"`
+	// The leader sets it in a schedule that was deleted together with all others of its meeting. An unchanged import restores it.
+	IsRestorable  bool `protobuf:"varint,14,opt,name=is_restorable,json=isRestorable,proto3" json:"is_restorable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1491,6 +1502,13 @@ func (x *Schedule) GetOnDemand() *OnDemandLesson {
 		return x.OnDemand
 	}
 	return nil
+}
+
+func (x *Schedule) GetIsRestorable() bool {
+	if x != nil {
+		return x.IsRestorable
+	}
+	return false
 }
 
 // OnDemandLesson has the passwords by which a BigBlueButton client selects a role. Only a signed request can use them.
@@ -2940,12 +2958,14 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x12leased_incarnation\x18\x03 \x01(\x04R\x11leasedIncarnation\x12,\n" +
 	"\x12recent_fence_count\x18\x04 \x01(\rR\x10recentFenceCount\"8\n" +
 	"\x14RegisterNodeResponse\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\x92\x03\n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\xb1\x03\n" +
 	"\x15ResolveMeetingRequest\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12%\n" +
 	"\x0eresolve_lesson\x18\r \x01(\bR\rresolveLesson\x12\x1b\n" +
-	"\tlesson_id\x18\x0e \x01(\x03R\blessonId\x12/\n" +
+	"\tlesson_id\x18\x0e \x01(\x03R\blessonId\x12\x1d\n" +
+	"\n" +
+	"is_teacher\x18\x0f \x01(\bR\tisTeacher\x12/\n" +
 	"\x13gateway_incarnation\x18\x02 \x01(\x04R\x12gatewayIncarnation\x12#\n" +
 	"\rdeclared_size\x18\x03 \x01(\rR\fdeclaredSize\x12\x1f\n" +
 	"\vslot_layers\x18\x04 \x03(\rR\n" +
@@ -3025,7 +3045,7 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2 .galemeet.cluster.v1.DrainTargetR\x06target\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x128\n" +
 	"\x06ticket\x18\x03 \x01(\v2 .galemeet.cluster.v1.WriteTicketR\x06ticket\"\x12\n" +
-	"\x10SetDrainResponse\"\xce\x03\n" +
+	"\x10SetDrainResponse\"\xf3\x03\n" +
 	"\bSchedule\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\"\n" +
@@ -3040,7 +3060,8 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	" \x01(\tR\x05title\x12\x1e\n" +
 	"\vend_unix_ms\x18\v \x01(\x03R\tendUnixMs\x128\n" +
 	"\x05state\x18\f \x01(\x0e2\".galemeet.cluster.v1.ScheduleStateR\x05state\x12@\n" +
-	"\ton_demand\x18\r \x01(\v2#.galemeet.cluster.v1.OnDemandLessonR\bonDemandJ\x04\b\x06\x10\aJ\x04\b\b\x10\t\"f\n" +
+	"\ton_demand\x18\r \x01(\v2#.galemeet.cluster.v1.OnDemandLessonR\bonDemand\x12#\n" +
+	"\ris_restorable\x18\x0e \x01(\bR\fisRestorableJ\x04\b\x06\x10\aJ\x04\b\b\x10\t\"f\n" +
 	"\x0eOnDemandLesson\x12)\n" +
 	"\x10student_password\x18\x01 \x01(\tR\x0fstudentPassword\x12)\n" +
 	"\x10teacher_password\x18\x02 \x01(\tR\x0fteacherPassword\"\xc5\x02\n" +

@@ -47,6 +47,8 @@ type RosterHeadRecord struct {
 	UnusedSinceUnixMs    int64                 `protobuf:"varint,46,opt,name=unused_since_unix_ms,json=unusedSinceUnixMs,proto3" json:"unused_since_unix_ms,omitempty"`
 	Continuation         uint32                `protobuf:"varint,50,opt,name=continuation,proto3" json:"continuation,omitempty"`
 	AdmitAllVersion      uint64                `protobuf:"varint,51,opt,name=admit_all_version,json=admitAllVersion,proto3" json:"admit_all_version,omitempty"`
+	CloseUnixMs          int64                 `protobuf:"varint,52,opt,name=close_unix_ms,json=closeUnixMs,proto3" json:"close_unix_ms,omitempty"`
+	LostLessonId         int64                 `protobuf:"varint,53,opt,name=lost_lesson_id,json=lostLessonId,proto3" json:"lost_lesson_id,omitempty"`
 	RoomCount            uint32                `protobuf:"varint,60,opt,name=room_count,json=roomCount,proto3" json:"room_count,omitempty"`
 	RoomsSelfSelect      bool                  `protobuf:"varint,61,opt,name=rooms_self_select,json=roomsSelfSelect,proto3" json:"rooms_self_select,omitempty"`
 	RoomsEndUnixMs       int64                 `protobuf:"varint,62,opt,name=rooms_end_unix_ms,json=roomsEndUnixMs,proto3" json:"rooms_end_unix_ms,omitempty"`
@@ -248,6 +250,20 @@ func (x *RosterHeadRecord) GetContinuation() uint32 {
 func (x *RosterHeadRecord) GetAdmitAllVersion() uint64 {
 	if x != nil {
 		return x.AdmitAllVersion
+	}
+	return 0
+}
+
+func (x *RosterHeadRecord) GetCloseUnixMs() int64 {
+	if x != nil {
+		return x.CloseUnixMs
+	}
+	return 0
+}
+
+func (x *RosterHeadRecord) GetLostLessonId() int64 {
+	if x != nil {
+		return x.LostLessonId
 	}
 	return 0
 }
@@ -695,32 +711,34 @@ func (x *BallotsRecord) GetBallots() []*BallotsRecord_Ballot {
 
 // The participant ID is part of the key.
 type ParticipantRecord struct {
-	state          protoimpl.MessageState           `protogen:"open.v1"`
-	Index          uint32                           `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Name           string                           `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Role           string                           `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`
-	Microphone     bool                             `protobuf:"varint,4,opt,name=microphone,proto3" json:"microphone,omitempty"`
-	Camera         bool                             `protobuf:"varint,5,opt,name=camera,proto3" json:"camera,omitempty"`
-	Screen         bool                             `protobuf:"varint,6,opt,name=screen,proto3" json:"screen,omitempty"`
-	Permission     string                           `protobuf:"bytes,7,opt,name=permission,proto3" json:"permission,omitempty"`
-	HandOrder      uint32                           `protobuf:"varint,8,opt,name=hand_order,json=handOrder,proto3" json:"hand_order,omitempty"`
-	Admitted       bool                             `protobuf:"varint,9,opt,name=admitted,proto3" json:"admitted,omitempty"`
-	Session        *ParticipantRecord_Session       `protobuf:"bytes,11,opt,name=session,proto3" json:"session,omitempty"`
-	EndedSessions  []*ParticipantRecord_Session     `protobuf:"bytes,12,rep,name=ended_sessions,json=endedSessions,proto3" json:"ended_sessions,omitempty"`
-	LessonNumber   uint32                           `protobuf:"varint,13,opt,name=lesson_number,json=lessonNumber,proto3" json:"lesson_number,omitempty"`
-	Stops          *StopVersionsRecord              `protobuf:"bytes,14,opt,name=stops,proto3" json:"stops,omitempty"`
-	LobbySessionId string                           `protobuf:"bytes,15,opt,name=lobby_session_id,json=lobbySessionId,proto3" json:"lobby_session_id,omitempty"`
-	LobbyVersion   uint64                           `protobuf:"varint,16,opt,name=lobby_version,json=lobbyVersion,proto3" json:"lobby_version,omitempty"`
-	LobbyRejoin    bool                             `protobuf:"varint,25,opt,name=lobby_rejoin,json=lobbyRejoin,proto3" json:"lobby_rejoin,omitempty"`
-	Waits          []*ParticipantRecord_Wait        `protobuf:"bytes,26,rep,name=waits,proto3" json:"waits,omitempty"`
-	Restrictions   []*ParticipantRecord_Restriction `protobuf:"bytes,27,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
-	AskedToSpeak   bool                             `protobuf:"varint,28,opt,name=asked_to_speak,json=askedToSpeak,proto3" json:"asked_to_speak,omitempty"`
-	Spotlighted    bool                             `protobuf:"varint,29,opt,name=spotlighted,proto3" json:"spotlighted,omitempty"`
-	Room           uint32                           `protobuf:"varint,60,opt,name=room,proto3" json:"room,omitempty"`
-	RoomMoves      []*ParticipantRecord_RoomMove    `protobuf:"bytes,61,rep,name=room_moves,json=roomMoves,proto3" json:"room_moves,omitempty"`
-	Captioner      bool                             `protobuf:"varint,80,opt,name=captioner,proto3" json:"captioner,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state              protoimpl.MessageState           `protogen:"open.v1"`
+	Index              uint32                           `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Name               string                           `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Role               string                           `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`
+	Microphone         bool                             `protobuf:"varint,4,opt,name=microphone,proto3" json:"microphone,omitempty"`
+	Camera             bool                             `protobuf:"varint,5,opt,name=camera,proto3" json:"camera,omitempty"`
+	Screen             bool                             `protobuf:"varint,6,opt,name=screen,proto3" json:"screen,omitempty"`
+	Permission         string                           `protobuf:"bytes,7,opt,name=permission,proto3" json:"permission,omitempty"`
+	HandOrder          uint32                           `protobuf:"varint,8,opt,name=hand_order,json=handOrder,proto3" json:"hand_order,omitempty"`
+	Admitted           bool                             `protobuf:"varint,9,opt,name=admitted,proto3" json:"admitted,omitempty"`
+	Session            *ParticipantRecord_Session       `protobuf:"bytes,11,opt,name=session,proto3" json:"session,omitempty"`
+	EndedSessions      []*ParticipantRecord_Session     `protobuf:"bytes,12,rep,name=ended_sessions,json=endedSessions,proto3" json:"ended_sessions,omitempty"`
+	LessonNumber       uint32                           `protobuf:"varint,13,opt,name=lesson_number,json=lessonNumber,proto3" json:"lesson_number,omitempty"`
+	Stops              *StopVersionsRecord              `protobuf:"bytes,14,opt,name=stops,proto3" json:"stops,omitempty"`
+	LobbySessionId     string                           `protobuf:"bytes,15,opt,name=lobby_session_id,json=lobbySessionId,proto3" json:"lobby_session_id,omitempty"`
+	LobbyVersion       uint64                           `protobuf:"varint,16,opt,name=lobby_version,json=lobbyVersion,proto3" json:"lobby_version,omitempty"`
+	LobbyRejoin        bool                             `protobuf:"varint,25,opt,name=lobby_rejoin,json=lobbyRejoin,proto3" json:"lobby_rejoin,omitempty"`
+	Waits              []*ParticipantRecord_Wait        `protobuf:"bytes,26,rep,name=waits,proto3" json:"waits,omitempty"`
+	Restrictions       []*ParticipantRecord_Restriction `protobuf:"bytes,27,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
+	AskedToSpeak       bool                             `protobuf:"varint,28,opt,name=asked_to_speak,json=askedToSpeak,proto3" json:"asked_to_speak,omitempty"`
+	Spotlighted        bool                             `protobuf:"varint,29,opt,name=spotlighted,proto3" json:"spotlighted,omitempty"`
+	JoinFenceUnixMs    int64                            `protobuf:"varint,30,opt,name=join_fence_unix_ms,json=joinFenceUnixMs,proto3" json:"join_fence_unix_ms,omitempty"`
+	JoinFenceIsRemoval bool                             `protobuf:"varint,31,opt,name=join_fence_is_removal,json=joinFenceIsRemoval,proto3" json:"join_fence_is_removal,omitempty"`
+	Room               uint32                           `protobuf:"varint,60,opt,name=room,proto3" json:"room,omitempty"`
+	RoomMoves          []*ParticipantRecord_RoomMove    `protobuf:"bytes,61,rep,name=room_moves,json=roomMoves,proto3" json:"room_moves,omitempty"`
+	Captioner          bool                             `protobuf:"varint,80,opt,name=captioner,proto3" json:"captioner,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ParticipantRecord) Reset() {
@@ -889,6 +907,20 @@ func (x *ParticipantRecord) GetAskedToSpeak() bool {
 func (x *ParticipantRecord) GetSpotlighted() bool {
 	if x != nil {
 		return x.Spotlighted
+	}
+	return false
+}
+
+func (x *ParticipantRecord) GetJoinFenceUnixMs() int64 {
+	if x != nil {
+		return x.JoinFenceUnixMs
+	}
+	return 0
+}
+
+func (x *ParticipantRecord) GetJoinFenceIsRemoval() bool {
+	if x != nil {
+		return x.JoinFenceIsRemoval
 	}
 	return false
 }
@@ -1238,6 +1270,9 @@ type ParticipantRecord_Session struct {
 	RefusalMessage       string                 `protobuf:"bytes,12,opt,name=refusal_message,json=refusalMessage,proto3" json:"refusal_message,omitempty"`
 	RefusedChatRequestId uint64                 `protobuf:"varint,13,opt,name=refused_chat_request_id,json=refusedChatRequestId,proto3" json:"refused_chat_request_id,omitempty"`
 	DeletedChatRequestId uint64                 `protobuf:"varint,14,opt,name=deleted_chat_request_id,json=deletedChatRequestId,proto3" json:"deleted_chat_request_id,omitempty"`
+	LessonId             int64                  `protobuf:"varint,15,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
+	TokenId              string                 `protobuf:"bytes,16,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	TokenIssueUnixMs     int64                  `protobuf:"varint,17,opt,name=token_issue_unix_ms,json=tokenIssueUnixMs,proto3" json:"token_issue_unix_ms,omitempty"`
 	ChatRefusal          uint32                 `protobuf:"varint,60,opt,name=chat_refusal,json=chatRefusal,proto3" json:"chat_refusal,omitempty"`
 	LastCaptionRequestId uint64                 `protobuf:"varint,80,opt,name=last_caption_request_id,json=lastCaptionRequestId,proto3" json:"last_caption_request_id,omitempty"`
 	CaptionOutcome       uint32                 `protobuf:"varint,81,opt,name=caption_outcome,json=captionOutcome,proto3" json:"caption_outcome,omitempty"`
@@ -1369,6 +1404,27 @@ func (x *ParticipantRecord_Session) GetRefusedChatRequestId() uint64 {
 func (x *ParticipantRecord_Session) GetDeletedChatRequestId() uint64 {
 	if x != nil {
 		return x.DeletedChatRequestId
+	}
+	return 0
+}
+
+func (x *ParticipantRecord_Session) GetLessonId() int64 {
+	if x != nil {
+		return x.LessonId
+	}
+	return 0
+}
+
+func (x *ParticipantRecord_Session) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+func (x *ParticipantRecord_Session) GetTokenIssueUnixMs() int64 {
+	if x != nil {
+		return x.TokenIssueUnixMs
 	}
 	return 0
 }
@@ -1571,7 +1627,7 @@ var File_galemeet_cluster_v1_roster_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
-	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\x8e\v\n" +
+	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xd8\v\n" +
 	"\x10RosterHeadRecord\x12\x1f\n" +
 	"\vindex_limit\x18\x01 \x01(\rR\n" +
 	"indexLimit\x12&\n" +
@@ -1599,7 +1655,9 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x13empty_since_unix_ms\x18& \x01(\x03R\x10emptySinceUnixMs\x12/\n" +
 	"\x14unused_since_unix_ms\x18. \x01(\x03R\x11unusedSinceUnixMs\x12\"\n" +
 	"\fcontinuation\x182 \x01(\rR\fcontinuation\x12*\n" +
-	"\x11admit_all_version\x183 \x01(\x04R\x0fadmitAllVersion\x12\x1d\n" +
+	"\x11admit_all_version\x183 \x01(\x04R\x0fadmitAllVersion\x12\"\n" +
+	"\rclose_unix_ms\x184 \x01(\x03R\vcloseUnixMs\x12$\n" +
+	"\x0elost_lesson_id\x185 \x01(\x03R\flostLessonId\x12\x1d\n" +
 	"\n" +
 	"room_count\x18< \x01(\rR\troomCount\x12*\n" +
 	"\x11rooms_self_select\x18= \x01(\bR\x0froomsSelfSelect\x12)\n" +
@@ -1672,7 +1730,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\vrequest_key\x18\x03 \x01(\tR\n" +
 	"requestKey\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x16\n" +
-	"\x06option\x18\x05 \x01(\rR\x06option\"\xad\x0f\n" +
+	"\x06option\x18\x05 \x01(\rR\x06option\"\xf4\x10\n" +
 	"\x11ParticipantRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1698,11 +1756,13 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x05waits\x18\x1a \x03(\v2+.galemeet.cluster.v1.ParticipantRecord.WaitR\x05waits\x12V\n" +
 	"\frestrictions\x18\x1b \x03(\v22.galemeet.cluster.v1.ParticipantRecord.RestrictionR\frestrictions\x12$\n" +
 	"\x0easked_to_speak\x18\x1c \x01(\bR\faskedToSpeak\x12 \n" +
-	"\vspotlighted\x18\x1d \x01(\bR\vspotlighted\x12\x12\n" +
+	"\vspotlighted\x18\x1d \x01(\bR\vspotlighted\x12+\n" +
+	"\x12join_fence_unix_ms\x18\x1e \x01(\x03R\x0fjoinFenceUnixMs\x121\n" +
+	"\x15join_fence_is_removal\x18\x1f \x01(\bR\x12joinFenceIsRemoval\x12\x12\n" +
 	"\x04room\x18< \x01(\rR\x04room\x12N\n" +
 	"\n" +
 	"room_moves\x18= \x03(\v2/.galemeet.cluster.v1.ParticipantRecord.RoomMoveR\troomMoves\x12\x1c\n" +
-	"\tcaptioner\x18P \x01(\bR\tcaptioner\x1a\xb1\x05\n" +
+	"\tcaptioner\x18P \x01(\bR\tcaptioner\x1a\x98\x06\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x13connection_sequence\x18\x02 \x01(\rR\x12connectionSequence\x12!\n" +
@@ -1721,7 +1781,10 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\frefusal_code\x18\v \x01(\tR\vrefusalCode\x12'\n" +
 	"\x0frefusal_message\x18\f \x01(\tR\x0erefusalMessage\x125\n" +
 	"\x17refused_chat_request_id\x18\r \x01(\x04R\x14refusedChatRequestId\x125\n" +
-	"\x17deleted_chat_request_id\x18\x0e \x01(\x04R\x14deletedChatRequestId\x12!\n" +
+	"\x17deleted_chat_request_id\x18\x0e \x01(\x04R\x14deletedChatRequestId\x12\x1b\n" +
+	"\tlesson_id\x18\x0f \x01(\x03R\blessonId\x12\x19\n" +
+	"\btoken_id\x18\x10 \x01(\tR\atokenId\x12-\n" +
+	"\x13token_issue_unix_ms\x18\x11 \x01(\x03R\x10tokenIssueUnixMs\x12!\n" +
 	"\fchat_refusal\x18< \x01(\rR\vchatRefusal\x125\n" +
 	"\x17last_caption_request_id\x18P \x01(\x04R\x14lastCaptionRequestId\x12'\n" +
 	"\x0fcaption_outcome\x18Q \x01(\rR\x0ecaptionOutcome\x1aL\n" +

@@ -58,6 +58,9 @@ const (
 	// UncertainJoinLifetime is how long a join that may have been applied is repeated under its IDs.
 	// Later the member can have expired and its meeting been deleted, and a repetition would apply twice.
 	UncertainJoinLifetime = 10 * time.Second
+	// AutomaticRejoinTimeout is how long after its last contact a client may join without a person's action.
+	// For that long, a meeting remembers a removal or an end.
+	AutomaticRejoinTimeout = 10 * time.Minute
 )
 
 // The timeouts of a client's media path. The browser rounds them to its polls of 250 ms.

@@ -158,13 +158,16 @@ type Join struct {
 	// ChatPosition asks for the lesson's chat messages after it. The zero position precedes all, and nil replays none.
 	ChatPosition *ChatPosition `json:"chat_position,omitempty"`
 	// LessonID is Joined.LessonID, for a client that resumes, or replaces an expired session on its own. Such a rejoin is
-	// refused with CodeMeetingEnded if that lesson was ended for all, and with CodeRemoved or CodeSessionReplaced
+	// refused with CodeMeetingEnded if that lesson was ended for all or is gone, and with CodeRemoved or CodeSessionReplaced
 	// if the participant was removed or joined after RosterVersion. A source that a teacher has stopped since stays off.
 	LessonID int64 `json:"lesson_id,omitempty"`
 	// RequestedLessonID selects a scheduled lesson, unless the token names one. It is Timetable.Lesson.ID
 	// for a repeated join, and the ID of another lesson of the Timetable to change to that one in a new session.
 	// Without either, the join enters the open lesson.
 	RequestedLessonID int64 `json:"requested_lesson_id,omitempty"`
+	// AgeMs is the time from the person's request to join until the opening of this WebSocket, in a join without LessonID.
+	// The join is refused like a rejoin if a removal, an end or the participant's request on another device came later.
+	AgeMs int64 `json:"age_ms,omitempty"`
 }
 
 // Joined acknowledges a Join after its commit. The same message carries Assignment,

@@ -24,6 +24,12 @@ func IsRenewalOf(sessionID, earlierID string) bool {
 	return base == earlierBase && count > earlierCount
 }
 
+// IsRenewed reports whether sessionID is a result of RenewSessionID.
+func IsRenewed(sessionID string) bool {
+	_, renewalCount := splitSessionID(sessionID)
+	return renewalCount > 0
+}
+
 func splitSessionID(sessionID string) (base string, renewalCount uint64) {
 	base, suffix, _ := strings.Cut(sessionID, renewalSeparator)
 	renewalCount, err := strconv.ParseUint(suffix, 10, 32)

@@ -98,18 +98,26 @@ func (c *virtualCluster) callLeader(call func(core.Reply)) (*clusterpb.Assignmen
 	}
 }
 
-// setSchedule makes the calls of the global controller's service.
-func (c *virtualCluster) setSchedule(request *clusterpb.SetScheduleRequest) error {
+func (c *virtualCluster) reportRosterHeads(listKeys func() []string) error {
 	_, err := c.callLeader(func(reply core.Reply) {
 		heads := map[string]*clusterpb.RosterHeadRecord{}
-		for _, key := range c.leader.ListRosterKeys(request) {
+		for _, key := range listKeys() {
 			if stored := c.rosters[key]; stored != nil {
 				state, _ := stored.ReadState()
-				heads[key] = &clusterpb.RosterHeadRecord{LessonId: state.Head.Lesson.ID, Ended: state.Head.IsEnded}
+				heads[key] = &clusterpb.RosterHeadRecord{
+					LessonId: state.Head.Lesson.ID, Ended: state.Head.IsEnded, EmptySinceUnixMs: state.Head.EmptySinceUnixMs,
+					LessonNumber: state.Head.LessonNumber, Stops: &clusterpb.StopVersionsRecord{Session: state.Head.Stops.Session},
+				}
 			}
 		}
 		c.leader.SetRosterHeads(heads, func() { reply(nil, nil) })
 	})
+	return err
+}
+
+// setSchedule makes the calls of the global controller's service.
+func (c *virtualCluster) setSchedule(request *clusterpb.SetScheduleRequest) error {
+	err := c.reportRosterHeads(func() []string { return c.leader.ListRosterKeys(request) })
 	if err == nil {
 		_, err = c.callLeader(func(reply core.Reply) { c.leader.SetSchedule(time.Now(), request, func(err error) { reply(nil, err) }) })
 	}
@@ -117,6 +125,11 @@ func (c *virtualCluster) setSchedule(request *clusterpb.SetScheduleRequest) erro
 }
 
 func (g *virtualGateway) ResolveMeeting(_ context.Context, request *clusterpb.ResolveMeetingRequest, _ ...grpc.CallOption) (*clusterpb.AssignmentResponse, error) {
+	if request.IsTeacher {
+		if err := g.cluster.reportRosterHeads(func() []string { return g.cluster.leader.ListTerminableKeys(request.MeetingId) }); err != nil {
+			return nil, err
+		}
+	}
 	return g.cluster.callLeader(func(reply core.Reply) { g.cluster.leader.ResolveMeeting(g.cluster.readClock(), request, reply) })
 }
 

@@ -250,7 +250,11 @@ func (r *modelRun) expireRandomSession() {
 	r.model.endSession(s.modelSession, "expired")
 	s.client.status = s.status
 	r.advanceAndCompare(6 * time.Second)
-	if wasMember && !s.lesson.isRemoved && r.drawPercent(60) {
+	if r.drawPercent(30) {
+		// A lesson without members or decisions ends meanwhile.
+		r.advanceAndCompare(modelShortEmptyTimeout)
+	}
+	if s.rejoinLabel = s.lessonLabel; wasMember && r.drawPercent(60) {
 		r.startSession(*s.modelSession, s.lesson, signaling.Join{LessonID: s.client.lessonID, RosterVersion: s.client.replica.Version})
 	}
 }

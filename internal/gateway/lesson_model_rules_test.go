@@ -40,6 +40,8 @@ type modelSession struct {
 	// lessonLabel is that of lesson when the session started.
 	lessonLabel   string
 	hasMicrophone bool
+	// rejoinLabel is the lessonLabel of the expired session that this one replaces without a person's action, or empty.
+	rejoinLabel string
 }
 
 type modelDecisions struct {
@@ -64,6 +66,8 @@ type modelLesson struct {
 	isRemoved                                       bool
 	members, lobby                                  map[string]*modelSession
 	beginTime, emptyTime, lastUseTime, deletionTime time.Time
+	// lastStartableTime is the last time at which isOver was false.
+	lastStartableTime time.Time
 	// listedIDs has the lobby that a teacher has read last, without those who were removed since.
 	listedIDs map[string]bool
 }
@@ -110,7 +114,7 @@ func (l *modelLesson) resetDecisions() {
 // addSchedule implements the last sentence of rule 4.
 func (m *lessonModel) addSchedule(schedule modelSchedule) *modelLesson {
 	l := m.addLesson()
-	if running := m.unscheduled; running.isRunning && m.isBeforeSchedules() &&
+	if running := m.unscheduled; len(running.members) > 0 && m.isBeforeSchedules() && !schedule.precedes(running.beginTime) &&
 		(!schedule.start.After(m.now) || schedule.start.Sub(running.beginTime) <= modelArrivalLead) {
 		l, m.unscheduled = running, l
 	}
@@ -146,8 +150,16 @@ func (m *lessonModel) listScheduled() []*modelLesson {
 	return scheduled
 }
 
+// precedes reports whether a class that began at beginTime is too late for s by rule 4.
+func (s *modelSchedule) precedes(beginTime time.Time) bool {
+	return !s.end.IsZero() && s.end.Sub(beginTime) <= min(modelHandoverLead, s.end.Sub(s.start)/2)
+}
+
+// isOver reports whether l is deleted and has ended or never started.
+func (l *modelLesson) isOver() bool { return l.isRemoved || l.isDeleted && !l.isRunning }
+
 func (m *lessonModel) isBeforeSchedules() bool {
-	scheduled := m.listScheduled()
+	scheduled := slices.DeleteFunc(m.listScheduled(), func(l *modelLesson) bool { return l.schedule.precedes(m.unscheduled.beginTime) })
 	return len(scheduled) == 0 || m.now.Before(scheduled[0].schedule.start.Add(-modelArrivalLead))
 }
 
@@ -181,6 +193,9 @@ func (l *modelLesson) hasTeacher() bool {
 // mustWait implements rules 5, 7 and 9, the lobby setting and the lock.
 func (m *lessonModel) mustWait(s *modelSession) bool {
 	l := s.lesson
+	if l.isOver() {
+		return true
+	}
 	if s.isTeacher || l.admittedIDs[s.participantID] {
 		return false
 	}
@@ -193,9 +208,12 @@ func (m *lessonModel) joinLesson(s *modelSession, named *modelLesson) {
 	if l == nil || l.isRemoved && !s.hasLessonClaim {
 		l = m.findOpenLesson()
 	}
+	if l.isOver() && s.isTeacher && !s.hasLessonClaim && s.rejoinLabel == "" {
+		l = m.unscheduled
+	}
 	previous := cmp.Or(l.members[s.participantID], l.lobby[s.participantID])
 	switch s.lesson = l; {
-	case l.isRemoved:
+	case l.isOver() && (s.hasLessonClaim || s.rejoinLabel != ""), s.rejoinLabel != "" && (s.rejoinLabel != l.label || l.schedule == nil && !l.isRunning):
 		s.status = "meeting_ended"
 	case l.bannedIDs[s.participantID]:
 		s.status = "banned"
@@ -302,6 +320,9 @@ func (m *lessonModel) applyTimeouts(l *modelLesson) {
 	if len(l.members)+len(l.lobby) > 0 {
 		l.lastUseTime = m.now
 	}
+	if !l.isOver() {
+		l.lastStartableTime = m.now
+	}
 	l.isEnded = l.isEnded && m.now.Sub(l.lastUseTime) < modelEmptyTimeout
 	if len(l.members) > 0 {
 		return
@@ -357,9 +378,10 @@ func (m *lessonModel) reviewLobby(l *modelLesson) bool {
 		case !m.mustWait(s):
 			m.addMember(s)
 		case !s.hasLessonClaim && !l.hasTeacher() && l != open && (open.schedule != nil || len(open.members) > 0):
-			m.endSession(s, "")
-			m.joinLesson(s, nil)
-		case s.hasLessonClaim && l.isRemoved && m.now.Sub(l.deletionTime) >= modelDeletionTimeout:
+			if m.endSession(s, "meeting_ended"); s.rejoinLabel == "" {
+				m.joinLesson(s, nil)
+			}
+		case s.hasLessonClaim && l.isOver() && m.now.Sub(l.lastStartableTime) > modelDeletionTimeout:
 			m.endSession(s, "meeting_ended")
 		}
 	}

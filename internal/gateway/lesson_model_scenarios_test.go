@@ -131,3 +131,48 @@ func TestScheduleAddedAfterClassBeganInLaterLessonKeepsClassTogether(t *testing.
 		})
 	})
 }
+
+func TestDeletedLessonNeverRestarts(t *testing.T) {
+	for _, hasLaterLesson := range []bool{false, true} {
+		runWithModel(t, 0, func(r *modelRun) {
+			deleted := r.addLessonAfter(0)
+			if hasLaterLesson {
+				r.addLessonAfter(24 * time.Hour)
+			}
+			r.sendAction(r.requireJoin("t1", "joined"), "end", "")
+			r.deleteSchedule(deleted)
+			r.advanceAndCompare(4 * time.Second)
+			student := r.requireJoin("s1", "waiting")
+			named := r.startSession(modelSession{participantID: "t1", isTeacher: true, hasLessonClaim: true}, deleted, signaling.Join{})
+			r.advanceAndCompare(4 * time.Second)
+			require.EqualValues(r.t, signaling.CodeMeetingEnded, named.client.status)
+			teacher := r.requireJoin("t2", "joined")
+			require.NotEqual(r.t, r.lessonIDs[deleted], teacher.client.lessonID)
+			require.Equal(r.t, teacher.client.lessonID, student.client.lessonID)
+		})
+	}
+}
+
+func TestScheduleAdoptsNoEmptyLesson(t *testing.T) {
+	runWithModel(t, 0, func(r *modelRun) {
+		teacher := r.requireJoin("t1", "joined")
+		r.sendAction(teacher, "lock", "")
+		r.leaveLesson(teacher)
+		added := r.addLessonAfter(10 * time.Minute)
+		require.NotEqual(r.t, teacher.client.lessonID, r.lessonIDs[added])
+		r.advanceAndCompare(time.Second)
+		r.requireJoin("t2", "joined")
+		r.requireJoin("s1", "joined")
+	})
+}
+
+func TestEarlierPeriodNeitherAdoptsNorSplitsRunningClass(t *testing.T) {
+	runWithModel(t, 0, func(r *modelRun) {
+		lessonID := r.requireJoin("t1", "joined").client.lessonID
+		earlier := r.storeSchedule(nil, modelSchedule{start: time.Now().Add(-50 * time.Minute), end: time.Now().Add(-5 * time.Minute)})
+		require.NotEqual(r.t, lessonID, r.lessonIDs[earlier])
+		r.advanceAndCompare(time.Second)
+		require.Equal(r.t, lessonID, r.requireJoin("s1", "joined").client.lessonID)
+		require.Equal(r.t, lessonID, r.lessonIDs[r.addLessonAfter(0)])
+	})
+}

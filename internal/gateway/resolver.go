@@ -65,6 +65,9 @@ func (r *resolver) resolveMeeting(ctx context.Context, request *clusterpb.Resolv
 	if request.LookupOnly {
 		key += "/lookup"
 	}
+	if request.IsTeacher {
+		key += "/teacher"
+	}
 	if request.SilentForwarder != 0 {
 		key += "/silent/" + strconv.FormatUint(request.SilentForwarder, 10) + "/" + request.SilentParticipantId
 	}

@@ -163,11 +163,10 @@ func (r *router) findOwnedTarget(ctx context.Context, join *joinRequest) *meetin
 
 // resolveJoin asks the global leader for the lesson of join. If the client has named one that is gone, the token decides.
 func (r *router) resolveJoin(ctx context.Context, join *joinRequest) (*clusterpb.AssignmentResponse, error) {
-	request := r.buildResolveRequest(join)
+	request := r.buildResolveRequest(join, join.getLessonID())
 	response, err := r.resolver.resolveMeeting(ctx, request)
 	if errors.Is(err, errMeetingNotFound) && !request.LookupOnly && join.claims.LessonID == 0 {
-		request = r.buildResolveRequest(join)
-		request.LessonId = 0
+		request = r.buildResolveRequest(join, 0)
 		return r.resolver.resolveMeeting(ctx, request)
 	}
 	return response, err
@@ -221,7 +220,7 @@ func (j *joinRequest) getLessonID() int64 { return meeting.GetNamedLessonID(&j.c
 // needsSession reports whether the join can only continue a session.
 func (j *joinRequest) needsSession() bool { return j.message.Join.Resume || j.isExpired }
 
-func (r *router) buildResolveRequest(join *joinRequest) *clusterpb.ResolveMeetingRequest {
+func (r *router) buildResolveRequest(join *joinRequest, lessonID int64) *clusterpb.ResolveMeetingRequest {
 	request := &clusterpb.ResolveMeetingRequest{
 		MeetingId:          join.claims.MeetingID,
 		GatewayIncarnation: r.cluster.getIncarnation(),
@@ -230,7 +229,8 @@ func (r *router) buildResolveRequest(join *joinRequest) *clusterpb.ResolveMeetin
 		PinnedZone:         join.claims.PinnedZone,
 		LookupOnly:         join.needsSession(),
 		ResolveLesson:      true,
-		LessonId:           join.getLessonID(),
+		LessonId:           lessonID,
+		IsTeacher:          lessonID == 0 && !join.needsSession() && join.claims.Role == signaling.RoleTeacher,
 	}
 	if forwarder := join.getSilentForwarder(); forwarder != 0 {
 		join.silenceReports.Do(func() { request.SilentForwarder, request.SilentParticipantId = forwarder, join.claims.ParticipantID })

@@ -11,14 +11,19 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
+	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/sharding"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
-// reportRosterHeads gives the core the stored heads on which the effect of request depends.
-func (t *term) reportRosterHeads(ctx context.Context, request *clusterpb.SetScheduleRequest) error {
+// reportRosterHeads gives the core the stored heads of the assignments that listKeys returns.
+func (r *replica) reportRosterHeads(ctx context.Context, allowedRoles []pki.Role, listKeys func(*core.Leader) []string) error {
+	t, err := r.getServingTerm(ctx, allowedRoles...)
+	if err != nil {
+		return err
+	}
 	var keys []string
-	t.update(func(time.Duration) { keys = t.leader.ListRosterKeys(request) })
+	t.update(func(time.Duration) { keys = listKeys(t.leader) })
 	if len(keys) == 0 {
 		return nil
 	}
@@ -33,7 +38,7 @@ func (t *term) reportRosterHeads(ctx context.Context, request *clusterpb.SetSche
 			return err
 		}
 	}
-	_, err := callTerm(ctx, t, func(_ time.Duration, leader *core.Leader, reply func(*struct{}, error)) {
+	_, err = callTerm(ctx, t, func(_ time.Duration, leader *core.Leader, reply func(*struct{}, error)) {
 		leader.SetRosterHeads(heads, func() { reply(nil, nil) })
 	})
 	return err

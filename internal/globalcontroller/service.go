@@ -139,6 +139,11 @@ func (r *replica) ResolveMeeting(ctx context.Context, request *clusterpb.Resolve
 	if request.LookupOnly {
 		allowedRoles = apiRoles
 	}
+	if request.IsTeacher {
+		if err := r.reportRosterHeads(ctx, allowedRoles, func(leader *core.Leader) []string { return leader.ListTerminableKeys(request.MeetingId) }); err != nil {
+			return nil, err
+		}
+	}
 	response, err := callLeader(ctx, r, allowedRoles, func(now time.Duration, leader *core.Leader, reply assignmentReply) {
 		leader.SetWallTime(time.Now())
 		leader.ResolveMeeting(now, request, reply)
@@ -162,6 +167,9 @@ func (r *replica) ConfirmStopped(ctx context.Context, request *clusterpb.Confirm
 }
 
 func (r *replica) EndMeeting(ctx context.Context, request *clusterpb.EndMeetingRequest) (*clusterpb.EndMeetingResponse, error) {
+	if err := r.reportRosterHeads(ctx, gatewayRoles, func(leader *core.Leader) []string { return leader.ListTerminableKeys(request.MeetingId) }); err != nil {
+		return nil, err
+	}
 	return callLeader(ctx, r, gatewayRoles, func(_ time.Duration, leader *core.Leader, reply func(*clusterpb.EndMeetingResponse, error)) {
 		leader.EndMeeting(request, func(err error) { reply(&clusterpb.EndMeetingResponse{}, err) })
 	})
@@ -201,11 +209,7 @@ func (r *replica) SetDrain(ctx context.Context, request *clusterpb.SetDrainReque
 }
 
 func (r *replica) SetSchedule(ctx context.Context, request *clusterpb.SetScheduleRequest) (*clusterpb.SetScheduleResponse, error) {
-	current, err := r.getServingTerm(ctx, apiRoles...)
-	if err == nil {
-		err = current.reportRosterHeads(ctx, request)
-	}
-	if err != nil {
+	if err := r.reportRosterHeads(ctx, apiRoles, func(leader *core.Leader) []string { return leader.ListRosterKeys(request) }); err != nil {
 		return nil, err
 	}
 	response, err := callLeaderInOrder[clusterpb.SetScheduleResponse](ctx, r, request.Ticket, listScheduleTargets(request), func(leader *core.Leader, reply func(error)) {
@@ -224,6 +228,9 @@ func (r *replica) GetSchedule(ctx context.Context, request *clusterpb.GetSchedul
 }
 
 func (r *replica) GetOnDemandLessons(ctx context.Context, request *clusterpb.GetOnDemandLessonsRequest) (*clusterpb.GetOnDemandLessonsResponse, error) {
+	if err := r.reportRosterHeads(ctx, apiRoles, func(leader *core.Leader) []string { return leader.ListTerminableKeys(request.MeetingIds...) }); err != nil {
+		return nil, err
+	}
 	return callLeader(ctx, r, apiRoles, func(_ time.Duration, leader *core.Leader, reply func(*clusterpb.GetOnDemandLessonsResponse, error)) {
 		reply(leader.GetOnDemandLessons(request), nil)
 	})

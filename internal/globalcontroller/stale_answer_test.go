@@ -81,7 +81,10 @@ func TestDeposedLeaderGivesNoFinalAnswer(t *testing.T) {
 		_, err := o.leader.SetSchedule(t.Context(), &clusterpb.SetScheduleRequest{Schedule: schedule, Remove: true})
 		return err
 	})
-	assert.Empty(t, o.readEntries(store.SchedulePrefix), "the deletion was acknowledged")
+	entries, tombstone := o.readEntries(store.SchedulePrefix), &clusterpb.Schedule{}
+	require.Len(t, entries, 1)
+	require.NoError(t, store.DecodeRecord(entries[0].Value, tombstone))
+	assert.Equal(t, clusterpb.ScheduleState_SCHEDULE_STATE_TOMBSTONE, tombstone.State, "the deletion was acknowledged")
 
 	o.writeAsSuccessor(store.GetAssignmentKey("art"), &clusterpb.Assignment{MeetingId: "art", Zone: "north", Owner: &clusterpb.Node{Name: "gateway"}})
 	require.Equal(t, codes.OK, o.waitForFinalCode(func() error {

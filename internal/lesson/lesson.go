@@ -36,13 +36,15 @@ type Lesson struct {
 	// EndUnixMs is zero if the schedule has no end.
 	EndUnixMs int64
 	Policy    signaling.LessonPolicy
+	Status    Status
 }
 
 // DecodeAll converts the lessons of an assignment.
 func DecodeAll(records []*clusterpb.Lesson) []Lesson {
 	lessons := make([]Lesson, len(records))
 	for index, record := range records {
-		lessons[index] = Lesson{record.Id, record.Title, record.StartUnixMs, record.EndUnixMs, RestorePolicy(record.Policy)}
+		status := Status{IsOnDemand: record.IsOnDemand, IsDeleted: record.IsDeleted}
+		lessons[index] = Lesson{record.Id, record.Title, record.StartUnixMs, record.EndUnixMs, RestorePolicy(record.Policy), status}
 	}
 	return lessons
 }

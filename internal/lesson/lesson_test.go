@@ -38,7 +38,7 @@ func TestParseKeyInvertsFormatKey(t *testing.T) {
 func TestDecodedLessonsAreFoundByIDAndStart(t *testing.T) {
 	policy := signaling.LessonPolicy{Settings: signaling.Settings{Lobby: true, TeacherAbsence: signaling.AbsenceEnd}, BannedIDs: []string{"s1"}}
 	lessons := DecodeAll([]*clusterpb.Lesson{{Id: 9, StartUnixMs: 1}, {Id: 2, Title: "Fractions", StartUnixMs: 5, EndUnixMs: 8, Policy: ConvertPolicy(policy)}})
-	require.Equal(t, &Lesson{2, "Fractions", 5, 8, policy}, Find(lessons, 2))
+	require.Equal(t, &Lesson{2, "Fractions", 5, 8, policy, Status{}}, Find(lessons, 2))
 	require.Equal(t, Find(lessons, 2), FindNext(lessons, 1))
 	require.Nil(t, FindNext(lessons, 5))
 }

@@ -31,14 +31,22 @@ func ComputeBoundary(startUnixMs, endUnixMs, nextStartUnixMs int64) int64 {
 	return max(midpointUnixMs, min(endUnixMs, nextStartUnixMs-minArrivalLead.Milliseconds()))
 }
 
-// KeepsUnscheduled reports whether an unscheduled lesson that has members takes the newcomers at unixMs,
-// instead of the result of Resolve. It does until assumedBreak before the first start.
-func KeepsUnscheduled(lessons []Lesson, unixMs int64) bool {
-	return len(lessons) == 0 || unixMs < lessons[0].StartUnixMs-assumedBreak.Milliseconds()
+// IsEarlierPeriod reports whether a class that began at beginUnixMs is too late for the schedule. endUnixMs may be zero.
+func IsEarlierPeriod(startUnixMs, endUnixMs, beginUnixMs int64) bool {
+	return endUnixMs != 0 && beginUnixMs >= ComputeBoundary(startUnixMs, endUnixMs, endUnixMs)
 }
 
-// CanAdopt reports whether a schedule with startUnixMs that is added at unixMs describes
-// the unscheduled lesson that began at beginUnixMs, and not the next one.
-func CanAdopt(startUnixMs, beginUnixMs, unixMs int64) bool {
-	return startUnixMs <= max(unixMs, beginUnixMs+assumedBreak.Milliseconds())
+// KeepsUnscheduled reports whether an unscheduled lesson that has members takes the newcomers at unixMs, instead of the result
+// of Resolve. It does until assumedBreak before the first start that is not an earlier period. beginUnixMs is zero if it is unknown.
+func KeepsUnscheduled(lessons []Lesson, beginUnixMs, unixMs int64) bool {
+	first := findFirst(lessons, func(candidate Lesson) bool {
+		return !IsEarlierPeriod(candidate.StartUnixMs, candidate.EndUnixMs, beginUnixMs)
+	})
+	return first == nil || unixMs < first.StartUnixMs-assumedBreak.Milliseconds()
+}
+
+// CanAdopt reports whether a schedule that is added at unixMs describes the unscheduled lesson
+// that began at beginUnixMs, and neither an earlier nor a later period. endUnixMs may be zero.
+func CanAdopt(startUnixMs, endUnixMs, beginUnixMs, unixMs int64) bool {
+	return !IsEarlierPeriod(startUnixMs, endUnixMs, beginUnixMs) && startUnixMs <= max(unixMs, beginUnixMs+assumedBreak.Milliseconds())
 }

@@ -12,6 +12,9 @@ func (d *draft) checkJoin(origin Origin, join *Join) *signaling.Error {
 	if ended := participant.FindEndedSession(origin.SessionID); ended != nil {
 		return ended.EndReason.ToError()
 	}
+	renewed := participant.findRenewedSession(origin.SessionID)
+	join = join.continueSession(renewed)
+	isWaiting := d.head.isWaiting(participant) && participant.hasLobbyEntry(origin.SessionID)
 	switch {
 	case !join.ExpiresAt.IsZero() && d.unixMs >= join.ExpiresAt.UnixMilli():
 		return ErrTokenExpired
@@ -19,7 +22,11 @@ func (d *draft) checkJoin(origin Origin, join *Join) *signaling.Error {
 		return d.checkRecorderJoin()
 	case participant.hasRenewalOf(origin.SessionID):
 		return ReasonReplaced.ToError()
+	case renewed != nil && renewed.EndReason != "" && renewed.EndReason != ReasonExpired:
+		return renewed.EndReason.ToError()
 	case d.isLessonEnded(participant, join):
+		return ReasonMeetingEnded.ToError()
+	case d.isOver() && (join.Member.Role == signaling.RoleTeacher || join.LessonID != 0 || join.TokenLessonID != 0 && !isWaiting):
 		return ReasonMeetingEnded.ToError()
 	case participant.isRestrictedAs(RestrictionBan, join.Member.Role), join.IsEarly && participant.isRestrictedAs(RestrictionEarlyJoin, join.Member.Role):
 		return ReasonBanned.ToError()
@@ -27,8 +34,11 @@ func (d *draft) checkJoin(origin Origin, join *Join) *signaling.Error {
 	if err := d.checkLobbyEntry(participant, origin.SessionID, join); err != nil {
 		return err
 	}
-	if slices.Contains(d.getStartPolicy().BannedIDs, origin.ParticipantID) {
+	if slices.Contains(d.getStartPolicy().BannedIDs, origin.ParticipantID) && !d.head.Lesson.hasAction(signaling.Moderate{Action: signaling.ActionBan, ParticipantID: origin.ParticipantID}) {
 		return ReasonBanned.ToError()
+	}
+	if err := d.checkJoinFences(participant, origin.SessionID, join); err != nil {
+		return err
 	}
 	if err := d.checkRejoin(participant, origin.SessionID, join); err != nil {
 		return err
@@ -47,7 +57,7 @@ func (d *draft) checkAdmission(participant *Participant, join *Join) *signaling.
 	switch {
 	case join.Member.Role == signaling.RoleTeacher:
 		return nil
-	case d.head.IsEnded:
+	case d.head.IsEnded || d.isOver():
 		return ErrWaiting
 	case participant != nil && participant.IsAdmitted:
 		return nil

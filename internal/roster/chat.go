@@ -119,6 +119,15 @@ func (d *draft) applyOperatorChat(request *Request) *signaling.Error {
 	return nil
 }
 
+// mayLoseChat reports whether request could make one commit add a chat message and remove its audience, which would then never get it.
+// A teacher's departure can end the lesson.
+func (d *draft) mayLoseChat(request *Request) bool {
+	if request.Chat != nil {
+		return d.hasTeacherLeft
+	}
+	return len(d.chat.Messages) > 0 && (request.Moderate != nil || request.IsRevoked || request.Leave && d.findRecord(request.ParticipantID).isTeacher())
+}
+
 // addChatMessage completes message, which describes a sender in room.
 func (d *draft) addChatMessage(message signaling.ChatMessage, chat *signaling.Chat, room uint8) {
 	message.Text, message.UnixMs, message.AllRooms = chat.Text, d.unixMs, chat.AllRooms

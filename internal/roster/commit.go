@@ -51,6 +51,11 @@ func (c *Commit) IsReadOnly() bool {
 	return c.Head == nil && len(c.Participants) == 0 && c.Chat == nil && len(c.Polls) == 0
 }
 
+// EndsSessions reports whether the commit removes a member.
+func (c *Commit) EndsSessions() bool {
+	return slices.ContainsFunc(c.Events, func(event Event) bool { return event.Kind == EventLeft && event.Detail != string(ReasonLeft) })
+}
+
 // CommitStatus is the result of one attempt of a Commit.
 type CommitStatus int
 
@@ -135,7 +140,7 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 	// The end of a lesson ends the batch, because only its commit makes the lesson's decisions void.
 	for !pending.isContinuation && len(r.queue) > 0 && !d.isFull() && len(d.edited) < maxBatchRecordCount && d.head.LessonNumber == r.head.LessonNumber {
 		queued := r.queue[0]
-		if queued.request.movesEverybody() && d.byteCount > 0 {
+		if queued.request.movesEverybody() && d.byteCount > 0 || d.mayLoseChat(queued.request) {
 			break
 		}
 		version, err := d.applyRequest(queued.request)
@@ -249,6 +254,7 @@ func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version 
 		r.deleteRecord(participantID)
 	}
 	if r.head.LessonNumber != previousLessonNumber {
+		r.isRevived = false
 		r.clearVoidDecisions()
 	}
 	for index := range update.Outcomes {

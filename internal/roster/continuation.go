@@ -4,7 +4,7 @@ const (
 	// maxDraftBytes ends a commit. With its deletions and chat, it stays below the store's limit of 4 MiB.
 	maxDraftBytes = 5 << 19
 	// These bound what the store adds to the texts of a record, whose key has the meeting ID, of a session, of a wait or a move, and of an event.
-	recordOverheadBytes, sessionOverheadBytes, waitBytes, eventOverheadBytes = 320, 80, 20, 70
+	recordOverheadBytes, sessionOverheadBytes, waitBytes, eventOverheadBytes = 330, 100, 20, 70
 )
 
 // Continuation is the rest of an action whose records exceed one commit. The first commit decides the action.
@@ -29,7 +29,7 @@ func (p *Participant) estimateRecordBytes() int {
 }
 
 func (s *Session) estimateBytes() int {
-	return sessionOverheadBytes + len(s.ID) + len(s.SlotLayers) + len(s.Refusal.Message)
+	return sessionOverheadBytes + len(s.ID) + len(s.Token.ID) + len(s.SlotLayers) + len(s.Refusal.Message)
 }
 
 // estimateEventBytes counts the copies for attendance and for the webhook.

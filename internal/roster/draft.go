@@ -110,7 +110,7 @@ func (d *draft) applyRequest(request *Request) (uint64, *signaling.Error) {
 		if request.Moderate == nil {
 			return 0, nil
 		}
-		return 0, d.applyModeration(request, "api/"+request.OperatorID)
+		return 0, d.applyOperatorModeration(request)
 	}
 	participant := d.findRecord(request.ParticipantID)
 	if ended := participant.FindEndedSession(request.SessionID); ended != nil {
@@ -209,9 +209,12 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 		return nil
 	}
 	if d.head.Lesson.ID == 0 {
-		d.startLesson()
+		if d.startLesson(); join.LessonID != d.head.Lesson.ID {
+			d.head.Lesson.LostID = join.LessonID
+		}
 	}
 	participant := d.editRecord(request.ParticipantID)
+	participant.advanceJoinFence(request.SessionID, join)
 	if d.endWait(participant.ID); participant.hasLobbyEntry(request.SessionID) {
 		participant.LobbyEntry = LobbyEntry{}
 	}
@@ -236,6 +239,8 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 		ID:                 request.SessionID,
 		ConnectionSequence: request.ConnectionSequence,
 		JoinUnixMs:         d.unixMs,
+		LessonID:           d.head.Lesson.ID,
+		Token:              join.Token,
 		SlotLayers:         join.SlotLayers,
 		HasMedia:           join.HasMedia,
 	}
@@ -300,7 +305,7 @@ func (d *draft) endSession(participant *Participant, reason EndReason) {
 		d.hasTeacherLeft = true
 	}
 	ended := participant.Session
-	ended.EndReason, ended.SlotLayers, ended.Refusal = reason, nil, Refusal{}
+	ended.EndReason, ended.SlotLayers, ended.Refusal, ended.Token = reason, nil, Refusal{}, Token{}
 	sessions := append(participant.EndedSessions, ended)
 	participant.EndedSessions = sessions[max(0, len(sessions)-maxEndedSessionCount):]
 	participant.Session = Session{}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 )
 
 // Lesson is the running lesson of a roster. It starts with its first member. The settings, admissions,
@@ -12,6 +13,8 @@ import (
 type Lesson struct {
 	// ID is that of the scheduled lesson, or else the start in Unix milliseconds. It is zero while no lesson runs.
 	ID int64
+	// LostID is the lesson that this one continues after a restore of the store, or zero.
+	LostID int64
 	// IsTeacherAbsent is set from the departure of the last teacher until a teacher joins.
 	IsTeacherAbsent bool
 	// NeedsTeacher is set if an applied policy was not open without a teacher.
@@ -19,16 +22,32 @@ type Lesson struct {
 	// IsRecordingDisabled is set if an applied policy had RecordingDisabled.
 	IsRecordingDisabled bool
 	// ActionDigests is DigestPolicy of the last applied policy, so that an edit applies only its new actions.
+	// While no lesson runs, it has the actions that the API has overridden.
 	ActionDigests string
 }
 
 // GetLesson returns the committed lesson, whose ID is zero while none runs.
 func (r *Roster) GetLesson() Lesson { return r.head.Lesson }
 
+// IsOver is lesson.Status.IsOver for the committed state.
+func (r *Roster) IsOver() bool {
+	return (&draft{roster: r, head: r.head, memberCount: r.memberCount}).isOver()
+}
+
+func (d *draft) isOver() bool {
+	return d.roster.schedule.status.IsOver(lesson.ComputePhase(d.head.Lesson.ID, d.memberCount > 0, d.head.LessonNumber, d.head.Stops.Session))
+}
+
 // HasLessonState reports whether a member could tell this roster from that of a new meeting.
-func (r *Roster) HasLessonState() bool {
+func (r *Roster) HasLessonState() bool { return r.head.IsEnded || r.HasDecisions() }
+
+// HasDecisions is HasLessonState without the wait for a teacher that follows an end.
+func (r *Roster) HasDecisions() bool {
+	if r.head.Lesson.ID == 0 && r.head.Settings.Recording.Status != "" {
+		return true
+	}
 	// A lesson with a policy either has its restrictions, or a teacher has lifted them. A recording keeps no lesson open.
-	if r.head.IsEnded || r.head.Lesson.ActionDigests != "" || r.head.Settings != (signaling.Settings{Recording: r.head.Settings.Recording}) || len(r.chat.batches) > 0 ||
+	if r.head.Lesson.ActionDigests != "" || r.head.Settings != (signaling.Settings{Recording: r.head.Settings.Recording}) || len(r.chat.batches) > 0 ||
 		len(r.polls.polls) > 0 || r.head.Rooms.Count > 0 {
 		return true
 	}
@@ -45,19 +64,23 @@ func (r *Roster) HasLessonState() bool {
 func (r *Roster) EndEmptyLesson() { r.isEndRequested = true }
 
 func (r *Roster) hasLessonChange() bool {
-	return r.isEndRequested || r.schedule.isUnapplied(&r.head.Lesson)
+	return r.isEndRequested || r.isCloseRequested || r.schedule.isUnapplied(&r.head.Lesson) || r.schedule.hasObsoleteOverride(&r.head.Lesson)
 }
 
 func (d *draft) applyLessonChange() {
-	isEndRequested := d.roster.isEndRequested
-	d.roster.isEndRequested = false
+	isEndRequested, isCloseRequested := d.roster.isEndRequested, d.roster.isCloseRequested
+	d.roster.isEndRequested, d.roster.isCloseRequested = false, false
 	switch {
+	case isCloseRequested && d.roster.isRevived:
+		d.closeLesson()
 	case d.head.Lesson.ID != 0 && isEndRequested && d.memberCount == 0:
 		// The end of these settings must not admit those who wait.
 		d.head.IsEnded = (d.head.Settings.Lobby || d.head.Settings.Locked) && d.roster.GetWaitingCount() > 0
 		d.endLesson()
 	case d.roster.schedule.isUnapplied(&d.head.Lesson):
 		d.applyPolicy()
+	case d.roster.schedule.hasObsoleteOverride(&d.head.Lesson):
+		d.head.Lesson.ActionDigests = d.roster.schedule.selectCurrentOverrides(&d.head.Lesson)
 	}
 }
 
@@ -65,7 +88,7 @@ func (d *draft) applyLessonChange() {
 func (d *draft) getLessonID() int64 { return cmp.Or(d.head.Lesson.ID, d.roster.schedule.lessonID) }
 
 func (d *draft) startLesson() {
-	d.head.Lesson, d.head.IsEnded = Lesson{ID: cmp.Or(d.roster.schedule.lessonID, max(d.unixMs, d.head.ClosedLessonID+1))}, false
+	d.head.Lesson.ID, d.head.IsEnded = cmp.Or(d.roster.schedule.lessonID, max(d.unixMs, d.head.ClosedLessonID+1)), false
 	if !d.roster.schedule.isUnapplied(&d.head.Lesson) {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
@@ -104,7 +105,7 @@ const scheduledLessonID = 42
 
 func (w *writer) setSchedule(policy signaling.LessonPolicy) {
 	w.policy = &policy
-	w.SetSchedule(scheduledLessonID, policy)
+	w.SetSchedule(scheduledLessonID, policy, lesson.Status{})
 	w.commitPending()
 }
 

@@ -127,6 +127,7 @@ func (d *draft) enterLobby(request *Request) *signaling.Error {
 		return errLobbyFull
 	}
 	participant = d.editRecord(request.ParticipantID)
+	participant.advanceJoinFence(request.SessionID, request.Join)
 	entry := &participant.LobbyEntry
 	if !isRepeated {
 		entry.SessionID, entry.Version, entry.IsRejoin = request.SessionID, d.roster.version+1, request.Join.LessonID != 0

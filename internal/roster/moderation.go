@@ -44,6 +44,13 @@ var participantActions = map[signaling.Action]func(*draft, *Participant, *Reques
 // actionsOnTeachers are those that a teacher may apply to a teacher.
 var actionsOnTeachers = []signaling.Action{signaling.ActionLowerHand, signaling.ActionSpotlight, signaling.ActionUnspotlight}
 
+var errTargetIsTeacher = &signaling.Error{Code: signaling.CodeForbidden, Message: "a teacher cannot moderate a teacher"}
+
+// targetsTeacher reports whether r is a member's request and target, which may be nil, is a teacher.
+func (r *Request) targetsTeacher(target *Participant) bool {
+	return r.ParticipantID != "" && target != nil && target.Role == signaling.RoleTeacher
+}
+
 var meetingActions = map[signaling.Action]func(*draft, *Request){
 	signaling.ActionAdmitAll:          func(d *draft, r *Request) { d.admitAll(min(r.LobbyVersion, d.roster.version)) },
 	signaling.ActionMuteAll:           func(d *draft, _ *Request) { d.head.Settings.MuteAll = true; d.stopAllAudio() },
@@ -103,8 +110,8 @@ func (d *draft) checkModeration(request *Request) *signaling.Error {
 		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: err.Error()}
 	}
 	target := d.findRecord(moderate.ParticipantID)
-	if target != nil && target.Role == signaling.RoleTeacher && request.ParticipantID != "" && !slices.Contains(actionsOnTeachers, moderate.Action) {
-		return &signaling.Error{Code: signaling.CodeForbidden, Message: "a teacher cannot moderate a teacher"}
+	if request.targetsTeacher(target) && !slices.Contains(actionsOnTeachers, moderate.Action) {
+		return errTargetIsTeacher
 	}
 	if moderate.Action == signaling.ActionBan && d.roster.banCount >= signaling.MaxMeetingSize {
 		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: fmt.Sprintf("the lesson has reached its limit of %d bans", signaling.MaxMeetingSize)}

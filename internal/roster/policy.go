@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 )
 
 // scheduleActorID is the Event.ActorID of the actions of a schedule's policy.
@@ -20,11 +21,12 @@ type schedule struct {
 	lessonID      int64
 	policy        signaling.LessonPolicy
 	actionDigests string
+	status        lesson.Status
 }
 
-// SetSchedule reports the ID of the roster's scheduled lesson, which never changes, and its current policy.
-func (r *Roster) SetSchedule(lessonID int64, policy signaling.LessonPolicy) {
-	r.schedule = schedule{lessonID, policy, DigestPolicy(&policy)}
+// SetSchedule reports the ID of the roster's scheduled lesson, which never changes, and its current policy and status.
+func (r *Roster) SetSchedule(lessonID int64, policy signaling.LessonPolicy, status lesson.Status) {
+	r.schedule = schedule{lessonID, policy, DigestPolicy(&policy), status}
 }
 
 // DigestPolicy returns the concatenated digests of the actions of policy. They are part of the store's format.
@@ -52,12 +54,23 @@ func (s *schedule) isUnapplied(lesson *Lesson) bool {
 		(s.actionDigests != lesson.ActionDigests || s.needsTeacher() && !lesson.NeedsTeacher || s.policy.RecordingDisabled && !lesson.IsRecordingDisabled)
 }
 
-// getStartPolicy returns the policy that the next join would apply by starting a lesson.
+// getStartPolicy returns the policy that the next join would apply by starting a lesson. Only Locked, Lobby and Record omit what the API has lifted.
 func (d *draft) getStartPolicy() signaling.LessonPolicy {
-	if d.head.Lesson.ID == 0 {
-		return d.roster.schedule.policy
+	policy, next := d.roster.schedule.policy, &d.head.Lesson
+	if next.ID != 0 {
+		return signaling.LessonPolicy{}
 	}
-	return signaling.LessonPolicy{}
+	policy.Locked = policy.Locked && !next.hasAction(signaling.Moderate{Action: signaling.ActionLock})
+	policy.Lobby = policy.Lobby && !next.hasAction(signaling.Moderate{Action: signaling.ActionEnableLobby})
+	if next.hasAction(signaling.Moderate{Action: signaling.ActionStartRecording, Scope: policy.Record}) {
+		policy.Record = ""
+	}
+	return policy
+}
+
+// hasAction reports whether ActionDigests has moderate, which the policy then does not apply again.
+func (l *Lesson) hasAction(moderate signaling.Moderate) bool {
+	return l.ActionDigests != "" && strings.Contains(l.ActionDigests, digestAction(moderate))
 }
 
 // applyPolicy adds the restrictions that the last applied policy lacked. It lifts none, and repeats none that a teacher has lifted.
@@ -68,7 +81,7 @@ func (d *draft) applyPolicy() {
 	}
 	for _, moderate := range listPolicyActions(&s.policy) {
 		isWeaker := moderate.Policy != "" && slices.Index(absencePolicies, moderate.Policy) < slices.Index(absencePolicies, d.head.Settings.TeacherAbsence)
-		if !isWeaker && !strings.Contains(lesson.ActionDigests, digestAction(moderate)) {
+		if !isWeaker && !lesson.hasAction(moderate) {
 			// A valid policy is refused only beyond the limit of bans, or under Lesson.IsRecordingDisabled.
 			_ = d.applyModeration(&Request{Moderate: &moderate}, scheduleActorID)
 		}

@@ -38,7 +38,7 @@ func (r *Roster) Connect(origin Origin) *signaling.Error {
 	if r.pending != nil && containsSorted(r.pending.expiringIDs, origin.ParticipantID) {
 		return errUnavailable
 	}
-	r.presence.sequences[origin.ParticipantID] = origin.ConnectionSequence
+	r.presence.sequences[origin.ParticipantID], r.isRevived = origin.ConnectionSequence, false
 	r.presence.stopTimer(origin.ParticipantID)
 	return nil
 }

@@ -31,8 +31,10 @@ func (d *draft) recordStops(moderate *signaling.Moderate) {
 		stops.Screen = version
 	case signaling.ActionLowerHand, signaling.ActionAllowToSpeak:
 		stops.Hand = version
-	case signaling.ActionRemove, signaling.ActionBan, signaling.ActionEnd:
-		stops.Session = version
+	case signaling.ActionRemove, signaling.ActionBan:
+		stops.Session, d.editRecord(moderate.ParticipantID).JoinFence = version, JoinFence{UnixMs: d.unixMs, IsRemoval: true}
+	case signaling.ActionEnd:
+		stops.Session, d.head.CloseUnixMs = version, d.unixMs
 	case signaling.ActionStopAllAudio:
 		stops.Microphone = version
 	case signaling.ActionStopAudio:
@@ -96,16 +98,40 @@ func (j *Join) getSeenVersion(latest *Session) uint64 {
 	return j.RosterVersion
 }
 
-// isLessonEnded reports whether the lesson that the token or an automatic rejoin names has been ended. participant may be nil.
+// findRenewedSession returns the latest session that sessionID renews, unless its client has left it, or nil. p may be nil.
+func (p *Participant) findRenewedSession(sessionID string) *Session {
+	if p == nil {
+		return nil
+	}
+	if p.IsMember() && signaling.IsRenewalOf(sessionID, p.Session.ID) {
+		return &p.Session
+	}
+	for index := len(p.EndedSessions) - 1; index >= 0; index-- {
+		if ended := &p.EndedSessions[index]; ended.EndReason != ReasonLeft && signaling.IsRenewalOf(sessionID, ended.ID) {
+			return ended
+		}
+	}
+	return nil
+}
+
+// continueSession returns the automatic rejoin that j is if it renews a session whose acknowledgement was lost. renewed may be nil.
+func (j *Join) continueSession(renewed *Session) *Join {
+	if renewed == nil || j.LessonID != 0 {
+		return j
+	}
+	rejoin := *j
+	rejoin.LessonID, rejoin.RosterVersion = renewed.LessonID, renewed.LastRequestVersion
+	return &rejoin
+}
+
+// isLessonEnded reports whether the lesson that the token or an automatic rejoin names has ended, or is not this one. participant may be nil.
 func (d *draft) isLessonEnded(participant *Participant, join *Join) bool {
-	if join.TokenLessonID != 0 && join.TokenLessonID != d.head.Lesson.ID && join.TokenLessonID != d.roster.schedule.lessonID {
-		return true
+	isOtherLesson := func(lessonID int64) bool {
+		return lessonID != 0 && lessonID != d.head.Lesson.ID && lessonID != d.roster.schedule.lessonID
 	}
-	if d.roster.schedule.lessonID != 0 {
-		// A scheduled lesson keeps its ID when a teacher restarts it.
-		return join.LessonID != 0 && d.head.Stops.Session > join.getSeenVersion(participant.findLatestSession())
-	}
-	return join.LessonID != 0 && join.LessonID <= d.head.ClosedLessonID
+	// A scheduled lesson keeps its ID when a teacher restarts it.
+	return isOtherLesson(join.TokenLessonID) || isOtherLesson(join.LessonID) && !d.continuesLostLesson(join) ||
+		join.LessonID != 0 && d.roster.schedule.lessonID != 0 && d.head.Stops.Session > join.getSeenVersion(participant.findLatestSession())
 }
 
 // checkRejoin refuses an automatic rejoin that would undo a removal or displace a later session. participant may be nil.

@@ -79,6 +79,12 @@ type Join struct {
 	// LessonID and RosterVersion are those of signaling.Join.
 	LessonID      int64
 	RosterVersion uint64
+	// PredatesRestore is set if RosterVersion is of an earlier cluster generation.
+	PredatesRestore bool
+	// RequestUnixMs is when the person asked for the join. Without HasAge, that may have been earlier.
+	RequestUnixMs int64
+	HasAge        bool
+	Token         Token
 }
 
 // Outcome is the answer to a request. Each request gets exactly one.

@@ -83,6 +83,11 @@ func validateRoomParameters(moderate *signaling.Moderate) error {
 func (d *draft) checkRoomAction(request *Request, target *Participant) *signaling.Error {
 	switch moderate := request.Moderate; {
 	case moderate.Action == signaling.ActionOpenRooms:
+		for _, participantID := range slices.Concat(moderate.Rooms.Groups...) {
+			if participantID != request.ParticipantID && request.targetsTeacher(d.findRecord(participantID)) {
+				return errTargetIsTeacher
+			}
+		}
 		return checkRoomParticipantCount(len(d.assignRooms(moderate.Rooms)))
 	case moderate.Action == signaling.ActionMoveToRoom:
 		return d.checkMove(target, moderate.Room)

@@ -44,10 +44,12 @@ type Roster struct {
 	// handOnlyVersions has, for members whose last commit changed at most the hand, the version of their last other change.
 	handOnlyVersions map[string]uint64
 	schedule         schedule
-	// isEndRequested holds for one commit.
-	isEndRequested bool
-	chat           chatLog
-	polls          pollLog
+	// isEndRequested and isCloseRequested hold for one commit.
+	isEndRequested, isCloseRequested bool
+	// isRevived is set from a restore of the store until the running lesson ends or a member connects.
+	isRevived bool
+	chat      chatLog
+	polls     pollLog
 	// captions has the stored captions, in the order of their commits.
 	captions []Caption
 	// roomParticipantCount is the number of records in breakout rooms.
@@ -84,7 +86,8 @@ func New(state State, options Options, now time.Duration) *Roster {
 		presence:  newPresence(),
 		lobby:     lobbyIndex{waitingIDs: map[string]uint64{}, disconnectTimes: map[string]time.Duration{}},
 	}
-	r.chat = newChatLog(state.Chat, state.MayLackChat && r.head.Lesson.ID != 0)
+	r.isRevived = state.MayLackChat && r.head.Lesson.ID != 0
+	r.chat = newChatLog(state.Chat, r.isRevived)
 	r.polls.applyCommit(&Commit{Polls: state.Polls, Ballots: state.Ballots})
 	byVersion := slices.SortedStableFunc(slices.Values(state.Participants), func(a, b *Participant) int { return cmp.Compare(a.Version, b.Version) })
 	for _, participant := range byVersion {

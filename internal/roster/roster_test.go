@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/roster/rostertest"
 )
@@ -38,7 +39,7 @@ func (w *writer) takeOver() {
 	state, _ := w.store.ReadState()
 	w.Roster = roster.New(state, w.options, w.now)
 	if w.policy != nil {
-		w.SetSchedule(scheduledLessonID, *w.policy)
+		w.SetSchedule(scheduledLessonID, *w.policy, lesson.Status{})
 	}
 }
 

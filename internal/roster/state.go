@@ -42,6 +42,8 @@ type Head struct {
 	LessonNumber uint32
 	// ClosedLessonID is the last lesson that signaling.ActionEnd has ended.
 	ClosedLessonID int64
+	// CloseUnixMs is the time of the last signaling.ActionEnd.
+	CloseUnixMs int64
 	// IndexLimit is at least every member index that was ever committed.
 	IndexLimit uint32
 	// LastHandOrder is at least every Member.HandOrder.
@@ -78,6 +80,7 @@ type Participant struct {
 	// Restrictions is indexed by RestrictionKind.
 	Restrictions [RestrictionKindCount]Restriction
 	LobbyEntry   LobbyEntry
+	JoinFence    JoinFence
 	// RoomMoves has the latest changes of Room, oldest first. Records share the array, so a change copies it.
 	RoomMoves []RoomMove
 	// Stops has the actions on this participant.
@@ -95,6 +98,9 @@ type Session struct {
 	ConnectionSequence uint32
 	JoinVersion        uint64
 	JoinUnixMs         int64
+	// LessonID is the session's only lesson. Token has started the session, and is zero after its end. Earlier releases stored neither.
+	LessonID int64
+	Token    Token
 	// LastRequestID is the highest applied request ID, and LastRequestVersion is its commit.
 	// The join does not count: a renewed one has a higher ID than the requests queued behind it.
 	LastRequestID      uint64
@@ -113,6 +119,12 @@ type Session struct {
 	HasMedia   bool
 	// EndReason is empty until the session ends.
 	EndReason EndReason
+}
+
+// Token has the claims by which a token is revoked. IssueUnixMs is zero without an iat claim.
+type Token struct {
+	ID          string
+	IssueUnixMs int64
 }
 
 // Refusal is the final answer to a request that was not applied. Its retry gets the same one.

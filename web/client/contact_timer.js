@@ -1,5 +1,5 @@
-/** For this long a meeting remembers that a lesson was ended, so an expired session can be replaced without asking. */
-const AUTOMATIC_REJOIN_TIMEOUT_MS = 10 * 60_000;
+import { AUTOMATIC_REJOIN_TIMEOUT_MS } from './protocol.js';
+
 /** The messages that were buffered during a sleep arrive within this time. */
 const BUFFER_DRAIN_MS = 5000;
 

@@ -27,6 +27,7 @@ import { createEndedError, SignalingError } from './signaling_error.js';
  * @typedef {object} MembershipListener
  * @property {(isResume: boolean) => Omit<Join, 'session_id' | 'connection_sequence'>} createJoin
  * @property {() => string | undefined} findSilentZone Returns the zone of a forwarder whose media has stopped.
+ * @property {() => void} [onOpened] Precedes the first join of each connection.
  * @property {(message: ServerMessage) => void} onMessage
  * @property {(error: SignalingError | null) => void} onInterrupted The join or the connection will be retried.
  * @property {(error: SignalingError) => void} onFailed The session is over. It must call close or replaceSession.
@@ -190,6 +191,8 @@ export class Membership {
   /** @param {number} nowMs */
   handleOpen(nowMs) {
     this.#connection.markOpen(nowMs);
+    this.#listener.onOpened?.();
+    if (this.#isClosed) return;
     this.#prepareJoin(nowMs);
     this.#sendJoin(nowMs);
   }

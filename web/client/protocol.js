@@ -1,6 +1,7 @@
 // Code generated from api/signaling by `make generate`. DO NOT EDIT.
 
 export const ANSWER_TIMEOUT_MS = 2000;
+export const AUTOMATIC_REJOIN_TIMEOUT_MS = 600000;
 export const DIRECT_PATH_TIMEOUT_MS = 1000;
 export const FIRST_AUDIO_SLOT_SSRC = 2048;
 export const FIRST_MESSAGE_TIMEOUT_MS = 2000;

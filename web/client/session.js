@@ -14,7 +14,7 @@ import { ContactTimer } from './contact_timer.js';
 import { MediaConnection } from './media.js';
 import { Publications } from './publications.js';
 import { getGeneration, Roster } from './roster.js';
-import { SignalingError } from './signaling_error.js';
+import { createEndedError, SignalingError } from './signaling_error.js';
 import { getSourceID, SOURCE_KINDS, validateSource, validateTileRequests } from './sources.js';
 import { IS_FIREFOX } from './transport.js';
 import { OWN_SOURCE_ID } from './voice_activity.js';
@@ -41,6 +41,7 @@ import { OWN_SOURCE_ID } from './voice_activity.js';
  * @property {SourceVersions} sourceVersions
  * @property {number} lastTransportID
  * @property {number} contactUnixMs
+ * @property {number} [requestUnixMs]
  * @property {boolean} isHandRaised
  * @property {SavedMembership['counters']} counters
  */
@@ -117,6 +118,10 @@ export class MeetingSession extends SessionEventTarget {
   #unconfirmedNotice;
   /** When the member last received a message. The wall clock also runs while the computer sleeps. */
   #contactTimer = new ContactTimer();
+  /** When the participant asked for the join. */
+  #requestUnixMs = 0;
+  /** The time from then until the current connection opened. It is constant, so that a gateway parses a repeated join once. */
+  #joinAgeMs = 0;
   /** Whether a replacement session raises the hand. */
   #isHandRaised = false;
   /** Counts the calls of setHand(false) that have no outcome yet, and that the roster may lag behind. */
@@ -261,10 +266,13 @@ export class MeetingSession extends SessionEventTarget {
   /**
    * Starts joining. Watch `state` for the result. A session that expires during a sleep or an outage of under 10 minutes is
    * replaced, with its tiles, and with the sources and raised hand that no teacher has stopped. That needs an unexpired
-   * token, and fails if the participant was removed or has joined elsewhere.
+   * token, and fails if the lesson has ended, or the participant was removed or has joined elsewhere. So does an unanswered join.
    */
   async join() {
     if (this.state !== 'idle') throw new Error(`join() needs the state idle, but it is ${this.state}`);
+    this.#requestUnixMs = this.#options.suspended?.requestUnixMs ?? Date.now();
+    this.#contactTimer.contactUnixMs ||= Date.now();
+    if (!this.#options.suspended) this.#contactTimer.recordAcknowledgement();
     this.#setState('joining', null);
     if (this.#options.suspended?.lessonID) {
       // The change that suspend() sent may have been lost.
@@ -307,6 +315,7 @@ export class MeetingSession extends SessionEventTarget {
       sourceVersions: this.#publications.getRestorableVersions(this.#seenVersion),
       lastTransportID: this.#media.lastTransportID,
       contactUnixMs: this.#contactTimer.contactUnixMs,
+      requestUnixMs: this.#requestUnixMs,
       isHandRaised: this.#isHandRaised,
     };
   }
@@ -433,6 +442,7 @@ export class MeetingSession extends SessionEventTarget {
     return new GatewayConnection([...(suspended?.gatewayURLs ?? []), ...gatewayURLs], {
       createJoin: (isResume) => this.#createJoin(isResume),
       findSilentZone: () => this.#media.findSilentForwarder()?.zone,
+      onOpened: () => this.#handleOpening(),
       onMessage: (message) => this.#handleMessage(message),
       onInterrupted: (error) => this.#handleInterruption(error),
       onFailed: (error) => this.#handleFailure(error),
@@ -477,6 +487,12 @@ export class MeetingSession extends SessionEventTarget {
     }
   }
 
+  /** After a long sleep or outage, the meeting may have forgotten a removal or an end, so only a resume may follow. */
+  #handleOpening() {
+    this.#joinAgeMs = Math.max(Date.now() - this.#requestUnixMs, 1);
+    if (!this.#participantID && !this.#contactTimer.hasRecentContact()) this.#end(createEndedError());
+  }
+
   /** @param {Error} error */
   #handleFailure(error) {
     if (isExpiry(error) && this.#participantID && !this.isLeaving && !this.#hasEnded() && this.#contactTimer.hasRecentContact()) this.#replaceSession(error);
@@ -517,7 +533,8 @@ export class MeetingSession extends SessionEventTarget {
       // In a rejoin, a source with a change in progress is left to that change, which has its own roster version.
       const kinds = this.#lessonID ? this.#publications.listSettledKinds() : this.#publications.listActiveKinds();
       const state = Object.fromEntries(kinds.map((kind) => [kind, true]));
-      return { ...join, state, requested_lesson_id: this.timetable.lesson?.id ?? this.#options.lessonID, roster_version: this.#seenVersion };
+      const requestedLessonID = this.timetable.lesson?.id ?? this.#options.lessonID;
+      return { ...join, state, requested_lesson_id: requestedLessonID, roster_version: this.#seenVersion, age_ms: this.#lessonID ? undefined : this.#joinAgeMs };
     }
     return {
       ...join,
@@ -533,7 +550,7 @@ export class MeetingSession extends SessionEventTarget {
   /** @param {ServerMessage} message */
   #handleMessage(message) {
     if (message.joined) this.#contactTimer.recordAcknowledgement();
-    else if (this.state === 'joined') this.#contactTimer.recordMessage();
+    else if (this.state === 'joined' || this.state === 'waiting' || !this.#lessonID) this.#contactTimer.recordMessage();
     if (Object.keys(message).length === 0) return;
     const previousGeneration = this.#getRosterGeneration();
     const previousSelf = this.self;

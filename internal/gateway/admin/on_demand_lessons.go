@@ -41,9 +41,9 @@ func (c *Client) GetOnDemandLesson(ctx context.Context, meetingID string) (Activ
 	}
 }
 
-// DescribeActiveLesson is DescribeMeeting without a transaction of the store. During a change of the owner, it may lack the latest changes.
+// DescribeActiveLesson is DescribeMeeting without a further lookup of the owner.
 func (c *Client) DescribeActiveLesson(ctx context.Context, callerID string, active ActiveLesson) (*meeting.Description, error) {
-	reply, err := c.callKnownOwner(ctx, active.assignment, active.MeetingID, active.LessonID, &meeting.Call{CallerID: callerID, MayBeStale: true})
+	reply, err := c.callKnownOwner(ctx, active.assignment, active.MeetingID, active.LessonID, &meeting.Call{CallerID: callerID})
 	return reply.Meeting, err
 }
 

@@ -79,14 +79,19 @@ func (b *broadcaster) flush() {
 	case b.now < b.nextTime:
 		b.requestWake(b.nextTime)
 	case b.isPending || b.services.PromptMessages.AllowN(b.services.System.ReadWallClock(), memberCount):
-		b.isPending, b.nextTime = false, b.now+time.Duration(memberCount)*intervalPerMember
-		b.sendChat(b.chat.takeUnsent())
-		b.sendToMembers(nil)
-		b.chat.sendAcknowledgements()
+		b.sendPending()
 	}
 	if b.pendingStripeCount > 0 && !b.isPending {
 		b.requestWake(b.deferredTime)
 	}
+}
+
+// sendPending sends the unsent chat and roster changes at once.
+func (b *broadcaster) sendPending() {
+	b.isPending, b.nextTime = false, b.now+time.Duration(b.roster.GetMemberCount())*intervalPerMember
+	b.sendChat(b.chat.takeUnsent())
+	b.sendToMembers(nil)
+	b.chat.sendAcknowledgements()
 }
 
 func (b *broadcaster) countStripesPerStep() int {

@@ -65,6 +65,10 @@ type Client struct {
 	hasJoined bool
 	// hasWaited is set once a join has got signaling.Waiting.
 	hasWaited bool
+	// isRoutedToOpenLesson is set while the routing has decided that this lesson is open: until the first answer to a new join that names none.
+	isRoutedToOpenLesson bool
+	// acknowledgementTime is zero unless the connection's join, which was no resume, has been acknowledged.
+	acknowledgementTime time.Duration
 	// wasRefusedForCapacity is set once the global leader has refused a join.
 	wasRefusedForCapacity bool
 	isClosed              bool
@@ -105,6 +109,7 @@ func (m *Meeting) Attach(connection Connection, source Source, claims auth.Claim
 			return
 		}
 		m.attachCount++
+		client.isRoutedToOpenLesson = !join.Join.Resume && GetNamedLessonID(&claims, join.Join) == 0
 		client.number, client.firstJoinDeadline = m.attachCount, max(source.OpenTime+firstJoinTimeout, m.now+tickInterval)
 		m.clients[client], m.unjoined[client] = struct{}{}, struct{}{}
 		if newest := m.newestClients[claims.ParticipantID]; newest == nil || newest.source.OpenTime <= source.OpenTime {
@@ -147,6 +152,9 @@ func (c *Client) DetachAfterSilence(silence time.Duration) {
 	c.meeting.queueTask(func() {
 		if c.isJoined {
 			c.meeting.roster.ReportSilence(c.origin, silence)
+			if c.acknowledgementTime != 0 && c.meeting.now-silence < c.acknowledgementTime {
+				c.meeting.ending.hasUnconfirmedJoin = true
+			}
 		}
 		c.meeting.removeClient(c)
 	})

@@ -48,6 +48,10 @@ func (m *Meeting) beginCommit() {
 	if commit == nil {
 		return
 	}
+	if m.chat.hasUnsent() && commit.EndsSessions() {
+		// The API has acknowledged its messages, and a removed member gets nothing further.
+		m.broadcast.sendPending()
+	}
 	startTime := m.now
 	m.services.Rosters.Commit(m.id, m.ownerEpoch, commit, func(status roster.CommitStatus, version uint64) {
 		m.services.Observer.ObserveCommit(m.services.ReadClock()-startTime, status)

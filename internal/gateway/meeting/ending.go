@@ -25,6 +25,9 @@ type endingState struct {
 	lastMemberTime time.Duration
 	// earliestEndTime lets clients reach a new owner, also if its wall clock is ahead of the previous one's.
 	earliestEndTime time.Duration
+	// hasUnconfirmedJoin is set once a committed join has lost its connection before its client can have got the answer.
+	// That client does not know its lesson, so only this roster can keep its repetition out of the next one.
+	hasUnconfirmedJoin bool
 	// isEnding is never cleared after hasCalled is set. A call of EndMeeting that timed out may still delete the
 	// roster, so no join may be committed after the first call.
 	isEnding                bool
@@ -56,12 +59,13 @@ func (m *Meeting) checkEmptiness() {
 		timeout = unusedTimeout
 	case m.roster.HasLessonState():
 		lessonTimeout, timeout = restrictedTimeout, restrictedTimeout
-	case m.roster.HasJoinRefusals():
+	case m.roster.HasJoinRefusals() || m.ending.hasUnconfirmedJoin:
 		timeout = restrictedTimeout
 	}
-	isRetained := m.now-m.ending.lastUseTime < timeout
-	if m.roster.GetLesson().ID != 0 && m.now-m.ending.lastMemberTime >= lessonTimeout && isRetained {
-		// Waiting joins and refusals keep the meeting, whose deletion would otherwise end the lesson.
+	// Only a commit ends a lesson, because that writes its results.
+	isRunning := m.roster.GetLesson().ID != 0
+	isRetained := isRunning || m.now-m.ending.lastUseTime < timeout
+	if isRunning && m.now-m.ending.lastMemberTime >= lessonTimeout {
 		m.roster.EndEmptyLesson()
 	}
 	if slices.ContainsFunc(m.assignment.Forwarders, (*clusterpb.AssignedForwarder).GetAbandoned) {
@@ -75,10 +79,10 @@ func (m *Meeting) checkEmptiness() {
 	}
 }
 
-// isPreparedEarly reports whether the running lesson has state, and restrictedTimeout has not passed since its scheduled start.
+// isPreparedEarly reports whether the running or the next lesson has decisions, and restrictedTimeout has not passed since its scheduled start.
 func (m *Meeting) isPreparedEarly() bool {
 	startTime := time.UnixMilli(m.timetable.announced.Lesson.StartUnixMs)
-	return m.roster.GetLesson().ID != 0 && m.services.System.ReadWallClock().Before(startTime.Add(restrictedTimeout)) && m.getScheduledID() != 0 && m.roster.HasLessonState()
+	return m.services.System.ReadWallClock().Before(startTime.Add(restrictedTimeout)) && m.getScheduledID() != 0 && m.roster.HasDecisions()
 }
 
 func (m *Meeting) cancelEnding() {

@@ -64,7 +64,9 @@ type fakeCluster struct {
 	failedPaths                    []lease.Path
 	pendingJoinCount, maxJoinCount int
 	// priorities has that of each commit, and each raise.
-	priorities  []commitqueue.Priority
+	priorities []commitqueue.Priority
+	// events has those of the applied commits.
+	events      []roster.Event
 	transcriber fakeTranscriber
 }
 
@@ -186,7 +188,9 @@ func (c *fakeCluster) Commit(meetingID string, ownerEpoch uint64, commit *roster
 		status, version := roster.StatusUnknown, uint64(0)
 		c.update(func() {
 			if !c.isStoreDown {
-				status, version = c.store.Apply(ownerEpoch, commit)
+				if status, version = c.store.Apply(ownerEpoch, commit); status == roster.StatusApplied {
+					c.events = append(c.events, commit.Events...)
+				}
 			}
 			if c.dropsCommitResults {
 				status, version = roster.StatusUnknown, 0

@@ -3,7 +3,9 @@ package meeting
 import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarding"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 var (
@@ -12,8 +14,9 @@ var (
 	// ErrTooManyJoins sheds a join that the gateway cannot serve in time.
 	ErrTooManyJoins = &signaling.Error{Code: signaling.CodeOverloaded, Message: "the gateway has too many joins in progress"}
 
-	errOtherSession    = &signaling.Error{Code: signaling.CodeInvalidRequest, Message: "a repeated join must have the session_id of the connection's first one"}
-	errNewerConnection = &signaling.Error{Code: signaling.CodeSessionReplaced, Message: "the session has a newer connection"}
+	errClosingRevivedLesson = &signaling.Error{Code: signaling.CodeUnavailable, Message: "an earlier lesson that a restore of the store has revived is being ended"}
+	errOtherSession         = &signaling.Error{Code: signaling.CodeInvalidRequest, Message: "a repeated join must have the session_id of the connection's first one"}
+	errNewerConnection      = &signaling.Error{Code: signaling.CodeSessionReplaced, Message: "the session has a newer connection"}
 )
 
 func (m *Meeting) handleJoin(client *Client, message *Message) {
@@ -136,7 +139,10 @@ func (m *Meeting) prepareSession(s *session) bool {
 		return false
 	}
 	description := m.describeJoin(s)
-	err := m.roster.CheckJoin(m.services.System.ReadWallClock(), s.client.origin, description)
+	err := errClosingRevivedLesson
+	if !m.roster.CloseRevivedLesson(description) {
+		err = m.roster.CheckJoin(m.services.System.ReadWallClock(), s.client.origin, description)
+	}
 	if description.IsLobbyOnly = err == roster.ErrWaiting; description.IsLobbyOnly {
 		if err = nil; m.roster.IsWaiting(s.client.origin) && m.roster.FindParticipant(s.key.participantID).Name == description.Member.Name {
 			m.addWaitingJoin(s)
@@ -170,21 +176,29 @@ func (m *Meeting) prepareSession(s *session) bool {
 }
 
 func (m *Meeting) describeJoin(s *session) *roster.Join {
-	claims, join := &s.client.claims, s.client.join.Join
+	claims, join, unixMs := &s.client.claims, s.client.join.Join, m.services.System.ReadWallClock().UnixMilli()
 	description := &roster.Join{
 		Member:       signaling.Member{Index: s.index, Name: claims.Name, Role: claims.Role, MemberState: join.State},
 		SlotLayers:   join.SlotLayers,
 		HasMedia:     join.Offer != nil,
 		NeedsTeacher: claims.Lobby,
-		// A client can name any lesson, but its token is only for the open one. For a new join that names none, the routing has decided.
-		NeedsAdmission: claims.LessonID == 0 && (GetNamedLessonID(claims, join) != 0 || s.client.hasWaited) && !m.isOpen(),
-		IsEarly:        m.services.System.ReadWallClock().UnixMilli() < m.timetable.announced.Lesson.StartUnixMs,
-		TokenLessonID:  claims.LessonID,
-		ExpiresAt:      claims.ExpiresAt,
+		// A client can name any lesson, but its token is only for the open one.
+		NeedsAdmission:  claims.LessonID == 0 && !s.client.isRoutedToOpenLesson && !m.isOpen(),
+		IsEarly:         unixMs < m.timetable.announced.Lesson.StartUnixMs,
+		TokenLessonID:   claims.LessonID,
+		ExpiresAt:       claims.ExpiresAt,
+		LessonID:        join.LessonID,
+		RosterVersion:   join.RosterVersion,
+		PredatesRestore: join.RosterVersion != 0 && store.GetGeneration(join.RosterVersion) < store.GetGeneration(m.ownerEpoch),
+		RequestUnixMs:   unixMs - (m.services.ReadClock() - s.client.source.OpenTime).Milliseconds() - join.AgeMs,
+		HasAge:          join.AgeMs != 0,
+		Token:           describeToken(claims),
 	}
-	// A rejoin whose lesson is gone is a newcomer to another scheduled one.
-	if m.getScheduledID() == 0 || m.getScheduledID() == join.LessonID {
-		description.LessonID, description.RosterVersion = join.LessonID, join.RosterVersion
+	if lessons := m.lessons.Load().all; GetNamedLessonID(claims, join) == 0 && signaling.IsRenewed(join.SessionID) {
+		if earlierID := lesson.Resolve(lessons, description.RequestUnixMs); description.HasAge && earlierID != lesson.Resolve(lessons, unixMs) {
+			// An unanswered attempt may have entered the lesson that was open then.
+			description.LessonID = earlierID
+		}
 	}
 	return description
 }
@@ -252,7 +266,9 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 		client.sentVersion = join.RosterVersion
 	}
 	client.join, client.isJoined, client.hasJoined = nil, true, true
-	delete(m.unjoined, client)
+	if delete(m.unjoined, client); !join.Resume {
+		client.acknowledgementTime = m.now
+	}
 	client.joins.Clear()
 	client.confirmsRecording = join.ConfirmsRecording
 	m.addJoinNotice(client, participant, reply)
@@ -272,7 +288,7 @@ func (m *Meeting) refuseJoin(client *Client, err *signaling.Error) {
 	if retryIntervalsMs[err.Code] == 0 && err.Code != signaling.CodeSessionReplaced {
 		m.submitDeparture(client)
 	}
-	client.join, client.joinTime, client.firstJoinDeadline = nil, m.now, 0
+	client.join, client.joinTime, client.firstJoinDeadline, client.isRoutedToOpenLesson = nil, m.now, 0, false
 	m.sendError(client, request.RequestID, err)
 	if s != nil && !client.isJoined {
 		m.disconnectSession(s)

@@ -182,8 +182,11 @@ func TestRepeatedLeaveIsAcknowledgedWithSameVersion(t *testing.T) {
 func TestEndingMeetingTakesNoJoinEvenIfItsDeletionTimesOut(t *testing.T) {
 	runMeeting(t, func(t *testing.T, c *fakeCluster) {
 		c.addStudent("a").request(leave)
+		for c.owner.runningID.Load() != 0 {
+			c.advance(commitLatency)
+		}
 		c.update(func() { c.isStoreDown = true })
-		c.advance(emptyTimeout + 2*time.Second)
+		c.advance(2 * time.Second)
 		require.True(t, c.forwarders[1].isClosed)
 		require.Greater(t, c.endCount, 1)
 		late := c.newParticipant("late", signaling.RoleStudent)

@@ -16,7 +16,13 @@ func (p *participant) leave() {
 
 // rejoin starts a new session and returns the answer.
 func (p *participant) rejoin() *signaling.ServerMessage {
-	p.join.SessionID, p.claims.ExpiresAt = signaling.RenewSessionID(p.join.SessionID), time.Now().Add(time.Hour)
+	p.join.SessionID, p.claims.ExpiresAt = "next-"+p.join.SessionID, time.Now().Add(time.Hour)
+	return p.sendJoin()
+}
+
+// renewJoin repeats an unanswered join with a renewed session ID, and returns the answer.
+func (p *participant) renewJoin() *signaling.ServerMessage {
+	p.join.SessionID = signaling.RenewSessionID(p.join.SessionID)
 	return p.sendJoin()
 }
 

@@ -24,7 +24,7 @@ type lobbyState struct {
 // addWaitingJoin answers a join that the committed lobby has.
 func (m *Meeting) addWaitingJoin(s *session) {
 	l, client := &m.lobby, s.client
-	m.ending.lastUseTime, client.hasWaited = m.now, true
+	m.ending.lastUseTime, client.hasWaited, client.isRoutedToOpenLesson = m.now, true, false
 	m.releaseIndex(s)
 	m.endJoinCount(s)
 	if other := l.byParticipant[s.key.participantID]; other != s {

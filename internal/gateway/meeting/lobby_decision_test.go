@@ -88,7 +88,7 @@ func TestLobbyRefusalReachesDisconnectedJoinUnderNewOwner(t *testing.T) {
 
 			waiting.sendJoin()
 			require.Equal(t, expectedCode, waiting.findErrorCode())
-			waiting.rejoin()
+			waiting.renewJoin()
 			require.Equal(t, expectedCode, waiting.findErrorCode(), "a renewed session ID continues the same join")
 			waiting.join.SessionID = "second"
 			require.NotNil(t, waiting.sendJoin().Joined)
@@ -308,7 +308,7 @@ func TestLockKeepsLobbyAndRefusesNewcomers(t *testing.T) {
 
 func TestAdmitAllIncludesListedStudentAfterReconnection(t *testing.T) {
 	for _, changesOwner := range []bool{false, true} {
-		for _, repeatJoin := range []func(*participant) *signaling.ServerMessage{(*participant).sendJoin, (*participant).rejoin} {
+		for _, repeatJoin := range []func(*participant) *signaling.ServerMessage{(*participant).sendJoin, (*participant).renewJoin} {
 			runLobby(t, func(t *testing.T, c *fakeCluster, teacher, waiting *participant) {
 				c.advance(lobbyInterval)
 				lobby := teacher.findLast(func(message *signaling.ServerMessage) bool { return message.Lobby != nil }).Lobby

@@ -136,8 +136,8 @@ func (m *Message) validateJoin(join *signaling.Join) error {
 		return fmt.Errorf("slot_layers has %d entries; the limit is %d", len(join.SlotLayers), signaling.MaxVideoSlotCount)
 	case slices.ContainsFunc(join.SlotLayers, func(layer uint32) bool { return layer >= signaling.LayerCount }):
 		return fmt.Errorf("slot_layers has a layer above %d", signaling.LayerCount-1)
-	case join.LessonID < 0 || join.RequestedLessonID < 0:
-		return errors.New("lesson_id or requested_lesson_id is negative")
+	case join.LessonID < 0 || join.RequestedLessonID < 0 || join.AgeMs < 0:
+		return errors.New("lesson_id, requested_lesson_id or age_ms is negative")
 	case len(join.Transports) > maxTransportCount:
 		return fmt.Errorf("transports has %d entries; the limit is %d", len(join.Transports), maxTransportCount)
 	}

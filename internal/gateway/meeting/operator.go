@@ -21,8 +21,6 @@ type Call struct {
 	LessonID int64 `json:"lesson_id,omitempty"`
 	// ParticipantID asks for that member's downlink.
 	ParticipantID string `json:"participant_id,omitempty"`
-	// MayBeStale answers a read from the committed roster without asking the store whether this gateway still owns the meeting.
-	MayBeStale bool `json:"may_be_stale,omitempty"`
 	// AsksForAnnouncement is answered from the committed roster, also in another lesson than LessonID. It needs no CallerID.
 	AsksForAnnouncement bool `json:"asks_for_announcement,omitempty"`
 }
@@ -77,7 +75,7 @@ type TileDescription struct {
 }
 
 // RunCall blocks until the store has committed call, or has confirmed that this gateway's
-// view is current, unless call.MayBeStale. It returns nil, and has no effect, if the meeting is not loaded yet or has ended.
+// view is current. It returns nil, and has no effect, if the meeting is not loaded yet or has ended.
 func (m *Meeting) RunCall(call *Call) *Reply {
 	if m.isQueueFull() {
 		return &Reply{Error: AddRetryInterval(&signaling.Error{Code: signaling.CodeOverloaded, Message: "the meeting has too many queued messages"})}
@@ -90,10 +88,6 @@ func (m *Meeting) RunCall(call *Call) *Reply {
 		}
 		if call.AsksForAnnouncement {
 			replies <- &Reply{Announcement: m.buildAnnouncement(call.LessonID)}
-			return
-		}
-		if call.MayBeStale && !call.IsWrite() && call.LessonID == m.getScheduledID() {
-			replies <- m.buildReply(call, roster.Outcome{})
 			return
 		}
 		request := &roster.Request{

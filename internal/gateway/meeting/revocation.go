@@ -1,7 +1,10 @@
 package meeting
 
 import (
+	"time"
+
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
@@ -23,6 +26,9 @@ func (m *Meeting) enforceRevocations() {
 		// A session that has not resumed at this owner cannot do so with a revoked token, and expires.
 		if s.lastClient != nil {
 			checkClient(s.lastClient)
+			if refusal := m.checkSessionToken(s); refusal != nil {
+				refusals[s.lastClient] = refusal
+			}
 		}
 	}
 	for client, refusal := range sortClients(refusals) {
@@ -32,4 +38,27 @@ func (m *Meeting) enforceRevocations() {
 			_ = m.roster.Submit(m.now, &roster.Request{Origin: client.origin, IsRevoked: true})
 		}
 	}
+}
+
+// checkSessionToken returns an error if s has resumed with another token than its own, and its own is revoked.
+func (m *Meeting) checkSessionToken(s *session) *signaling.Error {
+	if !s.isCommitted {
+		return nil
+	}
+	token, resumed := m.roster.FindParticipant(s.key.participantID).Session.Token, &s.lastClient.claims
+	if token.ID == "" || token.ID == resumed.TokenID {
+		return nil
+	}
+	claims := &auth.Claims{TokenID: token.ID, MeetingID: resumed.MeetingID, ParticipantID: resumed.ParticipantID}
+	if token.IssueUnixMs != 0 {
+		claims.IssuedAt = time.UnixMilli(token.IssueUnixMs)
+	}
+	if refusal := m.services.CheckRevocation(claims); refusal != nil && refusal.Code == signaling.CodeInvalidToken {
+		return refusal
+	}
+	return nil
+}
+
+func describeToken(claims *auth.Claims) roster.Token {
+	return roster.Token{ID: claims.TokenID, IssueUnixMs: max(claims.IssuedAt.UnixMilli(), 0)}
 }

@@ -47,3 +47,15 @@ func TestRevocationEndsOnlySessionOfItsToken(t *testing.T) {
 		})
 	}
 }
+
+func TestRevocationEndsSessionThatResumedWithAnotherToken(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		target := c.joinWithToken("target", "leaked")
+		c.replaceOwner()
+		target.claims.TokenID, target.claims.Role = "valid", signaling.RoleStudent
+		require.NotNil(t, target.resume().Joined)
+		c.revokeToken("leaked")
+		require.Empty(t, c.readStoredRoster().Members)
+		require.Equal(t, signaling.CodeInvalidToken, target.findErrorCode())
+	})
+}

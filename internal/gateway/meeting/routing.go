@@ -19,6 +19,10 @@ func (m *Meeting) IsTargetOf(ctx context.Context, claims *auth.Claims, join *sig
 	if lessonID := GetNamedLessonID(claims, join); lessonID != 0 {
 		return lessonID == m.getScheduledID() || lessonID == m.runningID.Load()
 	}
+	if !needsSession && claims.Role == signaling.RoleTeacher && m.lessons.Load().findOwnLesson().Status.IsDeleted {
+		// The global leader decides whether this teacher starts another lesson.
+		return false
+	}
 	if !needsSession || m.getScheduledID() == 0 && len(m.lessons.Load().all) == 0 {
 		return m.isOpen()
 	}

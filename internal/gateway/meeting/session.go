@@ -86,7 +86,7 @@ func (m *Meeting) commitSession(participant *roster.Participant) *session {
 		s.index = participant.Index
 	}
 	if !s.isCommitted {
-		s.isCommitted = true
+		s.isCommitted, m.ending.hasUnconfirmedJoin = true, m.ending.hasUnconfirmedJoin || s.client == nil
 		m.sessions.add(s)
 		m.endJoinCount(s)
 		m.removeWaitingJoin(s)

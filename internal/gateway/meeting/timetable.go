@@ -1,6 +1,7 @@
 package meeting
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,14 +39,25 @@ type assignedLessons struct {
 	ownID int64
 	// hasUnscheduledMembers describes another assignment.
 	hasUnscheduledMembers bool
+	// unscheduledBeginUnixMs describes that assignment, or else this one. It is zero if it is unknown.
+	unscheduledBeginUnixMs int64
 }
 
 func decodeLessons(assignment *clusterpb.Assignment) *assignedLessons {
 	lessons := &assignedLessons{all: lesson.DecodeAll(assignment.Lessons), ownID: assignment.UnscheduledLessonId, hasUnscheduledMembers: assignment.HasUnscheduledMembers}
+	lessons.unscheduledBeginUnixMs = cmp.Or(assignment.UnscheduledBeginUnixMs, assignment.UnscheduledLessonId)
 	if lesson.Find(lessons.all, lessons.ownID) == nil {
 		_, lessons.ownID = lesson.ParseKey(assignment.MeetingId)
 	}
 	return lessons
+}
+
+// findOwnLesson returns the zero value for the unscheduled use, and the default policy for a lesson that the assignment lacks.
+func (l *assignedLessons) findOwnLesson() lesson.Lesson {
+	if own := lesson.Find(l.all, l.ownID); own != nil {
+		return *own
+	}
+	return lesson.Lesson{ID: l.ownID, Status: lesson.Status{IsDeleted: l.ownID != 0, IsRemoved: l.ownID != 0}}
 }
 
 // getScheduledID returns assignedLessons.ownID. It is safe for concurrent use.
@@ -55,7 +67,7 @@ func (m *Meeting) getScheduledID() int64 { return m.lessons.Load().ownID }
 // It is safe for concurrent use.
 func (m *Meeting) findOpenLesson() *lesson.Lesson {
 	lessons, unixMs := m.lessons.Load(), m.services.System.ReadWallClock().UnixMilli()
-	if (lessons.hasUnscheduledMembers || lessons.ownID == 0 && m.hasMembers.Load()) && lesson.KeepsUnscheduled(lessons.all, unixMs) {
+	if (lessons.hasUnscheduledMembers || lessons.ownID == 0 && m.hasMembers.Load()) && lesson.KeepsUnscheduled(lessons.all, lessons.unscheduledBeginUnixMs, unixMs) {
 		return nil
 	}
 	return lesson.Find(lessons.all, lesson.Resolve(lessons.all, unixMs))
@@ -64,13 +76,10 @@ func (m *Meeting) findOpenLesson() *lesson.Lesson {
 // isOpen reports whether findOpenLesson is this roster's lesson.
 func (m *Meeting) isOpen() bool { return describeLesson(m.findOpenLesson()).ID == m.getScheduledID() }
 
-// applySchedule gives the roster its policy. A deleted lesson has the default one, which lifts nothing.
+// applySchedule gives the roster its policy. A removed lesson has the default one, which lifts nothing.
 func (m *Meeting) applySchedule() {
-	var policy signaling.LessonPolicy
-	if own := lesson.Find(m.lessons.Load().all, m.getScheduledID()); own != nil {
-		policy = own.Policy
-	}
-	m.roster.SetSchedule(m.getScheduledID(), policy)
+	own := m.lessons.Load().findOwnLesson()
+	m.roster.SetSchedule(own.ID, own.Policy, own.Status)
 	m.announceTimetable()
 }
 
@@ -133,19 +142,21 @@ func (m *Meeting) announceTimetable() {
 }
 
 // redirectLobby sends those who wait without a teacher to the lesson that has opened, unless they would be the first in an
-// unscheduled one. It refuses those whose token names a deleted lesson.
+// unscheduled one. It refuses an automatic rejoin instead, and those whose token names a lesson that is over.
 func (m *Meeting) redirectLobby() {
 	lessons := m.lessons.Load()
-	if lessons.ownID == 0 || lesson.Find(lessons.all, lessons.ownID) != nil {
+	if !m.roster.IsOver() && !lessons.findOwnLesson().Status.IsRemoved {
 		m.timetable.storedTime = m.now
 	}
-	if len(m.lobby.sessions) == 0 || m.roster.HasTeacher() || m.isOpen() {
+	if len(m.lobby.sessions) == 0 || m.roster.HasTeacher() {
 		return
 	}
-	hasDestination := m.findOpenLesson() != nil || lessons.hasUnscheduledMembers
+	hasDestination := !m.isOpen() && (m.findOpenLesson() != nil || lessons.hasUnscheduledMembers)
 	for _, s := range slices.Clone(m.lobby.sessions) {
 		switch client := s.client; {
 		case m.now-client.source.OpenTime < minRedirectAge:
+		case hasDestination && client.claims.LessonID == 0 && client.join.Join.LessonID != 0:
+			m.refuseJoin(client, ErrNoSuchLesson)
 		case hasDestination && client.claims.LessonID == 0:
 			m.redirectClient(client)
 		case client.claims.LessonID != 0 && m.now-m.timetable.storedTime >= cancellationTimeout:
@@ -154,21 +165,25 @@ func (m *Meeting) redirectLobby() {
 	}
 }
 
-// redirectClient makes client repeat its join in the open lesson.
+// redirectClient makes client repeat its join in the open lesson. If that is this one, the global leader selects another.
 func (m *Meeting) redirectClient(client *Client) {
 	m.submitDeparture(client)
-	client.send(&signaling.ServerMessage{Timetable: &signaling.Timetable{Lesson: describeLesson(m.findOpenLesson())}})
+	timetable := &signaling.Timetable{}
+	if !m.isOpen() {
+		timetable.Lesson = describeLesson(m.findOpenLesson())
+	}
+	client.send(&signaling.ServerMessage{Timetable: timetable})
 	m.closeClient(client, errRedirected)
 }
 
-// isMisrouted reports whether client has requested a lesson that is gone, and another one is open.
-// The global leader sends every unknown ID to the meeting's unscheduled use.
+// isMisrouted reports whether client has requested a lesson that is gone, and another one is open, or is a teacher who needs another
+// lesson because this one is over. The global leader sends every unknown ID to the meeting's unscheduled use.
 func (m *Meeting) isMisrouted(client *Client) bool {
 	join := client.join.Join
 	if participant := m.roster.FindParticipant(client.origin.ParticipantID); participant != nil && participant.LobbyEntry.SessionID == join.SessionID {
 		// The join has waited here, and must learn of a removal or an end.
 		return false
 	}
-	return m.getScheduledID() == 0 && client.claims.LessonID == 0 &&
-		!slices.Contains([]int64{0, join.LessonID, m.roster.GetLesson().ID}, join.RequestedLessonID) && !m.isOpen()
+	return client.claims.LessonID == 0 && join.LessonID == 0 && (client.claims.Role == signaling.RoleTeacher && m.roster.IsOver() ||
+		m.getScheduledID() == 0 && !slices.Contains([]int64{0, m.roster.GetLesson().ID}, join.RequestedLessonID) && !m.isOpen())
 }

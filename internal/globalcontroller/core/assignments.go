@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/placement"
 )
 
@@ -32,6 +33,8 @@ type meeting struct {
 	unscheduledLessonID int64
 	// hasStarted is set if, at the last SetRosterHeads, the lesson was running or its students had to wait after its end.
 	hasStarted bool
+	// phase is that of the last SetRosterHeads.
+	phase lesson.Phase
 
 	// committed is nil until the first write commits. It is never modified.
 	committed *clusterpb.Assignment
@@ -131,7 +134,7 @@ func (l *Leader) buildAssignment(target *meeting) *clusterpb.Assignment {
 		Lessons:    l.buildLessons(target),
 		MemberKbps: l.fleet.GetMemberKbps(target.placement),
 
-		UnscheduledLessonId: target.unscheduledLessonID, HasUnscheduledMembers: l.hasUnscheduledMembers(target),
+		UnscheduledLessonId: target.unscheduledLessonID, HasUnscheduledMembers: l.hasUnscheduledMembers(target), UnscheduledBeginUnixMs: l.getUnscheduledBegin(target),
 	}
 	target.forgetEndedAbandonments()
 	for _, share := range target.placement.Shares {

@@ -100,7 +100,7 @@ func (l *Leader) selectLessonKey(request *clusterpb.ResolveMeetingRequest) (stri
 	}
 	current, _ := l.schedules.findCurrent(meetingID)
 	key := l.getAssignmentKey(meetingID, current.GetLessonId())
-	if l.findUnscheduled(meetingID).isRunning() && l.schedules.keepsUnscheduled(meetingID) {
+	if unscheduled := l.findUnscheduled(meetingID); unscheduled.isRunning() && l.schedules.keepsUnscheduled(unscheduled) || request.IsTeacher && l.isKeptOnlyForLobby(current) {
 		key = meetingID
 	}
 	if !request.LookupOnly || l.findMeeting(key).isRunning() {
@@ -148,6 +148,8 @@ func describeLessons(ownLessonID int64, schedules ...*clusterpb.Schedule) (lesso
 			continue
 		}
 		described := &clusterpb.Lesson{Id: schedule.LessonId, Title: schedule.Title, StartUnixMs: schedule.StartUnixMs, EndUnixMs: schedule.EndUnixMs}
+		status := getLessonStatus(schedule)
+		described.IsOnDemand, described.IsDeleted = status.IsOnDemand, status.IsDeleted
 		if schedule.LessonId == ownLessonID {
 			described.Policy = schedule.Policy
 		}
@@ -161,7 +163,8 @@ func describeLessons(ownLessonID int64, schedules ...*clusterpb.Schedule) (lesso
 func (l *Leader) refreshLessons(target *meeting) bool {
 	isEqual := func(a, b *clusterpb.Lesson) bool { return proto.Equal(a, b) }
 	newest := cmp.Or(target.inFlight, target.committed)
-	if target.isEnding || target.isDirty || slices.EqualFunc(newest.Lessons, l.buildLessons(target), isEqual) && newest.HasUnscheduledMembers == l.hasUnscheduledMembers(target) {
+	if target.isEnding || target.isDirty || slices.EqualFunc(newest.Lessons, l.buildLessons(target), isEqual) &&
+		newest.HasUnscheduledMembers == l.hasUnscheduledMembers(target) && newest.UnscheduledBeginUnixMs == l.getUnscheduledBegin(target) {
 		return false
 	}
 	l.commitMeeting(target, nil)

@@ -171,6 +171,8 @@ func TestRunningLessonOutlastsDeletionAndExpiry(t *testing.T) {
 	leader.EndMeeting(newEndRequest(leader.assignments[getMathKey(0)]), func(err error) { require.NoError(t, err) })
 	leader.commitAll()
 	leader.advanceToMinute(3)
+	require.ErrorIs(t, leader.resolveLesson(lessonID, false).err, core.ErrNotFound)
+	leader.advanceToMinute(121)
 	require.Zero(t, leader.SnapshotSchedules().CountAll())
 }
 
@@ -224,4 +226,29 @@ func TestNearestScheduleOfBatchAdoptsUnscheduledLesson(t *testing.T) {
 	}
 	require.Equal(t, assignment.OwnerEpoch, leader.resolveLesson(0, false).GetAssignment().OwnerEpoch)
 	require.ErrorIs(t, leader.resolveLesson(7, false).err, core.ErrNotFound)
+}
+
+func TestIDOfDeletedLessonReturnsOnlyWithUnchangedImport(t *testing.T) {
+	for _, memberCount := range []int{0, 2} {
+		leader := newTestLeader(t, 1)
+		cancelledID := leader.addLesson(0)
+		leader.createMeeting(getMathKey(0), memberCount)
+		require.NoError(t, leader.deleteLessons(&clusterpb.Schedule{LessonId: cancelledID}))
+		importedID := leader.addLesson(0)
+		require.NotEqual(t, cancelledID, importedID, "a deletion of one lesson is final")
+		require.Equal(t, lesson.FormatKey("math", importedID), leader.resolveLesson(0, false).GetAssignment().GetMeetingId())
+
+		require.NoError(t, leader.updateLesson(&clusterpb.Schedule{LessonId: importedID, StartUnixMs: getUnixMs(600)}, "start_unix_ms"))
+		require.NoError(t, leader.deleteLessons(&clusterpb.Schedule{}))
+		leader.schedules = leader.SnapshotSchedules()[sharding.GlobalGroup]
+		leader.startTerm()
+		leader.advanceToMinute(300)
+		require.Equal(t, importedID, leader.addLesson(600), "an unchanged import keeps the ID, also of a moved lesson")
+
+		require.NoError(t, leader.updateLesson(&clusterpb.Schedule{LessonId: importedID, Title: "Another class"}, "title"))
+		require.NoError(t, leader.deleteLessons(&clusterpb.Schedule{}))
+		require.NotEqual(t, importedID, leader.addLesson(600))
+		leader.advanceToMinute(721)
+		require.Zero(t, leader.SnapshotSchedules().CountAll())
+	}
 }

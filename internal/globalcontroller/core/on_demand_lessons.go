@@ -16,10 +16,15 @@ const onDemandJoinTimeout = 15 * time.Minute
 var errNoOnDemandLesson = fmt.Errorf("%w: the meeting has not been created, or has ended", ErrNotFound)
 
 // GetOnDemandLesson returns the active on-demand lesson of meetingID, which must not be modified.
+// It depends on the heads for ListTerminableKeys.
 func (l *Leader) GetOnDemandLesson(meetingID string) (*clusterpb.Schedule, error) {
 	minStartUnixMs := l.schedules.wallTime.Add(-onDemandJoinTimeout).UnixMilli()
 	for schedule := range l.schedules.ScanListed(&clusterpb.ListSchedulesRequest{MeetingId: meetingID}) {
-		if schedule.OnDemand != nil && (schedule.StartUnixMs > minStartUnixMs || l.findLessonMeeting(schedule) != nil) {
+		switch target := l.findLessonMeeting(schedule); {
+		case schedule.OnDemand == nil || l.isLessonOver(schedule):
+		case target != nil && !l.isWritable(meetingID):
+			return nil, ErrShardUnavailable
+		case schedule.StartUnixMs > minStartUnixMs || target != nil && target.phase != lesson.PhaseTimedOut:
 			return schedule, nil
 		}
 	}

@@ -38,3 +38,36 @@ func TestOnDemandLessonIsReplacedOnlyAfterItsEnd(t *testing.T) {
 	require.ErrorIs(t, err, core.ErrNotFound)
 	require.Equal(t, getUnixMs(61), ensureLesson(61))
 }
+
+func TestOnDemandLessonEndsWithCommitOfItsRoster(t *testing.T) {
+	closed, timedOut := &clusterpb.RosterHeadRecord{Ended: true, LessonNumber: 1, Stops: &clusterpb.StopVersionsRecord{Session: 7}}, &clusterpb.RosterHeadRecord{LessonNumber: 1}
+	for _, test := range []struct {
+		head     *clusterpb.RosterHeadRecord
+		minute   int64
+		isActive bool
+	}{{closed, 1, false}, {closed, 45, false}, {timedOut, 1, true}, {timedOut, 45, false}, {&clusterpb.RosterHeadRecord{}, 45, true}} {
+		leader := newTestLeader(t, 1)
+		require.NoError(t, leader.commitScheduleRequest(newOnDemandRequest(0)))
+		leader.createMeeting(getMathKey(0), 0)
+		leader.advanceToMinute(test.minute)
+		require.Equal(t, []string{getMathKey(0)}, leader.ListTerminableKeys("math"))
+		leader.SetRosterHeads(map[string]*clusterpb.RosterHeadRecord{getMathKey(0): test.head}, func() {})
+		_, err := leader.GetOnDemandLesson("math")
+		require.Equal(t, test.isActive, err == nil, "%+v", test)
+		if test.head == closed {
+			leader.EndMeeting(newEndRequest(leader.assignments[getMathKey(0)]), func(err error) { require.ErrorIs(t, err, core.ErrStaleEpoch) })
+			leader.commitAll()
+			require.Empty(t, leader.listSchedules(), "the end must outlast the roster")
+		}
+	}
+}
+
+func TestReplacedScheduleStaysOnDemand(t *testing.T) {
+	leader := newTestLeader(t, 1)
+	require.NoError(t, leader.commitScheduleRequest(newOnDemandRequest(0)))
+	leader.advanceToMinute(0)
+	lessonID := leader.addLesson(0)
+	active, err := leader.GetOnDemandLesson("math")
+	require.NoError(t, err)
+	require.Equal(t, lessonID, active.LessonId)
+}

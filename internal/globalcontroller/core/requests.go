@@ -258,7 +258,7 @@ func isLeavingIn(assignment *clusterpb.Assignment, incarnation uint64) bool {
 	return false
 }
 
-// EndMeeting deletes a meeting whose assignment is exactly the one that the owner closed.
+// EndMeeting deletes a meeting whose assignment is exactly the one that the owner closed. It depends on the heads for ListTerminableKeys.
 func (l *Leader) EndMeeting(request *clusterpb.EndMeetingRequest, reply func(error)) {
 	target := l.findMeeting(request.MeetingId)
 	switch {
@@ -270,6 +270,8 @@ func (l *Leader) EndMeeting(request *clusterpb.EndMeetingRequest, reply func(err
 		target.deferredCalls = append(target.deferredCalls, func(time.Duration) { reply(nil) })
 	case target.inFlight != nil || target.committed.Epoch != request.Epoch || target.committed.OwnerEpoch != request.OwnerEpoch:
 		reply(fmt.Errorf("%w: the assignment changed after epoch %d", ErrStaleEpoch, request.Epoch))
+	case l.findUnrecordedEnd(target) != nil:
+		reply(fmt.Errorf("%w: the lesson's schedule is being deleted", ErrStaleEpoch))
 	default:
 		target.isEnding = true
 		target.setOwner(nil)

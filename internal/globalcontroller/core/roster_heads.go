@@ -11,6 +11,9 @@ import (
 // ListRosterKeys returns the assignments on whose rosters the effect of request depends.
 // Before SetSchedule, the caller reads their stored heads and calls SetRosterHeads.
 func (l *Leader) ListRosterKeys(request *clusterpb.SetScheduleRequest) (keys []string) {
+	if request.EnsureOnDemand {
+		keys = l.ListTerminableKeys(request.Schedule.GetMeetingId())
+	}
 	for _, schedule := range append(slices.Clip(request.Schedules), request.Schedule) {
 		for _, target := range l.listLessonMeetings(schedule.GetMeetingId()) {
 			if request.Remove || schedule.LessonId == 0 && target == l.findUnscheduled(schedule.MeetingId) {
@@ -22,7 +25,7 @@ func (l *Leader) ListRosterKeys(request *clusterpb.SetScheduleRequest) (keys []s
 	return slices.Compact(keys)
 }
 
-// SetRosterHeads takes the heads for ListRosterKeys. It calls handleCommit once each Assignment.unscheduled_lesson_id is stored.
+// SetRosterHeads takes the heads for ListRosterKeys or ListTerminableKeys. It calls handleCommit once each Assignment.unscheduled_lesson_id is stored.
 func (l *Leader) SetRosterHeads(heads map[string]*clusterpb.RosterHeadRecord, handleCommit func()) {
 	remainingCount := 1
 	countCommit := func(*clusterpb.AssignmentResponse, error) {
@@ -36,6 +39,10 @@ func (l *Leader) SetRosterHeads(heads map[string]*clusterpb.RosterHeadRecord, ha
 			continue
 		}
 		target.hasStarted = head.LessonId != 0 || head.Ended
+		target.phase = lesson.ComputePhase(head.LessonId, head.EmptySinceUnixMs == 0, head.LessonNumber, head.Stops.GetSession())
+		if stored := l.findUnrecordedEnd(target); stored != nil && l.schedules.pendingCounts[getLessonKey(stored)] == 0 && l.isWritable(key) {
+			l.writeSchedule(l.buildDeletion(stored, l.schedules.wallTime), func() {})
+		}
 		if meetingID, _ := lesson.ParseKey(key); target != l.findUnscheduled(meetingID) {
 			continue
 		}

@@ -73,3 +73,17 @@ func TestRetryOfScheduleInFlightCountsOnceTowardLimit(t *testing.T) {
 	}
 	require.Equal(t, []string{"chemistry"}, refusedIDs)
 }
+
+func TestTombstonesOfOneCallerAreBounded(t *testing.T) {
+	tombstones := listMinutelySchedules("school-a.math", testScheduleLimit+1)
+	for _, schedule := range tombstones {
+		schedule.CallerPrefix, schedule.State = "school-a.", clusterpb.ScheduleState_SCHEDULE_STATE_TOMBSTONE
+	}
+	leader := newLimitedLeader(t, tombstones...)
+	for callerPrefix, isRefused := range map[string]bool{"school-a.": true, "school-b.": false} {
+		schedule := newSchedule(callerPrefix+"art", monday, 30)
+		schedule.CallerPrefix = callerPrefix
+		_, err := commitSchedules(t, leader, &clusterpb.SetScheduleRequest{Schedule: schedule})
+		require.Equal(t, isRefused, err != nil, "error is %v", err)
+	}
+}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -89,6 +90,8 @@ func (l *Leader) planScheduleDeletions(wallTime time.Time, request *clusterpb.Se
 	}
 	for _, stored := range selected {
 		if timetable.IsListed(stored) {
+			stored = proto.CloneOf(stored)
+			stored.IsRestorable = request.Schedule.LessonId == 0 && request.Schedule.StartUnixMs == 0
 			changes = append(changes, l.buildDeletion(stored, wallTime))
 		}
 	}
@@ -99,7 +102,7 @@ func (l *Leader) planScheduleWrites(wallTime time.Time, request *clusterpb.SetSc
 	if request.Schedule != nil {
 		request.Schedules = append(request.Schedules, request.Schedule)
 	}
-	newCount, plannedKeys := 0, map[string]bool{}
+	newCount, hasUnusedID, plannedKeys := 0, false, map[string]bool{}
 	for index, requested := range request.Schedules {
 		schedule, err := l.buildSchedule(wallTime, requested, request.UpdateMask)
 		if err != nil {
@@ -109,36 +112,41 @@ func (l *Leader) planScheduleWrites(wallTime time.Time, request *clusterpb.SetSc
 			if schedule.LessonId = l.findAdoptedID(wallTime, schedule, request.Schedules); schedule.LessonId == 0 || plannedKeys[getLessonKey(schedule)] {
 				l.assignUnusedID(schedule, plannedKeys)
 			}
-			if _, isCounted := l.schedules.pendingAdditions[getLessonKey(schedule)]; !isCounted {
-				newCount++
-			}
-			plannedKeys[getLessonKey(schedule)] = true
+			hasUnusedID, plannedKeys[getLessonKey(schedule)] = true, true
+		}
+		stored := l.schedules.SelectIndex(schedule.MeetingId)
+		if _, isCounted := l.schedules.pendingAdditions[getLessonKey(schedule)]; !isCounted && !timetable.IsJoinable(stored.FindByID(schedule.MeetingId, schedule.LessonId)) {
+			newCount++
+		}
+		if deleted := stored.FindByStart(schedule.MeetingId, schedule.StartUnixMs); deleted != nil && !timetable.IsListed(deleted) && deleted.LessonId != schedule.LessonId {
+			// Joins cannot resolve to two lessons with one start.
+			changes = append(changes, buildTombstone(deleted, wallTime))
 		}
 		request.Schedules[index], changes = schedule, append(changes, ScheduleChange{Schedule: schedule})
 	}
 	if newCount > 0 {
-		return changes, l.schedules.checkQuota(request.Schedules[0].CallerPrefix, newCount)
+		err = l.schedules.checkQuota(request.Schedules[0].CallerPrefix, newCount)
 	}
-	return changes, nil
+	if hasUnusedID && err == nil {
+		err = l.schedules.checkTombstoneQuota(request.Schedules[0].CallerPrefix)
+	}
+	return changes, err
 }
 
 // assignUnusedID gives the new lesson schedule the first unused ID from its start on.
 func (l *Leader) assignUnusedID(schedule *clusterpb.Schedule, plannedKeys map[string]bool) {
 	schedule.LessonId = schedule.StartUnixMs
-	for plannedKeys[getLessonKey(schedule)] || l.isLessonIDUsed(schedule) {
+	for plannedKeys[getLessonKey(schedule)] || l.schedules.FindByID(schedule.MeetingId, schedule.LessonId) != nil {
 		schedule.LessonId++
 	}
-}
-
-// isLessonIDUsed reports whether the ID of the new lesson schedule belongs to another one. A tombstone with the same start is the same lesson.
-func (l *Leader) isLessonIDUsed(schedule *clusterpb.Schedule) bool {
-	stored := l.schedules.FindByID(schedule.MeetingId, schedule.LessonId)
-	return stored != nil && stored.StartUnixMs != schedule.StartUnixMs
 }
 
 // buildSchedule returns the record that results from requested. Its lesson ID is zero if it is a new lesson.
 func (l *Leader) buildSchedule(wallTime time.Time, requested *clusterpb.Schedule, updateMask *fieldmaskpb.FieldMask) (schedule *clusterpb.Schedule, err error) {
 	storedAtStart := l.schedules.SelectIndex(requested.MeetingId).FindByStart(requested.MeetingId, requested.StartUnixMs)
+	if !timetable.IsListed(storedAtStart) {
+		storedAtStart = nil
+	}
 	stored := storedAtStart
 	if requested.LessonId != 0 {
 		if stored, err = l.GetSchedule(requested.MeetingId, requested.LessonId); err != nil {
@@ -155,7 +163,12 @@ func (l *Leader) buildSchedule(wallTime time.Time, requested *clusterpb.Schedule
 	default:
 		return nil, fmt.Errorf("update_mask has an unknown path: %v", updateMask.Paths)
 	}
-	schedule.LessonId, schedule.State = stored.GetLessonId(), clusterpb.ScheduleState_SCHEDULE_STATE_UNSPECIFIED
+	if stored == nil {
+		stored = l.findRestorable(schedule)
+	}
+	schedule.LessonId, schedule.State, schedule.IsRestorable = stored.GetLessonId(), clusterpb.ScheduleState_SCHEDULE_STATE_UNSPECIFIED, false
+	// The HTTP API can neither read nor write this field.
+	schedule.OnDemand = cmp.Or(schedule.OnDemand, stored.GetOnDemand())
 	if (stored == nil || schedule.StartUnixMs != stored.StartUnixMs) && schedule.StartUnixMs < wallTime.Add(-lesson.RetentionAfterStart).UnixMilli() {
 		return nil, fmt.Errorf("start_time is more than %v in the past", lesson.RetentionAfterStart)
 	}

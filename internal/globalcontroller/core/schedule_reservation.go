@@ -18,7 +18,7 @@ func computeQuota(availableCount int) int { return availableCount / 2 }
 
 // checkQuota returns an error if the caller with callerPrefix may not add newCount schedules. Additions in flight count as stored.
 func (x *scheduleIndex) checkQuota(callerPrefix string, newCount int) error {
-	ownCount, totalCount := x.CountByCaller(callerPrefix), x.CountAll()+len(x.pendingAdditions)
+	ownCount, totalCount := x.CountByCaller(callerPrefix).Joinable, x.CountAll()-x.CountTombstones()+len(x.pendingAdditions)
 	for _, pendingPrefix := range x.pendingAdditions {
 		if pendingPrefix == callerPrefix {
 			ownCount++
@@ -29,6 +29,20 @@ func (x *scheduleIndex) checkQuota(callerPrefix string, newCount int) error {
 	}
 	if totalCount+newCount > x.maxCount {
 		return fmt.Errorf("%d schedules are stored, and the limit is %d", totalCount, x.maxCount)
+	}
+	return nil
+}
+
+// checkTombstoneQuota returns an error if the caller with callerPrefix may not take an unused lesson ID. Tombstones
+// have a limit of their own, so that a deletion frees quota. It has room for those of a whole timetable and its predecessor.
+func (x *scheduleIndex) checkTombstoneQuota(callerPrefix string) error {
+	count, limit := x.CountTombstones(), 2*x.maxCount
+	if callerPrefix != "" {
+		ownCount := x.CountByCaller(callerPrefix).Tombstones
+		count, limit = ownCount, computeQuota(limit-count+ownCount)
+	}
+	if count > limit {
+		return fmt.Errorf("the IDs of %d deleted lessons are reserved until 2 hours after their starts, and the limit is %d", count, limit)
 	}
 	return nil
 }

@@ -91,7 +91,7 @@ func (l *Leader) ExpireSchedules(confirmedTime time.Time) {
 	confirmedUnixMs, remainingCount := confirmedTime.UnixMilli(), maxExpiredSchedulesPerScan
 	// deleteIfExpired returns whether the scan continues.
 	deleteIfExpired := func(schedule *clusterpb.Schedule) bool {
-		if remainingCount > 0 && computeExpiry(schedule) < confirmedUnixMs && l.schedules.pendingCounts[getLessonKey(schedule)] == 0 && !l.isScheduleInUse(schedule) {
+		if remainingCount > 0 && timetable.ComputeExpiry(schedule) < confirmedUnixMs && l.schedules.pendingCounts[getLessonKey(schedule)] == 0 && !l.isScheduleInUse(schedule) {
 			remainingCount--
 			l.writeSchedule(l.buildDeletion(schedule, confirmedTime), func() {})
 		}
@@ -99,21 +99,11 @@ func (l *Leader) ExpireSchedules(confirmedTime time.Time) {
 	}
 	for shardNumber, index := range l.schedules.ShardedIndex {
 		if l.shards[shardNumber].isAvailable {
-			index.ScanDeleted()(deleteIfExpired)
+			index.ScanDeleted()(func(schedule *clusterpb.Schedule) bool {
+				return timetable.ComputeExpiry(schedule) < confirmedUnixMs && deleteIfExpired(schedule)
+			})
 			index.ScanListed(&clusterpb.ListSchedulesRequest{UntilUnixMs: confirmedTime.Add(-lesson.RetentionAfterStart).UnixMilli()})(deleteIfExpired)
 		}
-	}
-}
-
-// computeExpiry returns the Unix millisecond after which schedule is deleted, unless its lesson is running.
-func computeExpiry(schedule *clusterpb.Schedule) int64 {
-	switch schedule.State {
-	case clusterpb.ScheduleState_SCHEDULE_STATE_DELETED:
-		return 0
-	case clusterpb.ScheduleState_SCHEDULE_STATE_TOMBSTONE:
-		return lesson.ComputeExpiry(schedule.LessonId, 0)
-	default:
-		return lesson.ComputeExpiry(schedule.StartUnixMs, schedule.EndUnixMs)
 	}
 }
 
@@ -159,17 +149,13 @@ func (l *Leader) buildDeletion(stored *clusterpb.Schedule, wallTime time.Time) S
 		deleted.State = clusterpb.ScheduleState_SCHEDULE_STATE_DELETED
 		return ScheduleChange{Schedule: deleted}
 	}
-	tombstone := &clusterpb.Schedule{
-		MeetingId: stored.MeetingId, LessonId: stored.LessonId, StartUnixMs: stored.StartUnixMs, CallerPrefix: stored.CallerPrefix,
-		State: clusterpb.ScheduleState_SCHEDULE_STATE_TOMBSTONE,
-	}
-	return ScheduleChange{Schedule: tombstone, IsRemoved: !timetable.IsMoved(stored) || computeExpiry(tombstone) < wallTime.UnixMilli()}
+	return buildTombstone(stored, wallTime)
 }
 
 func (l *Leader) writeSchedule(change ScheduleChange, handleCommit func()) {
 	index, schedule, key := &l.schedules, change.Schedule, getLessonKey(change.Schedule)
 	index.pendingCounts[key]++
-	if index.FindByID(schedule.MeetingId, schedule.LessonId) == nil {
+	if timetable.IsJoinable(schedule) && !timetable.IsJoinable(index.FindByID(schedule.MeetingId, schedule.LessonId)) {
 		index.pendingAdditions[key] = schedule.CallerPrefix
 	}
 	l.requestWrite(l.selectShard(key), change, func(time.Duration, uint64) {

@@ -27,6 +27,15 @@ func (l *Leader) hasUnscheduledMembers(target *meeting) bool {
 	return lessonID != 0 && l.findUnscheduled(meetingID).isRunning()
 }
 
+// getUnscheduledBegin returns Assignment.unscheduled_begin_unix_ms for target.
+func (l *Leader) getUnscheduledBegin(target *meeting) int64 {
+	if !l.hasUnscheduledMembers(target) {
+		return 0
+	}
+	meetingID, _ := lesson.ParseKey(target.id)
+	return l.findUnscheduled(meetingID).unscheduledLessonID
+}
+
 // getAssignmentKey returns the key under which a lesson runs, or would run.
 func (l *Leader) getAssignmentKey(meetingID string, lessonID int64) string {
 	if target := l.findMeeting(meetingID); target != nil && target.unscheduledLessonID == lessonID {
@@ -35,21 +44,26 @@ func (l *Leader) getAssignmentKey(meetingID string, lessonID int64) string {
 	return lesson.FormatKey(meetingID, lessonID)
 }
 
-// keepsUnscheduled is lesson.KeepsUnscheduled for the committed schedules of meetingID.
-func (x *scheduleIndex) keepsUnscheduled(meetingID string) bool {
-	return lesson.KeepsUnscheduled(lesson.DecodeAll(describeLessons(0, x.SelectIndex(meetingID).FindNext(meetingID, 0))), x.wallTime.UnixMilli())
+// keepsUnscheduled is lesson.KeepsUnscheduled for the committed schedules of the meeting of unscheduled.
+func (x *scheduleIndex) keepsUnscheduled(unscheduled *meeting) bool {
+	index, beginUnixMs := x.SelectIndex(unscheduled.id), unscheduled.unscheduledLessonID
+	first := index.FindNext(unscheduled.id, 0)
+	for first != nil && lesson.IsEarlierPeriod(first.StartUnixMs, first.EndUnixMs, beginUnixMs) {
+		first = index.FindNext(unscheduled.id, first.StartUnixMs)
+	}
+	return lesson.KeepsUnscheduled(lesson.DecodeAll(describeLessons(0, first)), beginUnixMs, x.wallTime.UnixMilli())
 }
 
-// findAdoptedID returns the ID of the unscheduled lesson that the new schedule adopts, or zero.
+// findAdoptedID returns the ID of the unscheduled lesson with members that the new schedule adopts, or zero.
 // Among the schedules of one batch, the one that starts nearest to that lesson's beginning does.
 func (l *Leader) findAdoptedID(wallTime time.Time, schedule *clusterpb.Schedule, batch []*clusterpb.Schedule) int64 {
 	target := l.findUnscheduled(schedule.MeetingId)
-	if target == nil || !l.schedules.keepsUnscheduled(schedule.MeetingId) {
+	if target == nil || target.phase != lesson.PhaseAttended || !l.schedules.keepsUnscheduled(target) {
 		return 0
 	}
 	lessonID := target.unscheduledLessonID
 	canAdopt := func(candidate *clusterpb.Schedule) bool {
-		return candidate.MeetingId == target.id && lesson.CanAdopt(candidate.StartUnixMs, lessonID, wallTime.UnixMilli())
+		return candidate.MeetingId == target.id && lesson.CanAdopt(candidate.StartUnixMs, candidate.EndUnixMs, lessonID, wallTime.UnixMilli())
 	}
 	getDistance := func(candidate *clusterpb.Schedule) int64 {
 		return max(candidate.StartUnixMs-lessonID, lessonID-candidate.StartUnixMs)

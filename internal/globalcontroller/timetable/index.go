@@ -13,6 +13,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 )
 
 type tree = btree.BTreeG[*clusterpb.Schedule]
@@ -22,7 +23,8 @@ const (
 	byStart = iota
 	byMeeting
 	movedByID
-	deletedByID
+	deletedByExpiry
+	tombstonesByMeeting
 	orderCount
 )
 
@@ -37,9 +39,12 @@ var orders = [orderCount]struct {
 		}
 		return compareInMeeting(a, b)
 	}},
-	byMeeting:   {IsJoinable, compareInMeeting},
-	movedByID:   {IsMoved, compareIDs},
-	deletedByID: {func(schedule *clusterpb.Schedule) bool { return !IsListed(schedule) }, compareIDs},
+	byMeeting: {IsJoinable, compareInMeeting},
+	movedByID: {IsMoved, compareIDs},
+	deletedByExpiry: {func(schedule *clusterpb.Schedule) bool { return !IsListed(schedule) }, func(a, b *clusterpb.Schedule) int {
+		return cmp.Or(cmp.Compare(ComputeExpiry(a), ComputeExpiry(b)), compareIDs(a, b))
+	}},
+	tombstonesByMeeting: {func(schedule *clusterpb.Schedule) bool { return !IsJoinable(schedule) }, compareInMeeting},
 }
 
 func compareInMeeting(a, b *clusterpb.Schedule) int {
@@ -63,15 +68,38 @@ func IsJoinable(schedule *clusterpb.Schedule) bool {
 // IsMoved reports whether the lesson ID of schedule differs from its start.
 func IsMoved(schedule *clusterpb.Schedule) bool { return schedule.LessonId != schedule.StartUnixMs }
 
+// ComputeExpiry returns the Unix millisecond after which schedule is deleted, unless its lesson is running.
+// A tombstone lasts while a new lesson could get its ID, or restore it.
+func ComputeExpiry(schedule *clusterpb.Schedule) int64 {
+	switch schedule.State {
+	case clusterpb.ScheduleState_SCHEDULE_STATE_DELETED:
+		return 0
+	case clusterpb.ScheduleState_SCHEDULE_STATE_TOMBSTONE:
+		return lesson.ComputeExpiry(max(schedule.LessonId, schedule.StartUnixMs), 0)
+	default:
+		return lesson.ComputeExpiry(schedule.StartUnixMs, schedule.EndUnixMs)
+	}
+}
+
+// Counts is a number of stored schedules.
+type Counts struct{ Joinable, Tombstones int }
+
+func (c Counts) addSchedule(schedule *clusterpb.Schedule, increment int) Counts {
+	if IsJoinable(schedule) {
+		return Counts{c.Joinable + increment, c.Tombstones}
+	}
+	return Counts{c.Joinable, c.Tombstones + increment}
+}
+
 // Index holds schedules, which must not be modified. It is not safe for concurrent use.
 type Index struct {
 	trees                [orderCount]*tree
-	countsByCallerPrefix map[string]int
+	countsByCallerPrefix map[string]Counts
 }
 
 // NewIndex returns an index of schedules.
 func NewIndex(schedules ...*clusterpb.Schedule) *Index {
-	index := &Index{countsByCallerPrefix: map[string]int{}}
+	index := &Index{countsByCallerPrefix: map[string]Counts{}}
 	for orderIndex, order := range orders {
 		isLess := func(a, b *clusterpb.Schedule) bool { return order.compare(a, b) < 0 }
 		index.trees[orderIndex] = btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})
@@ -94,7 +122,7 @@ func (x *Index) Clone() *Index {
 // Put adds schedule, or replaces the one with its meeting ID and lesson ID.
 func (x *Index) Put(schedule *clusterpb.Schedule) {
 	x.Delete(schedule.MeetingId, schedule.LessonId)
-	x.countsByCallerPrefix[schedule.CallerPrefix]++
+	x.countsByCallerPrefix[schedule.CallerPrefix] = x.countsByCallerPrefix[schedule.CallerPrefix].addSchedule(schedule, 1)
 	for orderIndex, order := range orders {
 		if order.includes(schedule) {
 			x.trees[orderIndex].Load(schedule)
@@ -105,7 +133,7 @@ func (x *Index) Put(schedule *clusterpb.Schedule) {
 // Delete removes a schedule if it exists.
 func (x *Index) Delete(meetingID string, lessonID int64) {
 	if stored := x.FindByID(meetingID, lessonID); stored != nil {
-		x.countsByCallerPrefix[stored.CallerPrefix]--
+		x.countsByCallerPrefix[stored.CallerPrefix] = x.countsByCallerPrefix[stored.CallerPrefix].addSchedule(stored, -1)
 		for _, target := range x.trees {
 			target.Delete(stored)
 		}
@@ -113,19 +141,34 @@ func (x *Index) Delete(meetingID string, lessonID int64) {
 }
 
 // CountAll returns the number of schedules in every state.
-func (x *Index) CountAll() int { return x.trees[byStart].Len() + x.trees[deletedByID].Len() }
+func (x *Index) CountAll() int { return x.trees[byStart].Len() + x.trees[deletedByExpiry].Len() }
+
+// CountTombstones returns the part of CountAll that is not joinable.
+func (x *Index) CountTombstones() int { return x.trees[tombstonesByMeeting].Len() }
 
 // CountByCaller returns the part of CountAll that has callerPrefix.
-func (x *Index) CountByCaller(callerPrefix string) int { return x.countsByCallerPrefix[callerPrefix] }
+func (x *Index) CountByCaller(callerPrefix string) Counts {
+	return x.countsByCallerPrefix[callerPrefix]
+}
 
 // FindByID returns a schedule in any state, or nil.
 func (x *Index) FindByID(meetingID string, lessonID int64) *clusterpb.Schedule {
 	pivot := &clusterpb.Schedule{MeetingId: meetingID, StartUnixMs: lessonID, LessonId: lessonID}
-	stored, isFound := x.trees[byMeeting].Get(pivot)
-	if !isFound {
-		stored, _ = x.trees[movedByID].Get(pivot)
+	for _, orderIndex := range [...]int{byMeeting, movedByID, tombstonesByMeeting} {
+		if stored, isFound := x.trees[orderIndex].Get(pivot); isFound {
+			return stored
+		}
 	}
-	return stored
+	return nil
+}
+
+// ScanTombstones yields the meeting's tombstones that have startUnixMs.
+func (x *Index) ScanTombstones(meetingID string, startUnixMs int64) iter.Seq[*clusterpb.Schedule] {
+	return func(yield func(*clusterpb.Schedule) bool) {
+		x.trees[tombstonesByMeeting].Ascend(&clusterpb.Schedule{MeetingId: meetingID, StartUnixMs: startUnixMs}, func(schedule *clusterpb.Schedule) bool {
+			return schedule.MeetingId == meetingID && schedule.StartUnixMs == startUnixMs && yield(schedule)
+		})
+	}
 }
 
 // FindByStart returns the meeting's joinable schedule that starts at startUnixMs, or nil.
@@ -163,8 +206,8 @@ func (x *Index) scanMeeting(meetingID string, fromUnixMs int64) iter.Seq[*cluste
 	}
 }
 
-// ScanDeleted yields the schedules that are not listed.
-func (x *Index) ScanDeleted() iter.Seq[*clusterpb.Schedule] { return x.trees[deletedByID].Scan }
+// ScanDeleted yields the schedules that are not listed, in order of ComputeExpiry.
+func (x *Index) ScanDeleted() iter.Seq[*clusterpb.Schedule] { return x.trees[deletedByExpiry].Scan }
 
 // ScanListed yields the listed schedules that request selects, in order of their start and meeting ID.
 func (x *Index) ScanListed(request *clusterpb.ListSchedulesRequest) iter.Seq[*clusterpb.Schedule] {

@@ -69,7 +69,7 @@ func TestIndexAndItsClonesEqualFilteredMaps(t *testing.T) {
 		}
 		require.Equal(t, filterSchedules(expected, request), slices.Collect(index.ScanListed(request)), "request %v", request)
 		require.Equal(t, filterSchedules(expectedInClone, request), slices.Collect(clone.ScanListed(request)), "request %v", request)
-		require.Equal(t, []int{len(expected), len(expected)}, []int{index.CountAll(), index.CountByCaller("")})
+		require.Equal(t, []int{len(expected), len(expected)}, []int{index.CountAll(), index.CountByCaller("").Joinable + index.CountByCaller("").Tombstones})
 		if step%100 == 0 {
 			clone, expectedInClone = index.Clone(), maps.Clone(expected)
 		}

@@ -40,12 +40,21 @@ func (x ShardedIndex) CountAll() (count int) {
 	return count
 }
 
-// CountByCaller is Index.CountByCaller.
-func (x ShardedIndex) CountByCaller(callerPrefix string) (count int) {
+// CountTombstones is Index.CountTombstones.
+func (x ShardedIndex) CountTombstones() (count int) {
 	for _, index := range x {
-		count += index.CountByCaller(callerPrefix)
+		count += index.CountTombstones()
 	}
 	return count
+}
+
+// CountByCaller is Index.CountByCaller.
+func (x ShardedIndex) CountByCaller(callerPrefix string) (total Counts) {
+	for _, index := range x {
+		counts := index.CountByCaller(callerPrefix)
+		total = Counts{total.Joinable + counts.Joinable, total.Tombstones + counts.Tombstones}
+	}
+	return total
 }
 
 // FindByID is Index.FindByID.

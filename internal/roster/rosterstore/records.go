@@ -36,6 +36,8 @@ func convertHead(head *roster.Head, generation uint64) *clusterpb.RosterHeadReco
 		EmptySinceUnixMs:  head.EmptySinceUnixMs,
 		UnusedSinceUnixMs: head.UnusedSinceUnixMs,
 		AdmitAllVersion:   head.AdmitAllVersion,
+		CloseUnixMs:       head.CloseUnixMs,
+		LostLessonId:      head.Lesson.LostID,
 		NeedsTeacher:      head.Lesson.NeedsTeacher,
 		ActionDigests:     []byte(head.Lesson.ActionDigests),
 		RoomCount:         uint32(head.Rooms.Count),
@@ -68,11 +70,13 @@ func decodeHead(value []byte, version uint64) (roster.Head, uint64, error) {
 		EmptySinceUnixMs:  record.EmptySinceUnixMs,
 		UnusedSinceUnixMs: record.UnusedSinceUnixMs,
 		AdmitAllVersion:   record.AdmitAllVersion,
+		CloseUnixMs:       record.CloseUnixMs,
 		Rooms:             signaling.Rooms{Count: uint8(record.RoomCount), SelfSelect: record.RoomsSelfSelect, EndUnixMs: record.RoomsEndUnixMs},
 		TeacherPeriod:     restoreRecordedPeriod(record.TeacherPeriod),
 		StudentPeriod:     restoreRecordedPeriod(record.StudentPeriod),
 		Lesson: roster.Lesson{
 			ID:              record.LessonId,
+			LostID:          record.LostLessonId,
 			IsTeacherAbsent: record.TeacherAbsent,
 			NeedsTeacher:    record.NeedsTeacher,
 			ActionDigests:   string(record.ActionDigests),
@@ -143,6 +147,9 @@ func convertParticipant(participant *roster.Participant) *clusterpb.ParticipantR
 		LobbySessionId: participant.LobbyEntry.SessionID,
 		LobbyVersion:   participant.LobbyEntry.Version,
 		LobbyRejoin:    participant.LobbyEntry.IsRejoin,
+
+		JoinFenceUnixMs:    participant.JoinFence.UnixMs,
+		JoinFenceIsRemoval: participant.JoinFence.IsRemoval,
 	}
 	for _, wait := range participant.LobbyEntry.Waits {
 		record.Waits = append(record.Waits, &clusterpb.ParticipantRecord_Wait{StartVersion: wait.StartVersion, EndVersion: wait.EndVersion})
@@ -191,6 +198,7 @@ func decodeParticipant(participantID string, value []byte, version uint64) (*ros
 		LessonNumber: record.LessonNumber,
 
 		LobbyEntry: roster.LobbyEntry{SessionID: record.LobbySessionId, Version: record.LobbyVersion, IsRejoin: record.LobbyRejoin},
+		JoinFence:  roster.JoinFence{UnixMs: record.JoinFenceUnixMs, IsRemoval: record.JoinFenceIsRemoval},
 	}
 	for _, wait := range record.Waits {
 		participant.LobbyEntry.Waits = append(participant.LobbyEntry.Waits, roster.Wait{StartVersion: wait.StartVersion, EndVersion: wait.EndVersion})
@@ -244,6 +252,9 @@ func convertSession(session *roster.Session) *clusterpb.ParticipantRecord_Sessio
 		SlotLayers:         session.SlotLayers,
 		HasMedia:           session.HasMedia,
 		EndReason:          string(session.EndReason),
+		LessonId:           session.LessonID,
+		TokenId:            session.Token.ID,
+		TokenIssueUnixMs:   session.Token.IssueUnixMs,
 
 		RefusedRequestId:     session.Refusal.RequestID,
 		RefusalCode:          string(session.Refusal.Code),
@@ -267,6 +278,8 @@ func restoreSession(record *clusterpb.ParticipantRecord_Session) roster.Session 
 		SlotLayers:         record.GetSlotLayers(),
 		HasMedia:           record.GetHasMedia(),
 		EndReason:          roster.EndReason(record.GetEndReason()),
+		LessonID:           record.GetLessonId(),
+		Token:              roster.Token{ID: record.GetTokenId(), IssueUnixMs: record.GetTokenIssueUnixMs()},
 
 		Refusal:              roster.Refusal{RequestID: record.GetRefusedRequestId(), Code: signaling.ErrorCode(record.GetRefusalCode()), Message: record.GetRefusalMessage()},
 		RefusedChatRequestID: record.GetRefusedChatRequestId(),
