@@ -330,7 +330,9 @@ func (x *HashUnmigratedStoreResponse) GetCompacted() bool {
 }
 
 type AllowBootstrapRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Above 1, the member restores an empty store with this generation, which the others copy.
+	Generation    uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +365,13 @@ func (x *AllowBootstrapRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AllowBootstrapRequest.ProtoReflect.Descriptor instead.
 func (*AllowBootstrapRequest) Descriptor() ([]byte, []int) {
 	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AllowBootstrapRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 type AllowBootstrapResponse struct {
@@ -474,7 +483,9 @@ type GetLogStatusResponse struct {
 	// The revision after the last log entry if the store needs a migration, and otherwise zero.
 	UnmigratedRevision int64 `protobuf:"varint,9,opt,name=unmigrated_revision,json=unmigratedRevision,proto3" json:"unmigrated_revision,omitempty"`
 	// The members after the last log entry. Absent if the log has none.
-	Membership    *StoreMembership `protobuf:"bytes,10,opt,name=membership,proto3" json:"membership,omitempty"`
+	Membership *StoreMembership `protobuf:"bytes,10,opt,name=membership,proto3" json:"membership,omitempty"`
+	// The store format of the member's build. Zero before format 4.
+	Format        uint32 `protobuf:"varint,11,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +588,13 @@ func (x *GetLogStatusResponse) GetMembership() *StoreMembership {
 		return x.Membership
 	}
 	return nil
+}
+
+func (x *GetLogStatusResponse) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 type ExportStateRequest struct {
@@ -868,12 +886,15 @@ const file_galemeet_cluster_v1_store_recovery_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\"O\n" +
 	"\x1bHashUnmigratedStoreResponse\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x1c\n" +
-	"\tcompacted\x18\x02 \x01(\bR\tcompacted\"\x17\n" +
-	"\x15AllowBootstrapRequest\"\x18\n" +
+	"\tcompacted\x18\x02 \x01(\bR\tcompacted\"7\n" +
+	"\x15AllowBootstrapRequest\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\"\x18\n" +
 	"\x16AllowBootstrapResponse\"M\n" +
 	"\x13GetLogStatusRequest\x12\x19\n" +
 	"\bmin_term\x18\x01 \x01(\x04R\aminTerm\x12\x1b\n" +
-	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\"\x92\x03\n" +
+	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\"\xaa\x03\n" +
 	"\x14GetLogStatusResponse\x12\x18\n" +
 	"\arunning\x18\x01 \x01(\bR\arunning\x12\x1d\n" +
 	"\n" +
@@ -891,7 +912,8 @@ const file_galemeet_cluster_v1_store_recovery_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\n" +
 	" \x01(\v2$.galemeet.cluster.v1.StoreMembershipR\n" +
-	"membershipB\r\n" +
+	"membership\x12\x16\n" +
+	"\x06format\x18\v \x01(\rR\x06formatB\r\n" +
 	"\v_log_age_ns\"9\n" +
 	"\x12ExportStateRequest\x12#\n" +
 	"\rafter_barrier\x18\x01 \x01(\bR\fafterBarrier\"\xb7\x01\n" +

@@ -1,15 +1,22 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 
 	"github.com/spf13/cobra"
 
+	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/database"
+	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/events/historybackup"
+	"github.com/galewood-learning/galemeet/internal/gateway/admin"
+	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/sharding"
+	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/recovery"
 )
 
@@ -23,17 +30,22 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup FILE",
 		Short: "Save the store to a file",
 		Long: "Save the running store to FILE, with every write acknowledged before the command started.\n" +
-			"Each shard N is saved to FILE.shard-N.\n" +
+			"FILE includes the embedded history database, so run it where the gateways' file is visible. Each shard N is saved to FILE.shard-N.\n" +
 			"The file holds rosters, attendance and the chat of running lessons, so protect it as personal data.",
 		Args: cobra.ExactArgs(1),
 	}
 	configPath := addConfigFlag(command)
 	dataDirectory := command.Flags().String("data-directory", "", "read a stopped global controller's disk instead, which may lack the last writes")
 	skipsVerification := command.Flags().Bool("skip-verification", false, "with --data-directory, save a corrupt database as it is; for when no intact copy is left")
+	skipsHistory := command.Flags().Bool("skip-history", false, "save only the store, without the embedded history database")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *dataDirectory != "" {
 			options := recovery.OfflineBackupOptions{DataDirectory: *dataDirectory, BackupPath: arguments[0], SkipsVerification: *skipsVerification}
-			return recovery.WriteOfflineBackup(command.Context(), slog.Default(), options)
+			if err := recovery.WriteOfflineBackup(command.Context(), slog.Default(), options); err != nil {
+				return err
+			}
+			_, err := fmt.Fprintln(command.OutOrStdout(), "saved only the store; its restore needs the history database too")
+			return err
 		} else if *skipsVerification {
 			return errors.New("--skip-verification needs --data-directory")
 		}
@@ -42,11 +54,40 @@ func newBackupCommand() *cobra.Command {
 			return err
 		}
 		defer environment.Close()
-		return recovery.WriteBackups(command.Context(), environment, arguments[0], func(path string) error {
-			return database.WriteSnapshot(command.Context(), environment.Config, path)
-		})
+		if *skipsHistory {
+			return recovery.WriteBackups(command.Context(), environment, arguments[0], nil)
+		}
+		return writeCompleteBackups(command.Context(), environment, arguments[0])
 	}
 	return command
+}
+
+func writeCompleteBackups(ctx context.Context, environment *node.Environment, path string) error {
+	storeClient, err := store.NewClusterClient(environment)
+	if err != nil {
+		return err
+	}
+	defer storeClient.Close()
+	outbox := events.NewOutbox(storeClient)
+	// This refuses before any file is replaced. Without the global group, the shards still need their backups.
+	checkContext, cancel := context.WithTimeout(ctx, admin.CallTimeout)
+	defer cancel()
+	if err := historybackup.CheckEmbedded(checkContext, environment.Config, outbox); err != nil && checkContext.Err() == nil {
+		return err
+	}
+	return recovery.WriteBackups(ctx, environment, path, func(snapshotPath string) error {
+		return historybackup.WriteSnapshot(ctx, environment.Config, outbox, snapshotPath)
+	})
+}
+
+// addMinGenerationFlag adds --min-generation. Its result is for recovery.Restore and recovery.Bootstrap.
+func addMinGenerationFlag(command *cobra.Command) (newFinder func(*config.Cluster) func(context.Context) (uint64, error)) {
+	requested := command.Flags().Uint64("min-generation", 0, "lowest generation to use; needed if the history database, which knows the earlier ones, cannot be read from here")
+	return func(cluster *config.Cluster) func(context.Context) (uint64, error) {
+		return func(ctx context.Context) (uint64, error) {
+			return historybackup.FindMinGeneration(ctx, cluster, *requested)
+		}
+	}
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -66,8 +107,8 @@ func newRestoreCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.Name, "name", "", "name of this machine's global controller or shard member")
 	flags.StringVar(&options.DataDirectory, "data-directory", "", "data directory of that global controller")
-	flags.Uint64Var(&options.MinGeneration, "min-generation", 0,
-		"lowest generation to use; needed only if an earlier restore is recorded neither on this disk nor by a running zone controller")
+	newGenerationFinder := addMinGenerationFlag(command)
+	skipsHistory := flags.Bool("skip-history", false, "restore only the store, and leave the history database as it is")
 	flags.BoolVar(&options.KeepsAPITokens, "keep-api-tokens", false, "keep earlier tokens valid; only the history database and running gateways know the revocations after the backup")
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	cobra.CheckErr(command.MarkFlagRequired("data-directory"))
@@ -77,8 +118,14 @@ func newRestoreCommand() *cobra.Command {
 			return err
 		}
 		defer environment.Close()
-		options.BackupPath = arguments[0]
-		options.RestoreAttachment = func(snapshot io.Reader) error { return database.RestoreSnapshot(environment.Config, snapshot) }
+		options.BackupPath, options.FindMinGeneration = arguments[0], newGenerationFinder(environment.Config)
+		var isHistoryWritten bool
+		if !*skipsHistory {
+			options.RestoreHistory = func(ctx context.Context, databaseID, snapshotPath string) (err error) {
+				isHistoryWritten, err = historybackup.Restore(ctx, environment.Config, databaseID, snapshotPath)
+				return err
+			}
+		}
 		generation, err := recovery.Restore(command.Context(), environment, options)
 		if err != nil {
 			return err
@@ -91,6 +138,9 @@ func newRestoreCommand() *cobra.Command {
 			"leave one gateway running, or all earlier meeting tokens are revoked too"
 		if options.KeepsAPITokens {
 			tokenStep = "tokens that were revoked after the backup are valid again unless the history database or a running gateway has their revocations; repeat galemeet token revoke for each"
+		}
+		if path, _, _ := database.IsMissing(environment.Config); isHistoryWritten {
+			tokenStep += "\nthe backup's history is now in " + cmp.Or(path, "PostgreSQL") + ", which the gateways must use"
 		}
 		if len(environment.Config.Shards) > 0 {
 			tokenStep = "then restore each shard\n" + tokenStep

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/recovery"
 )
 
@@ -17,11 +18,13 @@ func newBootstrapCommand() *cobra.Command {
 		Use:   "bootstrap",
 		Short: "Create the empty store of a new cluster",
 		Long: "Let the running global controllers of a new cluster create an empty store. It changes nothing if one of them has a store, even an unreadable one.\n" +
-			"Run it once, and never from a unit file. If a cluster has lost its disks, mount them again or run galemeet restore.",
+			"Run it once, and never from a unit file. If a cluster has lost its disks, mount them again or run galemeet restore.\n" +
+			"If it has no backup either, this acts as the restore of an empty one: the history stays, and all earlier API tokens are revoked.",
 		Args: cobra.NoArgs,
 	}
 	configPath := addConfigFlag(command)
 	timeout := command.Flags().Duration("timeout", time.Minute, "how long to wait for the global controllers")
+	newGenerationFinder := addMinGenerationFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		environment, err := openOperatorEnvironment(*configPath)
 		if err != nil {
@@ -30,13 +33,16 @@ func newBootstrapCommand() *cobra.Command {
 		defer environment.Close()
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
-		isCreated, err := recovery.Bootstrap(ctx, environment)
+		generation, err := recovery.Bootstrap(ctx, environment, newGenerationFinder(environment.Config))
 		if err != nil {
 			return err
 		}
 		message := "The cluster already has a store; nothing was changed."
-		if isCreated {
+		if generation == store.FirstGeneration {
 			message = "Created an empty store."
+		} else if generation != 0 {
+			message = fmt.Sprintf("Created an empty store as generation %d, after an earlier one. Joins are refused for lease.outage_duration.\n"+
+				"All earlier API tokens are revoked, and so are meeting tokens unless a gateway has kept running. Register the schools and schedules again.", generation)
 		}
 		_, err = fmt.Fprintln(command.OutOrStdout(), message)
 		return err

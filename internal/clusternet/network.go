@@ -76,7 +76,7 @@ func (n *Network) NewServer(allowedRoles ...pki.Role) *grpc.Server {
 	tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
 		return checkRole(state, allowedRoles)
 	}
-	return grpc.NewServer(append(ListServerTuningOptions(),
+	return grpc.NewServer(append(append(ListServerTuningOptions(), listProtocolOptions()...),
 		grpc.Creds(credentials.NewTLS(tlsConfig)),
 		grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * keepaliveInterval}),
@@ -93,6 +93,7 @@ func (n *Network) Dial(address string, serverRole pki.Role) (*grpc.ClientConn, e
 	}
 	return grpc.NewClient("passthrough:///"+address, append(ListDialTuningOptions(),
 		grpc.WithAuthority(pki.ServerName),
+		grpc.WithUserAgent(protocolName),
 		grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
 		grpc.WithContextDialer(n.DialTCP),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)),

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -22,6 +21,7 @@ import (
 	_ "modernc.org/sqlite" // It registers the driver.
 
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/textfile"
 )
 
 const (
@@ -75,11 +75,11 @@ func openEmbedded(cluster *config.Cluster) (*sql.DB, error) {
 }
 
 func openPostgreSQL(cluster *config.Cluster) (*sql.DB, error) {
-	content, err := os.ReadFile(cluster.ResolvePath(cluster.History.DatabaseURLFile))
+	content, err := textfile.Read(cluster.ResolvePath(cluster.History.DatabaseURLFile))
 	if err != nil {
 		return nil, fmt.Errorf("read history.database_url_file: %w", err)
 	}
-	databaseURL := strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff"))
+	databaseURL := strings.TrimSpace(string(content))
 	options, err := pgx.ParseConfig(databaseURL)
 	if err != nil || databaseURL == "" {
 		// The library's error may quote the password.

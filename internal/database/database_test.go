@@ -1,7 +1,6 @@
 package database_test
 
 import (
-	"bytes"
 	"database/sql/driver"
 	"errors"
 	"fmt"
@@ -86,21 +85,18 @@ func TestTransactionThatStallsWithinStatementIsEnded(t *testing.T) {
 	}))
 }
 
-func TestSnapshotReplacesOnlyMissingDatabase(t *testing.T) {
+func TestSnapshotReplacesContentOfOpenDatabase(t *testing.T) {
 	cluster, snapshotPath := &config.Cluster{Directory: filepath.Join(t.TempDir(), "a b?#%")}, filepath.Join(t.TempDir(), "snapshot")
 	opened := databasetest.Open(t, cluster)
 	addLesson := func(meetingID string) {
 		require.NoError(t, opened.RunTransaction(t.Context(), func(transaction *database.Transaction) error { return insertLessons(t, transaction, meetingID) }))
 	}
 	addLesson("earlier")
-	require.NoError(t, database.WriteSnapshot(t.Context(), cluster, snapshotPath))
+	require.NoError(t, opened.WriteSnapshot(t.Context(), snapshotPath))
 	addLesson("later")
-	snapshot, err := os.ReadFile(snapshotPath)
-	require.NoError(t, err)
-	for target, expected := range map[*config.Cluster][]string{cluster: {"earlier", "later"}, {Directory: t.TempDir()}: {"earlier"}} {
-		require.NoError(t, database.RestoreSnapshot(target, bytes.NewReader(snapshot)))
-		require.Equal(t, expected, listMeetingIDs(t, databasetest.Open(t, target)))
-	}
+	snapshot := databasetest.Open(t, &config.Cluster{History: config.History{EmbeddedFile: snapshotPath}})
+	require.NoError(t, databasetest.Open(t, cluster).ReplaceContent(t.Context(), snapshot))
+	require.Equal(t, []string{"earlier"}, listMeetingIDs(t, opened))
 }
 
 func TestClusterOfSeveralHostsNeedsPostgreSQL(t *testing.T) {

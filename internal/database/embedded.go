@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"net"
 	"net/netip"
@@ -31,9 +30,12 @@ func CheckHosts(cluster *config.Cluster) error {
 	return nil
 }
 
-// Prepare creates the embedded database if cluster selects it. Only a gateway calls it, so that the file belongs to the gateways' user.
+// Prepare creates the embedded database if cluster selects it. Only a gateway and a restore call it, so that the file belongs to the gateways' user.
 func Prepare(cluster *config.Cluster) error {
-	path, isMissing, err := createEmbeddedDirectory(cluster)
+	path, isMissing, err := IsMissing(cluster)
+	if isMissing {
+		err = os.MkdirAll(filepath.Dir(path), 0o700)
+	}
 	if err == nil && isMissing {
 		var file *os.File
 		if file, err = os.OpenFile(path, os.O_CREATE|os.O_RDWR, 0o600); err == nil {
@@ -46,57 +48,22 @@ func Prepare(cluster *config.Cluster) error {
 	return nil
 }
 
-// createEmbeddedDirectory does nothing unless cluster selects an embedded database that is missing.
-func createEmbeddedDirectory(cluster *config.Cluster) (path string, isMissing bool, err error) {
+// IsMissing reports whether cluster selects an embedded database whose file does not exist.
+func IsMissing(cluster *config.Cluster) (path string, isMissing bool, err error) {
 	if path, err = cluster.GetEmbeddedDatabasePath(); err != nil || cluster.History.DatabaseURLFile != "" {
 		return "", false, err
 	}
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return path, false, err
+	if _, err = os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return path, true, nil
 	}
-	return path, true, os.MkdirAll(filepath.Dir(path), 0o700)
+	return path, false, err
 }
 
 // WriteSnapshot writes a consistent copy of the embedded database to outputPath, which must be absent or empty.
-// It writes nothing if cluster uses PostgreSQL or no gateway has run yet.
-func WriteSnapshot(ctx context.Context, cluster *config.Cluster, outputPath string) error {
-	path, err := cluster.GetEmbeddedDatabasePath()
-	if err != nil || cluster.History.DatabaseURLFile != "" {
-		return err
-	}
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	pool, err := openEmbedded(cluster)
-	if err != nil {
-		return err
-	}
-	defer pool.Close()
+func (d *Database) WriteSnapshot(ctx context.Context, outputPath string) error {
 	if err := os.WriteFile(outputPath, nil, 0o600); err != nil {
 		return err
 	}
-	if _, err := pool.ExecContext(ctx, "VACUUM INTO $1", outputPath); err != nil {
-		return fmt.Errorf("copy the embedded database %s: %w", path, err)
-	}
-	return nil
-}
-
-// RestoreSnapshot creates the embedded database from the output of WriteSnapshot.
-// It keeps an existing database, which has the later events too, and does nothing if cluster uses PostgreSQL.
-func RestoreSnapshot(cluster *config.Cluster, snapshot io.Reader) error {
-	path, isMissing, err := createEmbeddedDirectory(cluster)
-	if err != nil || !isMissing {
-		return err
-	}
-	file, err := os.CreateTemp(filepath.Dir(path), "restore-")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	_, err = io.Copy(file, snapshot)
-	// SQLite would apply the log of the deleted database to the new one.
-	if err := errors.Join(err, file.Sync(), file.Close(), os.RemoveAll(path+"-wal"), os.RemoveAll(path+"-shm")); err != nil {
-		return fmt.Errorf("restore the embedded database %s: %w", path, err)
-	}
-	return os.Rename(file.Name(), path)
+	_, err := d.pool.ExecContext(ctx, "VACUUM INTO $1", outputPath)
+	return err
 }

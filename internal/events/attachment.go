@@ -26,7 +26,7 @@ type Attachment struct {
 
 // ReadAttachment returns the store's Attachment, and changes nothing.
 func (o *Outbox) ReadAttachment(ctx context.Context) (attachment Attachment, _ error) {
-	response, err := NewOutbox(o.global).commitTransaction(ctx, nil, []clientv3.Op{clientv3.OpGet(databaseIDKey), clientv3.OpGet(movedKey)})
+	response, err := NewOutbox(o.global).commitTransaction(ctx, nil, []clientv3.Op{clientv3.OpGet(DatabaseIDKey), clientv3.OpGet(movedKey)})
 	if err != nil {
 		return attachment, err
 	}
@@ -39,14 +39,14 @@ func (o *Outbox) ReadAttachment(ctx context.Context) (attachment Attachment, _ e
 
 // RecordMove sets Attachment.IsMoved, unless another database than that with databaseID is attached by now.
 func (o *Outbox) RecordMove(ctx context.Context, databaseID string) error {
-	guards := []clientv3.Cmp{clientv3.Compare(clientv3.Value(databaseIDKey), "=", databaseID)}
+	guards := []clientv3.Cmp{clientv3.Compare(clientv3.Value(DatabaseIDKey), "=", databaseID)}
 	_, err := NewOutbox(o.global).commitTransaction(ctx, guards, []clientv3.Op{clientv3.OpPut(movedKey, "")})
 	return err
 }
 
 // ReadID returns the ID of the outbox. The first call attaches the database with databaseID, and any other then gets ErrOtherDatabase.
 func (o *Outbox) ReadID(ctx context.Context, databaseID string) (string, error) {
-	attachedID, err := NewOutbox(o.global).readOrCreateValue(ctx, databaseIDKey, databaseID)
+	attachedID, err := NewOutbox(o.global).readOrCreateValue(ctx, DatabaseIDKey, databaseID)
 	if err != nil {
 		return "", err
 	}
@@ -78,6 +78,6 @@ func GetStoreID(outboxID string) string {
 
 // AttachDatabase replaces the attached database.
 func (o *Outbox) AttachDatabase(ctx context.Context, databaseID string) error {
-	_, err := o.commitTransaction(ctx, nil, []clientv3.Op{clientv3.OpPut(databaseIDKey, databaseID), clientv3.OpDelete(movedKey)})
+	_, err := o.commitTransaction(ctx, nil, []clientv3.Op{clientv3.OpPut(DatabaseIDKey, databaseID), clientv3.OpDelete(movedKey)})
 	return err
 }

@@ -21,9 +21,9 @@ const (
 	statePrefix = "history/"
 	// outboxIDKey holds a random ID. Revisions are comparable only within one outbox.
 	outboxIDKey = statePrefix + "outbox-id"
-	// databaseIDKey holds the ID of the one database that takes the records.
-	databaseIDKey = statePrefix + "database-id"
-	// movedKey exists once PostgreSQL has had the ID of databaseIDKey, which an import leaves in the embedded database and its copies too.
+	// DatabaseIDKey holds the ID of the one database that takes the records.
+	DatabaseIDKey = statePrefix + "database-id"
+	// movedKey exists once PostgreSQL has had the ID of DatabaseIDKey, which an import leaves in the embedded database and its copies too.
 	movedKey = statePrefix + "database-moved"
 	// deletedKey holds, as JSON, the Watermark of the newest deleted records.
 	deletedKey = statePrefix + "deleted"
@@ -183,7 +183,7 @@ func (o *Outbox) DeleteRecords(ctx context.Context, databaseID string, records [
 	}
 	guards := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(deletedKey), "=", revision)}
 	if o.shardNumber == sharding.GlobalGroup {
-		guards = append(guards, clientv3.Compare(clientv3.Value(databaseIDKey), "=", databaseID))
+		guards = append(guards, clientv3.Compare(clientv3.Value(DatabaseIDKey), "=", databaseID))
 	} else if _, err := o.ReadID(ctx, databaseID); err != nil {
 		return err
 	}

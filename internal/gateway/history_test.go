@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -142,4 +143,36 @@ func TestBackupRestoresEmbeddedDatabase(t *testing.T) {
 	require.Contains(t, c.runCommand(t, "history", "retention"), "is 400 days")
 	require.Contains(t, c.runCommand(t, "history", "erase", "s7"), "Erased 3 records")
 	require.Regexp(t, fmt.Sprintf(`\nnorth\.math +\d+ +\S+Z +\S+Z +%d\n$`, historyClassSize-1), c.runCommand(t, "attendance", "lessons"))
+}
+
+// eraseStore kills the global and zone controllers, deletes the store, and returns those processes.
+func (c *historyCluster) eraseStore(t *testing.T) []*localcluster.Process {
+	processes := append(c.SelectRole(pki.RoleGlobalController), c.SelectRole(pki.RoleZoneController)...)
+	localcluster.KillAll(processes)
+	for _, controller := range c.SelectRole(pki.RoleGlobalController) {
+		require.NoError(t, os.RemoveAll(controller.DataDirectory))
+	}
+	return processes
+}
+
+// Only the database and the running gateways know the earlier generations.
+func TestRestoreAndBootstrapOnEmptyDisksRepeatNoGeneration(t *testing.T) {
+	c, backupPath := startHistoryCluster(t, config.History{}), filepath.Join(t.TempDir(), "backup")
+	c.requireCompleteHistory(t)
+	c.runCommand(t, "backup", backupPath)
+	for _, generation := range []string{"2", "3"} {
+		processes := c.eraseStore(t)
+		require.Contains(t, c.runCommand(t, "restore", backupPath, "--name", processes[0].Name, "--data-directory", processes[0].DataDirectory, "--keep-api-tokens"), "generation "+generation)
+		startProcesses(t, processes...)
+		c.runClass(t, "north.restored-"+generation, func() {})
+		c.requireCompleteHistory(t)
+	}
+	processes := c.eraseStore(t)
+	for _, process := range processes {
+		require.NoError(t, process.Start())
+	}
+	require.Contains(t, c.runCommand(t, "bootstrap"), "as generation 4")
+	c.apiToken = strings.TrimSpace(c.runCommand(t, "token", "--api", "portal", "--scope", "meetings"))
+	c.runClass(t, "north.bootstrapped", func() {})
+	c.requireCompleteHistory(t)
 }

@@ -95,7 +95,7 @@ func LaunchMember(options MemberOptions) (*Member, error) {
 }
 
 // WaitUntilReady returns once the member is a voter in a serving quorum and the
-// store has a generation.
+// store has a generation and Format.
 func (m *Member) WaitUntilReady(ctx context.Context) error {
 	select {
 	case <-m.etcd.Server.ReadyNotify():
@@ -105,10 +105,21 @@ func (m *Member) WaitUntilReady(ctx context.Context) error {
 		return fmt.Errorf("wait for a store quorum: %w", ctx.Err())
 	}
 	return m.client.Retry(ctx, func(ctx context.Context, etcd *clientv3.Client) error {
-		_, err := etcd.Txn(ctx).If(GuardVersion(GenerationKey, 0)...).
-			Then(clientv3.OpPut(GenerationKey, FormatGeneration(FirstGeneration)), clientv3.OpPut(GenerationIDKey, rand.Text())).Commit()
-		return err
+		response, err := etcd.Txn(ctx).If(GuardVersion(GenerationKey, 0)...).
+			Then(clientv3.OpPut(GenerationKey, FormatGeneration(FirstGeneration)), clientv3.OpPut(GenerationIDKey, rand.Text())).Else(clientv3.OpGet(GenerationKey)).Commit()
+		if err != nil || response.Succeeded {
+			return err
+		}
+		return upgradeFormat(ctx, etcd, response.Responses[0].GetResponseRange().Kvs[0].Value)
 	})
+}
+
+// upgradeFormat makes every read and commit of an earlier release fail from now on. storedValue is that of GenerationKey.
+func upgradeFormat(ctx context.Context, etcd *clientv3.Client, storedValue []byte) (err error) {
+	if upgraded := string(UpgradeGeneration(storedValue)); upgraded != string(storedValue) {
+		_, err = etcd.Txn(ctx).If(clientv3.Compare(clientv3.Value(GenerationKey), "=", string(storedValue))).Then(clientv3.OpPut(GenerationKey, upgraded)).Commit()
+	}
+	return err
 }
 
 // Close hands over leadership if the member has it, and stops the member. It may be repeated.

@@ -27,7 +27,7 @@ const (
 	databaseCommitWriteCount = 3000
 	// DefaultClusterToken is the default of MemberOptions.ClusterToken. It differs between formats, and so
 	// does the cluster ID: a binary of another format can neither start on this one's log nor exchange Raft messages with it.
-	DefaultClusterToken = "galemeet-" + string('0'+Format)
+	DefaultClusterToken = "galemeet-" + string('0'+EncodingFormat)
 	// QuotaBytes is the largest database that etcd recommends. Alerts watch it, and etcd does not enforce it:
 	// etcd would refuse every write, also those of a leader's takeover and of a join (journal/event-storage.md).
 	QuotaBytes = 8 << 30

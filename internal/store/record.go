@@ -8,12 +8,17 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// Format is the store's format, the first byte of every record and the prefix of GenerationKey's value. Adding a protobuf field
-// does not change it; a change that older readers would misinterpret does, and so does a rule that all writers must follow.
-// A new format needs steps in package migration.
-const Format = 3
+const (
+	// Format is the store's format and the prefix of GenerationKey's value. Adding a protobuf field does not change it;
+	// a change that older readers would misinterpret does, and so does a rule that all writers must follow.
+	// Raise clusternet's protocolName with it.
+	Format = 4
+	// EncodingFormat is the last format that has changed the files or the envelope of records, and the first byte of every record.
+	// A store of that format only needs upgradeFormat. A new one needs steps in package migration.
+	EncodingFormat = 3
+)
 
-// recordHeaderBytes has Format and the CRC-32 of the rest. The checksum protects the reads between two checkpoints.
+// recordHeaderBytes has EncodingFormat and the CRC-32 of the rest. The checksum protects the reads between two checkpoints.
 const recordHeaderBytes = 1 + crc32.Size
 
 // EncodeRecord returns the stored form of message: the format, a checksum and the protobuf encoding.
@@ -22,7 +27,7 @@ func EncodeRecord(message proto.Message) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("encode %T record: %w", message, err)
 	}
-	encoded[0] = Format
+	encoded[0] = EncodingFormat
 	binary.LittleEndian.PutUint32(encoded[1:], crc32.ChecksumIEEE(encoded[recordHeaderBytes:]))
 	return string(encoded), nil
 }
@@ -32,8 +37,8 @@ func DecodeRecord(value []byte, message proto.Message) error {
 	switch {
 	case len(value) < recordHeaderBytes:
 		return fmt.Errorf("decode %T record: value has %d bytes, and the header needs %d", message, len(value), recordHeaderBytes)
-	case value[0] != Format:
-		return fmt.Errorf("decode %T record: format version is %d, this binary reads version %d", message, value[0], Format)
+	case value[0] != EncodingFormat:
+		return fmt.Errorf("decode %T record: format version is %d, this binary reads version %d", message, value[0], EncodingFormat)
 	case binary.LittleEndian.Uint32(value[1:]) != crc32.ChecksumIEEE(value[recordHeaderBytes:]):
 		return fmt.Errorf("decode record of %d bytes: checksum does not match", len(value))
 	}

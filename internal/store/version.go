@@ -63,6 +63,14 @@ func parseGeneration(pairs []*mvccpb.KeyValue) (uint64, error) {
 	return ParseGeneration(pairs[0].Value)
 }
 
+// UpgradeGeneration returns the value of GenerationKey in Format for one in EncodingFormat, and any other unchanged.
+func UpgradeGeneration(value []byte) []byte {
+	if number, isEarlier := strings.CutPrefix(string(value), string('0'+EncodingFormat)+":"); isEarlier {
+		return []byte(generationPrefix + number)
+	}
+	return value
+}
+
 // ParseGeneration is the inverse of FormatGeneration.
 func ParseGeneration(value []byte) (uint64, error) {
 	number, hasFormat := strings.CutPrefix(string(value), generationPrefix)

@@ -316,7 +316,7 @@ func TestHistoryContinuesInPostgreSQLAfterImport(t *testing.T) {
 	f.requireHistory(2, "before left")
 	stopWorker()
 	source, copyPath := databasetest.Open(t, &config.Cluster{History: config.History{EmbeddedFile: embeddedPath}}), embeddedPath+".copy"
-	require.NoError(t, database.WriteSnapshot(t.Context(), &config.Cluster{History: config.History{EmbeddedFile: embeddedPath}}, copyPath))
+	require.NoError(t, source.WriteSnapshot(t.Context(), copyPath))
 	gatewayTables, recorderTables := eventdb.NewAttached(source, f.outbox), eventdb.NewUsed(source)
 	f.commitSession("during")
 	opened := databasetest.Open(t, databasetest.StartPostgreSQL(t).GetCluster())

@@ -8,4 +8,5 @@ var steps = []step{
 	migrateRosters,
 	migrateCommittees,
 	migrateRestoreHold,
+	migrateTokenCutoff,
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
@@ -20,6 +21,9 @@ import (
 // A backup file is backupHeader, the length-delimited messages of an export without log entries or
 // history, an attachment that may be empty, and the SHA-256 of all that.
 const backupHeader = "galemeet backup " + string('0'+store.Format) + "\n"
+
+// readableHeaders have equal lengths.
+var readableHeaders = []string{backupHeader, "galemeet backup " + string('0'+store.EncodingFormat) + "\n", migration.BackupHeader}
 
 // writeBackupFile replaces the file at path once header, the output of writeContent and their checksum are durable.
 func writeBackupFile(path, header string, writeContent func(io.Writer) error) error {
@@ -58,7 +62,7 @@ func readBackupFile(path string, readContent func(header string, content *bufio.
 		return err
 	}
 	header, checksumOffset := make([]byte, len(backupHeader)), information.Size()-sha256.Size
-	if _, err := io.ReadFull(file, header); err != nil || checksumOffset < int64(len(header)) || string(header) != backupHeader && string(header) != migration.BackupHeader {
+	if _, err := io.ReadFull(file, header); err != nil || checksumOffset < int64(len(header)) || !slices.Contains(readableHeaders, string(header)) {
 		return fmt.Errorf("file does not start with %q, or is truncated", backupHeader)
 	}
 	digest, storedSum := sha256.New(), make([]byte, sha256.Size)

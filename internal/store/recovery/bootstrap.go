@@ -2,9 +2,14 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
@@ -19,10 +24,11 @@ import (
 const bootstrapPermissionDuration = 30 * time.Second
 
 // AllowBootstrap implements clusterpb.StoreRecoveryServer.
-func (m *Manager) AllowBootstrap(ctx context.Context, _ *clusterpb.AllowBootstrapRequest) (*clusterpb.AllowBootstrapResponse, error) {
+func (m *Manager) AllowBootstrap(ctx context.Context, request *clusterpb.AllowBootstrapRequest) (*clusterpb.AllowBootstrapResponse, error) {
 	if err := clusternet.RequireCallerRole(ctx, pki.RoleOperator); err != nil {
 		return nil, err
 	}
+	m.bootstrapGeneration.Store(request.GetGeneration())
 	m.bootstrapDeadline.Store(int64(clock.ReadBootTime() + bootstrapPermissionDuration))
 	return &clusterpb.AllowBootstrapResponse{}, nil
 }
@@ -32,39 +38,89 @@ func (m *Manager) allowsBootstrap() bool {
 	return isRequested && m.environment.Config.CheckResolved() == nil
 }
 
+// restoreEmptyStore takes the place of a bootstrap beside the remains of an earlier store, whose
+// nodes and tokens must be fenced as after any restore. The member does not start afterwards.
+func (m *Manager) restoreEmptyStore(ctx context.Context, generation uint64) error {
+	// etcd's first write has this revision.
+	const revision = 2
+	pair := &mvccpb.KeyValue{Key: []byte(store.GenerationKey), Value: []byte(store.FormatGeneration(store.FirstGeneration)), CreateRevision: revision, ModRevision: revision, Version: 1}
+	path, err := m.directory.createStaging()
+	if err == nil {
+		err = buildDatabaseFromPairs(path, revision, slices.Values([]*mvccpb.KeyValue{pair}))
+	}
+	if err == nil {
+		err = editKeys(path, func(keys mvcc.KV, _ backend.Backend) error {
+			_, err := raiseGeneration(ctx, keys, generation, false)
+			return err
+		})
+	}
+	if err == nil {
+		err = m.directory.stagePendingRestore(ctx, m.identity, generation<<generationTermShift, revision)
+	}
+	if err != nil {
+		return err
+	}
+	return m.replaceDirectory(m.directory.installStaging)
+}
+
 // Bootstrap lets the running global controllers create an empty store, and waits until it has a leader.
-// It changes nothing and returns false if one of them has a store, with an error if that store is unusable.
-func Bootstrap(ctx context.Context, environment *node.Environment) (isCreated bool, err error) {
+// It changes nothing and returns 0 if one of them has a store, with an error if that store is unusable.
+// The generation exceeds those of the running zone controllers, and is at least the result of findMinGeneration.
+func Bootstrap(ctx context.Context, environment *node.Environment, findMinGeneration func(context.Context) (uint64, error)) (generation uint64, err error) {
 	if err := environment.Config.CheckResolved(); err != nil {
-		return false, err
+		return 0, err
 	}
 	peers, closePeers, err := dialPeers(environment, "")
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	defer closePeers()
-	hasStore := func(status memberStatus) bool { return status.hasLeader || !status.last.hasNeverHadLeader() }
+	hasStore := func(status memberStatus) bool {
+		return status.hasLeader || !status.last.hasNeverHadLeader() && (generation == 0 || !status.last.isRestored())
+	}
 	answerCount := 0
 	for ctx.Err() == nil {
 		statuses := collectStatuses(ctx, peers, &clusterpb.GetLogStatusRequest{})
 		if slices.ContainsFunc(statuses, hasStore) {
-			return isCreated, nil
+			return generation, nil
 		}
 		if err := checkNoUnusableStore(statuses); err != nil {
-			return false, fmt.Errorf("no store was created: %w", err)
+			return 0, fmt.Errorf("no store was created: %w", err)
 		}
 		if ctx.Err() == nil {
 			answerCount = len(statuses)
 		}
-		if len(statuses) == len(peers) {
-			for _, target := range peers {
-				if _, err := target.client.AllowBootstrap(ctx, &clusterpb.AllowBootstrapRequest{}); err != nil {
-					return false, fmt.Errorf("global controller %q: %w", target.name, err)
-				}
+		if len(statuses) == len(peers) && generation == 0 {
+			minGeneration, err := findMinGeneration(ctx)
+			if err != nil {
+				return 0, fmt.Errorf("no store was created: %w", err)
 			}
-			isCreated = true
+			if generation = max(minGeneration, findVoterGeneration(ctx, environment)+1); generation > store.MaxGeneration {
+				return 0, fmt.Errorf("no store was created: its generation would be %d, and the limit is %d", generation, store.MaxGeneration)
+			}
+		}
+		if len(statuses) == len(peers) {
+			if err := allowBootstrap(ctx, peers, generation); err != nil {
+				return 0, err
+			}
 		}
 		clock.Sleep(ctx, retryInterval)
 	}
-	return false, fmt.Errorf("no store was created: it needs all %d global controllers, and %d answer", len(peers), answerCount)
+	if generation != 0 {
+		return 0, errors.New("the new store has no leader yet; see the logs of the global controllers")
+	}
+	return 0, fmt.Errorf("no store was created: it needs all %d global controllers, and %d answer", len(peers), answerCount)
+}
+
+func allowBootstrap(ctx context.Context, peers []peer, generation uint64) error {
+	if generation > store.FirstGeneration {
+		// Two restores would conflict.
+		peers = peers[:1]
+	}
+	for _, target := range peers {
+		if _, err := target.client.AllowBootstrap(ctx, &clusterpb.AllowBootstrapRequest{Generation: generation}); err != nil {
+			return fmt.Errorf("global controller %q: %w", target.name, err)
+		}
+	}
+	return nil
 }

@@ -42,7 +42,10 @@ func (m *Manager) prepareDirectory(ctx context.Context, peers []peer) (store.Sta
 	decide := func(request *clusterpb.GetLogStatusRequest) (decision, error) {
 		// A member with a stalled disk keeps its status. To omit it is as safe as to lose its response.
 		candidates := slices.DeleteFunc(slices.Clone(peers), func(other peer) bool { return slices.Contains(m.failedSourceNames, other.name) })
-		others = collectSourceStatuses(ctx, candidates, request, corruptName)
+		var err error
+		if others, err = omitOtherFormats(collectSourceStatuses(ctx, candidates, request, corruptName)); err != nil {
+			return decision{}, err
+		}
 		// Only a member without a leader may start on its own database, so only then is that verified.
 		own = m.readStoppedStatus(!slices.ContainsFunc(others, func(status memberStatus) bool { return status.hasLeader }))
 		if own.name == corruptName {
@@ -54,7 +57,6 @@ func (m *Manager) prepareDirectory(ctx context.Context, peers []peer) (store.Sta
 		if m.directory.isRestoreRejected() && !slices.ContainsFunc(others, hasSameOrLaterRestore) {
 			return decision{}, errRestoreSuperseded
 		}
-		var err error
 		if group, others, err = m.selectVoters(own, others, peers); err != nil {
 			return decision{}, err
 		}
@@ -82,6 +84,8 @@ func (m *Manager) prepareDirectory(ctx context.Context, peers []peer) (store.Sta
 		return 0, err
 	case choice.action == actionBootstrap && m.readSeed != nil:
 		return 0, cmp.Or(m.installSeed(ctx), errRestoreLacksQuorum)
+	case choice.action == actionBootstrap && m.bootstrapGeneration.Load() > store.FirstGeneration:
+		return 0, cmp.Or(m.restoreEmptyStore(ctx, m.bootstrapGeneration.Load()), errRestoreLacksQuorum)
 	case choice.action == actionBootstrap:
 		return store.StartModeBootstrap, m.replaceDirectory(m.directory.renameMemberToReplaced)
 	case choice.action == actionMigrate:
@@ -140,7 +144,7 @@ func collectStatuses(ctx context.Context, peers []peer, request *clusterpb.GetLo
 				name: peers[index].name, isRunning: response.GetRunning(), hasLeader: response.GetHasLeader(),
 				last: position{term: response.GetLastTerm(), index: response.GetLastIndex()}, currentTerm: response.GetCurrentTerm(),
 				isUnusable: response.GetUnusable(), restoreID: response.GetRestoreId(), unmigratedRevision: response.GetUnmigratedRevision(),
-				membership: response.GetMembership(),
+				membership: response.GetMembership(), hasOtherFormat: response.GetFormat() != store.Format,
 			}
 			if age := time.Duration(response.GetLogAgeNs()); response.LogAgeNs != nil {
 				status.writeTime = timeInterval{earliest: requestTime.Add(-age), latest: time.Now().Add(-age)}

@@ -137,7 +137,7 @@ func TestBootstrapRefusesUnreadableStore(t *testing.T) {
 			}
 			renameOnAllMembers(name, "unmounted")
 			s.startMembers(startWithRecovery, 0, 1, 2)
-			_, err := Bootstrap(s.ctx, s.operator)
+			_, err := Bootstrap(s.ctx, s.operator, nil)
 			require.ErrorContains(t, err, "cannot be read")
 			s.killMembers(0, 1, 2)
 			renameOnAllMembers("unmounted", name)

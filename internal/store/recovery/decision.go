@@ -53,6 +53,19 @@ type memberStatus struct {
 	unmigratedRevision int64
 	// membership is that after last, or nil if the log has none.
 	membership *clusterpb.StoreMembership
+	// hasOtherFormat is true if the member's build has another store.Format.
+	hasOtherFormat bool
+}
+
+// omitOtherFormats fails while a member of another release runs and the upgraded ones have no leader. This
+// member's start would change the format under that release's nodes, and end the lessons that they still serve.
+func omitOtherFormats(statuses []memberStatus) ([]memberStatus, error) {
+	hasOtherFormat := func(status memberStatus) bool { return status.hasOtherFormat }
+	upgraded := slices.DeleteFunc(slices.Clone(statuses), hasOtherFormat)
+	if index := slices.IndexFunc(statuses, hasOtherFormat); index >= 0 && !slices.ContainsFunc(upgraded, func(status memberStatus) bool { return status.hasLeader }) {
+		return nil, fmt.Errorf("global controller %q runs a release with another store format; stop every node, and start all with one release", statuses[index].name)
+	}
+	return upgraded, nil
 }
 
 // newUnusableStatus returns a status that counts as a lost disk, but prevents a bootstrap.

@@ -71,8 +71,10 @@ type Manager struct {
 	stopEmulation func()
 	// bootstrapDeadline is the boot time at which the permission of AllowBootstrap ends.
 	bootstrapDeadline atomic.Int64
-	verification      verificationCache
-	stoppedLog        logCache
+	// bootstrapGeneration is that of the last AllowBootstrap.
+	bootstrapGeneration atomic.Uint64
+	verification        verificationCache
+	stoppedLog          logCache
 	// corruptSourceName names the member whose copy failed verification in StartMember's last attempt, or is empty.
 	corruptSourceName string
 	// failedSourceNames lists the running members whose export has failed. They count as absent while the other members suffice for a start.

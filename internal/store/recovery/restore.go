@@ -3,10 +3,12 @@ package recovery
 import (
 	"bufio"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strconv"
 	"sync"
 	"time"
@@ -17,6 +19,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/fileowner"
 	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/node"
@@ -32,6 +35,8 @@ const (
 	probeTimeout = 2 * time.Second
 	// restoreIndexCount is half of the Raft indexes of a generation. The other half remains for the entries after the restore.
 	restoreIndexCount = 1 << 39
+	// snapshotDirectory, in the data directory, holds the backup's history database during Restore.
+	snapshotDirectory = "restored-history"
 )
 
 // RestoreOptions configures Restore.
@@ -40,14 +45,15 @@ type RestoreOptions struct {
 	// Name and DataDirectory select the global controller that receives the backup.
 	Name          string
 	DataDirectory string
-	// MinGeneration is needed if the cluster reached a generation that neither the
-	// backup, the data directory nor a running zone controller records.
-	MinGeneration uint64
+	// FindMinGeneration, which may be nil, covers the generations that neither the backup, the data
+	// directory nor a running zone controller records. The restore of a shard does not call it.
+	FindMinGeneration func(context.Context) (uint64, error)
 	// KeepsAPITokens leaves the API tokens valid that the backup does not list as revoked. By default all
 	// earlier ones are revoked, because nothing records which of them were revoked after the backup.
 	KeepsAPITokens bool
-	// RestoreAttachment, which may be nil, receives the output of the backup's AttachmentWriter if there is one.
-	RestoreAttachment func(io.Reader) error
+	// RestoreHistory, which may be nil, is the last step that can refuse the restore. databaseID names the database that the backup has attached.
+	// snapshotPath has the output of the backup's AttachmentWriter, or is empty.
+	RestoreHistory func(ctx context.Context, databaseID, snapshotPath string) error
 }
 
 // Restore replaces one stopped member's data with a backup under a new cluster
@@ -60,8 +66,9 @@ func Restore(ctx context.Context, environment *node.Environment, options Restore
 	}
 	cluster := environment.Config
 	_, shardNumber := cluster.FindStoreMember(options.Name)
+	var requestedGeneration uint64
 	if shardNumber != sharding.GlobalGroup {
-		if options.MinGeneration, err = readRestoreGeneration(ctx, environment, shardNumber); err != nil {
+		if requestedGeneration, err = readRestoreGeneration(ctx, environment, shardNumber); err != nil {
 			return 0, err
 		}
 		environment = environment.SelectShardGroup(shardNumber)
@@ -82,12 +89,23 @@ func Restore(ctx context.Context, environment *node.Environment, options Restore
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, directory.removeStaging()) }()
-	if err := stageBackup(directory, options.BackupPath, options.RestoreAttachment); err != nil {
+	var snapshotPath, databaseID string
+	defer func() { err = errors.Join(err, os.RemoveAll(directory.getPath(snapshotDirectory))) }()
+	err = stageBackup(directory, options.BackupPath, func(snapshot io.Reader) (err error) {
+		snapshotPath, err = directory.saveSnapshot(snapshot)
+		return err
+	})
+	if err != nil {
 		return 0, fmt.Errorf("read backup %s: %w", options.BackupPath, err)
+	}
+	if shardNumber == sharding.GlobalGroup && options.FindMinGeneration != nil {
+		if requestedGeneration, err = options.FindMinGeneration(ctx); err != nil {
+			return 0, err
+		}
 	}
 	// An unreadable directory is the usual reason for a restore.
 	previous, _ := directory.readLog()
-	minGeneration := max(options.MinGeneration, previous.currentTerm>>generationTermShift+1)
+	minGeneration := max(requestedGeneration, previous.currentTerm>>generationTermShift+1)
 	if shardNumber == sharding.GlobalGroup {
 		minGeneration = max(minGeneration, findVoterGeneration(ctx, environment)+1)
 	}
@@ -97,19 +115,41 @@ func Restore(ctx context.Context, environment *node.Environment, options Restore
 		if err := restoreShardRecords(ctx, keys, cluster, shardNumber); err != nil {
 			return err
 		}
+		attached, err := keys.Range(ctx, []byte(events.DatabaseIDKey), nil, mvcc.RangeOptions{})
+		if err != nil {
+			return err
+		}
+		if len(attached.KVs) > 0 {
+			databaseID = string(attached.KVs[0].Value)
+		}
 		generation, err = raiseGeneration(ctx, keys, minGeneration, options.KeepsAPITokens)
-		if err == nil && shardNumber != sharding.GlobalGroup && generation != options.MinGeneration {
-			return fmt.Errorf("the shard has already had generation %d; if that is from this restore, start its members, and otherwise restore the global controllers with --min-generation %d", options.MinGeneration, generation)
+		if err == nil && shardNumber != sharding.GlobalGroup && generation != requestedGeneration {
+			return fmt.Errorf("the shard has already had generation %d; if that is from this restore, start its members, and otherwise restore the global controllers with --min-generation %d", requestedGeneration, generation)
 		}
 		return err
 	})
 	if err == nil {
 		err = directory.stagePendingRestore(ctx, identity, generation<<generationTermShift, backupRevision)
 	}
+	if err == nil && databaseID != "" && options.RestoreHistory != nil {
+		err = options.RestoreHistory(ctx, databaseID, snapshotPath)
+	}
 	if err != nil {
 		return 0, fmt.Errorf("restore backup %s: %w", options.BackupPath, err)
 	}
 	return generation, directory.installStaging()
+}
+
+// saveSnapshot writes the attachment of a backup to a file in snapshotDirectory.
+func (d dataDirectory) saveSnapshot(snapshot io.Reader) (path string, _ error) {
+	path = d.getPath(snapshotDirectory, "history.db")
+	if err := errors.Join(os.RemoveAll(filepath.Dir(path)), os.Mkdir(filepath.Dir(path), directoryMode)); err != nil {
+		return "", err
+	}
+	return path, writeSyncedFile(path, func(file *bufio.Writer) error {
+		_, err := file.ReadFrom(snapshot)
+		return err
+	})
 }
 
 func requireStoppedControllers(ctx context.Context, environment *node.Environment) error {
@@ -199,13 +239,14 @@ func raiseGeneration(ctx context.Context, keys mvcc.KV, minGeneration uint64, ke
 	if err != nil || len(result.KVs) == 0 {
 		return 0, errors.Join(err, fmt.Errorf("key %q is absent", store.GenerationKey))
 	}
-	backupGeneration, err := store.ParseGeneration(result.KVs[0].Value)
+	backupGeneration, err := store.ParseGeneration(store.UpgradeGeneration(result.KVs[0].Value))
 	generation := max(backupGeneration+1, minGeneration)
 	if err != nil || generation > store.MaxGeneration {
 		return 0, fmt.Errorf("generation %q cannot be raised to %d; the limit is %d", result.KVs[0].Value, generation, store.MaxGeneration)
 	}
 	write := keys.Write(traceutil.TODO())
 	write.Put([]byte(store.GenerationKey), []byte(store.FormatGeneration(generation)), etcdlease.NoLease)
+	write.Put([]byte(store.GenerationIDKey), []byte(rand.Text()), etcdlease.NoLease)
 	write.Put([]byte(store.RestoreHoldKey), nil, etcdlease.NoLease)
 	if !keepsAPITokens {
 		write.Put([]byte(store.TokenCutoffKey), strconv.AppendInt(nil, time.Now().Unix(), 10), etcdlease.NoLease)

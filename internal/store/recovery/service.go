@@ -18,6 +18,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/checkpoint"
 )
 
@@ -70,7 +71,7 @@ func (m *Manager) GetLogStatus(ctx context.Context, request *clusterpb.GetLogSta
 		Running: status.isRunning, HasLeader: status.hasLeader,
 		LastTerm: status.last.term, LastIndex: status.last.index, CurrentTerm: status.currentTerm,
 		Unusable: status.isUnusable, RestoreId: status.restoreID, UnmigratedRevision: status.unmigratedRevision,
-		Membership: status.membership,
+		Membership: status.membership, Format: store.Format,
 	}
 	if !status.writeTime.latest.IsZero() {
 		response.LogAgeNs = new(int64(time.Since(status.writeTime.latest)))

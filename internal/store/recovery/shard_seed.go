@@ -93,12 +93,14 @@ func readShardSeed(ctx context.Context, environment *node.Environment, shardNumb
 	encodedOrigin, err := store.EncodeRecord(origin)
 	seed.addKey(store.ShardOriginKey, encodedOrigin)
 	seed.addKey(store.GenerationKey, store.FormatGeneration(store.GetGeneration(seed.version)))
+	generation, generationErr := global.IdentifyGeneration(ctx)
+	seed.addKey(store.GenerationIDKey, generation.ID)
 	seed.addKey(store.BarrierKey, "")
 	for _, record := range records.Entries {
 		seed.addKey(record.Key, string(record.Value))
 	}
 	// The sources delete the moved keys only after that state has ended.
-	return seed, cmp.Or(err, requireCopying(ctx, global, shardNumber))
+	return seed, cmp.Or(err, generationErr, requireCopying(ctx, global, shardNumber))
 }
 
 // waitForShardRecord reports whether the group of client has the record of shardNumber within logInterval.

@@ -21,7 +21,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/store/migration"
 )
 
-// An unmigrated database has an earlier format than store.Format. It has no checkpoint, so its stored position is trusted.
+// An unmigrated database has an earlier format than store.EncodingFormat. It has no checkpoint, so its stored position is trusted.
 
 // needsMigration reports whether view is an unmigrated database.
 func needsMigration(view checkpoint.View) (isNeeded bool) {

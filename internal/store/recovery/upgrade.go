@@ -24,7 +24,7 @@ import (
 
 const (
 	// UpgradeBackupName is the backup of the unmigrated store, in the data directory of the member that has migrated it.
-	UpgradeBackupName = "before-format-" + string('0'+store.Format) + ".backup"
+	UpgradeBackupName = "before-format-" + string('0'+store.EncodingFormat) + ".backup"
 	// replayedFileName, in the data directory, is the copy with the whole log applied.
 	replayedFileName = "unmigrated.db"
 	// finalRevision selects the last state of any database.

@@ -1,0 +1,94 @@
+package historybackup
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/database"
+	"github.com/galewood-learning/galemeet/internal/database/databasetest"
+	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/store/storetest"
+)
+
+type testDatabase struct {
+	cluster *config.Cluster
+	opened  *database.Database
+}
+
+// createDatabase returns an open embedded database with databaseID whose cursor, unless position is nil, has position.
+func createDatabase(t *testing.T, databaseID string, position events.Position) testDatabase {
+	cluster := &config.Cluster{History: config.History{EmbeddedFile: filepath.Join(t.TempDir(), "history.db")}}
+	opened := databasetest.Open(t, cluster)
+	_, err := opened.ExecuteStatement(t.Context(), "UPDATE history_settings SET database_id = $1", databaseID)
+	if err == nil && position != nil {
+		err = eventdb.New(opened).InsertEvents(t.Context(), &eventdb.Cursor{OutboxID: "outbox", Inserted: events.Watermark{Position: position}}, nil)
+	}
+	require.NoError(t, err)
+	return testDatabase{cluster, opened}
+}
+
+func TestRestoreKeepsEveryEventOrRefuses(t *testing.T) {
+	t.Parallel()
+	saved := events.Position{1: 20}
+	snapshotPath := createDatabase(t, "id", saved).cluster.History.EmbeddedFile
+	for name, test := range map[string]struct {
+		databaseID, snapshotPath string
+		existing, expected       events.Position
+		expectedError            string
+	}{
+		"unused":                  {"other", snapshotPath, nil, saved, ""},
+		"older":                   {"id", snapshotPath, events.Position{1: 10}, saved, ""},
+		"newer":                   {"id", snapshotPath, events.Position{1: 30}, events.Position{1: 30}, ""},
+		"diverged":                {"id", snapshotPath, events.Position{1: 10, 2: 5}, events.Position{1: 10, 2: 5}, "each have events"},
+		"other":                   {"other", snapshotPath, events.Position{1: 10}, events.Position{1: 10}, "each have events"},
+		"only the existing one":   {"id", "", events.Position{1: 10}, events.Position{1: 10}, ""},
+		"neither has the history": {"other", "", nil, nil, "--skip-history"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			existing := createDatabase(t, test.databaseID, test.existing)
+			if _, err := Restore(t.Context(), existing.cluster, "id", test.snapshotPath); test.expectedError == "" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, test.expectedError)
+			}
+			content, err := eventdb.New(existing.opened).ReadContent(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, test.expected, content.Positions["outbox"])
+		})
+	}
+}
+
+func TestSnapshotRequiresAttachedDatabase(t *testing.T) {
+	t.Parallel()
+	outbox, outputPath := events.NewOutbox(storetest.StartMember(t).GetClient()), filepath.Join(t.TempDir(), "snapshot")
+	missing := &config.Cluster{Directory: t.TempDir()}
+	require.NoError(t, WriteSnapshot(t.Context(), missing, outbox, outputPath), "no gateway has run")
+	require.NoError(t, outbox.AttachDatabase(t.Context(), "id"))
+	for _, cluster := range []*config.Cluster{missing, createDatabase(t, "other", nil).cluster} {
+		require.ErrorContains(t, WriteSnapshot(t.Context(), cluster, outbox, outputPath), "is not the gateways' history database")
+	}
+	require.NoFileExists(t, outputPath)
+	require.NoError(t, WriteSnapshot(t.Context(), createDatabase(t, "id", nil).cluster, outbox, outputPath))
+	require.FileExists(t, outputPath)
+}
+
+func TestMinGenerationNeedsDatabaseOrFlag(t *testing.T) {
+	t.Parallel()
+	server := databasetest.StartPostgreSQL(t)
+	cursor := &eventdb.Cursor{Inserted: events.Watermark{Position: events.Position{1: 9, 4: 3}}}
+	insertErr := eventdb.New(databasetest.Open(t, server.GetCluster())).InsertEvents(t.Context(), cursor, nil)
+	generation, err := FindMinGeneration(t.Context(), server.GetCluster(), 2)
+	require.NoError(t, errors.Join(insertErr, err))
+	require.EqualValues(t, 5, generation)
+	server.Kill()
+	_, err = FindMinGeneration(t.Context(), server.GetCluster(), 0)
+	require.ErrorContains(t, err, "--min-generation")
+	generation, err = FindMinGeneration(t.Context(), server.GetCluster(), 7)
+	require.NoError(t, err)
+	require.EqualValues(t, 7, generation)
+}

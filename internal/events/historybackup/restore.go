@@ -1,0 +1,75 @@
+package historybackup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/database"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+)
+
+// FindMinGeneration returns the lowest generation whose versions differ from those of all events in the database of cluster, and at
+// least requested. It fails if another store still uses that database, or if requested is 0 and the database cannot be read.
+func FindMinGeneration(ctx context.Context, cluster *config.Cluster, requested uint64) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	var lastGeneration uint64
+	var runningErr error
+	err := useDatabase(cluster, func(opened *database.Database) (err error) {
+		tables := eventdb.New(opened)
+		// The store of an embedded database has its controllers on this host, and the caller has checked those.
+		if lastGeneration, err = tables.ReadLastGeneration(ctx); err == nil && !opened.IsEmbedded() {
+			runningErr = tables.RequireStoppedStore(ctx)
+		}
+		return err
+	})
+	if err != nil && requested == 0 {
+		return 0, fmt.Errorf("the history database must tell the cluster's last generation; make it reachable from here, "+
+			"or pass --min-generation with a number above that of every earlier restore, or 1 for a new cluster: %w", err)
+	}
+	return max(requested, lastGeneration+1), runningErr
+}
+
+// Restore makes the database of cluster the one with databaseID, with at least the events of the snapshot at snapshotPath, which
+// may be empty. It reports whether it has written the snapshot. If that would lose other events, it fails and changes nothing.
+func Restore(ctx context.Context, cluster *config.Cluster, databaseID, snapshotPath string) (isWritten bool, _ error) {
+	path, isMissing, err := database.IsMissing(cluster)
+	// PostgreSQL has backups of its own, which may be restored later.
+	if err != nil || path == "" && snapshotPath == "" {
+		return false, err
+	}
+	existing, err := readContent(ctx, cluster)
+	if err != nil {
+		return false, fmt.Errorf("read the history database; repair or remove it, or pass --skip-history: %w", err)
+	}
+	snapshotCluster := &config.Cluster{History: config.History{EmbeddedFile: snapshotPath}}
+	var saved eventdb.Content
+	if snapshotPath != "" {
+		if saved, err = readContent(ctx, snapshotCluster); err != nil {
+			return false, fmt.Errorf("read its history database: %w", err)
+		}
+	}
+	switch {
+	case existing.DatabaseID == databaseID && (saved.DatabaseID != databaseID || existing.Contains(saved)):
+		return false, nil
+	case saved.DatabaseID != databaseID:
+		return false, errors.New("neither it nor this host has the cluster's history database; put the gateways' file at history.embedded_file, " +
+			"or pass --skip-history and run galemeet history attach afterwards")
+	case !saved.Contains(existing):
+		return false, errors.New("its history database and the one that the cluster file selects each have events that the other lacks; " +
+			"stop the gateways and recorders and move the existing one away, or pass --skip-history to keep it")
+	}
+	if isMissing {
+		// A process that has the deleted file open would share these with the new one.
+		err = errors.Join(os.RemoveAll(path+"-wal"), os.RemoveAll(path+"-shm"), database.Prepare(cluster))
+	}
+	if err != nil {
+		return false, err
+	}
+	return true, useDatabase(snapshotCluster, func(snapshot *database.Database) error {
+		return useDatabase(cluster, func(target *database.Database) error { return target.ReplaceContent(ctx, snapshot) })
+	})
+}
