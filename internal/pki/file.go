@@ -12,6 +12,7 @@ import (
 
 // writeSecretFile replaces the file atomically, because running nodes reload it. A replaced file
 // keeps its owner, group and mode, so that nodes that run as another user can read what root has rotated.
+// The file of a role that an earlier release lacks gets those of the gateway's.
 // If the caller cannot give those to a new file, it overwrites the existing one.
 func writeSecretFile(path string, content []byte) error {
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".new-*")
@@ -19,7 +20,11 @@ func writeSecretFile(path string, content []byte) error {
 		return err
 	}
 	defer os.Remove(file.Name())
-	ownerError := fileowner.CopyAccess(path, file)
+	templatePath := path
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		templatePath = filepath.Join(filepath.Dir(path), string(RoleGateway)+filepath.Ext(path))
+	}
+	ownerError := fileowner.CopyAccess(templatePath, file)
 	_, writeError := file.Write(content)
 	err = errors.Join(writeError, file.Sync(), file.Close())
 	if err == nil && errors.Is(ownerError, fs.ErrPermission) {
@@ -34,7 +39,7 @@ func writeSecretFile(path string, content []byte) error {
 
 // overwriteFile replaces the content of the file at path with a single write, so that it is never empty.
 func overwriteFile(path string, content []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}

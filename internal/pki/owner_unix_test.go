@@ -23,6 +23,10 @@ func TestRotationKeepsOwnerAndMode(t *testing.T) {
 	for _, path := range paths {
 		require.NoError(t, os.Chown(path, expectedUserID, -1))
 	}
+	// An earlier release has no recorder.
+	for _, name := range []string{"recorder.crt", "recorder.key"} {
+		require.NoError(t, os.Remove(filepath.Join(directory, name)))
+	}
 	require.NoError(t, RenewCertificates(directory))
 	require.NoError(t, RotateTokenKeys(directory, true))
 	entries, err := os.ReadDir(directory)

@@ -68,6 +68,15 @@ func (t *Tables) ListBacklog(ctx context.Context, afterSequenceNumber int64, lim
 			SELECT CASE WHEN delivered_sequence_number > $1 THEN delivered_sequence_number ELSE $1 END FROM webhook_state) ORDER BY sequence_number LIMIT $2`, afterSequenceNumber, limit)
 }
 
+// FindQueuedEvent returns the last event of the queue up to sequenceNumber, or the zero value.
+func (t *Tables) FindQueuedEvent(ctx context.Context, sequenceNumber int64) (event QueuedEvent, err error) {
+	_, err = database.QueryRows(ctx, t.database, func(*struct{}) []any {
+		return []any{&event.SequenceNumber, &event.RecordedUnixMs, &event.ID, &event.JSON}
+	},
+		"SELECT sequence_number, recorded_ms, event_id, event_json FROM webhook_events WHERE sequence_number <= $1 ORDER BY sequence_number DESC LIMIT 1", sequenceNumber)
+	return event, err
+}
+
 // CountBacklog returns the number of undelivered events, without the rejected ones.
 func (t *Tables) CountBacklog(ctx context.Context) (uint64, error) {
 	state, err := t.ReadQueueState(ctx)

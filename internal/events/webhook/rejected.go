@@ -9,12 +9,37 @@ import (
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 )
 
-// probeReceiver tells a rejected event from an outage, by posting one of the later events. The choice is random, because those may be rejected too.
-func (s *Sender) probeReceiver(ctx context.Context, laterEvents []eventdb.QueuedEvent) (time.Duration, error) {
-	body, batch := encodeBatch(laterEvents[rand.N(len(laterEvents)):], 0)
+// maxProbeAge bounds the time for which an outage that begins after a probe sets events aside.
+const maxProbeAge = 10 * time.Second
+
+// selectProbe returns an event of the backlog from first on. Any number of them may be rejected too, so
+// every other one is the newest, which the next lesson replaces, and the rest are random.
+func (s *Sender) selectProbe(ctx context.Context, first eventdb.QueuedEvent) (eventdb.QueuedEvent, error) {
+	state, err := s.tables.ReadQueueState(ctx)
+	if err != nil {
+		return first, err
+	}
+	number := max(state.LastSequenceNumber, first.SequenceNumber)
+	if s.probeCount++; s.probeCount%2 == 0 {
+		number -= rand.N(number - first.SequenceNumber + 1)
+	}
+	selected, err := s.tables.FindQueuedEvent(ctx, number)
+	if selected.SequenceNumber < first.SequenceNumber || selected.ID == "" {
+		return first, err
+	}
+	return selected, err
+}
+
+// probeReceiver tells a rejected event from an outage, by posting one of the later events, which start with next.
+func (s *Sender) probeReceiver(ctx context.Context, next eventdb.QueuedEvent) (time.Duration, error) {
+	probe, err := s.selectProbe(ctx, next)
+	if err != nil {
+		return 0, err
+	}
+	body, _ := encodeBatch([]eventdb.QueuedEvent{probe}, 0)
 	refusal, err := s.postEvents(ctx, body, 1)
 	if err == nil {
-		s.probedID = batch[0].ID
+		s.probed, s.probeTime = probe, time.Now()
 		return 0, nil
 	}
 	if !refusal.isThrottling() {
@@ -24,7 +49,8 @@ func (s *Sender) probeReceiver(ctx context.Context, laterEvents []eventdb.Queued
 }
 
 func (s *Sender) setSuspectAside(ctx context.Context, event eventdb.QueuedEvent) error {
-	s.suspect.ID, s.pacer, s.failureStartTime = "", pacer{batchBytes: maxBatchBytes}, time.Time{}
+	// The next event may be rejected too, and a full batch would take ten requests to isolate it.
+	s.suspect.ID, s.pacer, s.failureStartTime = "", pacer{batchBytes: minBatchBytes}, time.Time{}
 	s.retry.restart()
 	return s.tables.SetAside(ctx, event, s.suspect.StatusCode)
 }

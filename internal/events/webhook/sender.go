@@ -27,6 +27,8 @@ const (
 	// A step posts up to maxStepEventCount events for up to maxUnconfirmedTime, so that few requests wait for the database.
 	maxStepEventCount  = 4000
 	maxUnconfirmedTime = time.Second
+	// minStepEventCount applies while the requests have single events.
+	minStepEventCount = 64
 	// reportInterval separates the updates of the gauges, and recordInterval the calls of RecordSender.
 	reportInterval = time.Second
 	recordInterval = time.Hour
@@ -65,8 +67,11 @@ type Sender struct {
 	retry retrySchedule
 	// suspect is the backlog's first event if the receiver has just refused it alone.
 	suspect eventdb.RejectedEvent
-	// probedID names an event of the backlog that the receiver has accepted ahead of its turn, or is empty.
-	probedID string
+	// probed is an event of the backlog that the receiver has accepted ahead of its turn at probeTime, unless its ID is empty.
+	probed    eventdb.QueuedEvent
+	probeTime time.Time
+	// probeCount alternates the choice of the probed event.
+	probeCount int
 	// failureStartTime is when the first of consecutive failed requests was sent, or zero.
 	failureStartTime       time.Time
 	reportTime, recordTime time.Time
@@ -101,7 +106,7 @@ func (s *Sender) Run(ctx context.Context) {
 
 func (s *Sender) runTerm(ctx context.Context) (err error) {
 	s.failureStartTime, s.reportTime, s.recordTime = time.Time{}, time.Time{}, time.Time{}
-	s.suspect.ID, s.probedID = "", ""
+	s.suspect.ID, s.probed.ID = "", ""
 	for pause := time.Duration(0); err == nil && clock.Sleep(ctx, pause); {
 		stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
 		pause, err = s.runStep(stepContext)
@@ -112,7 +117,7 @@ func (s *Sender) runTerm(ctx context.Context) (err error) {
 
 // runStep sends requests until one fails, and returns the pause before the next step.
 func (s *Sender) runStep(ctx context.Context) (time.Duration, error) {
-	backlog, err := s.tables.ListBacklog(ctx, math.MinInt64, maxStepEventCount)
+	backlog, err := s.tables.ListBacklog(ctx, math.MinInt64, max(minStepEventCount, maxStepEventCount*s.pacer.batchBytes/maxBatchBytes))
 	if err == nil && time.Since(s.reportTime) >= reportInterval {
 		s.retry.mayHaveWork, err = true, s.reportBacklog(ctx, backlog)
 	}
@@ -151,23 +156,28 @@ func (s *Sender) reportBacklog(ctx context.Context, backlog []eventdb.QueuedEven
 }
 
 func (s *Sender) deliverBacklog(ctx context.Context, backlog []eventdb.QueuedEvent) (time.Duration, error) {
-	probedIndex := slices.IndexFunc(backlog, func(event eventdb.QueuedEvent) bool { return event.ID == s.probedID })
-	switch isSuspect := backlog[0].ID == s.suspect.ID; {
-	case probedIndex == 0:
-		s.probedID = ""
-		return 0, s.tables.ConfirmDelivery(ctx, backlog[:1])
-	case isSuspect && probedIndex > 0:
+	probedIndex := slices.IndexFunc(backlog, func(event eventdb.QueuedEvent) bool { return event.ID == s.probed.ID })
+	if probedIndex < 0 && s.probed.ID != "" && s.probed.SequenceNumber > backlog[len(backlog)-1].SequenceNumber {
+		probedIndex = len(backlog)
+	}
+	switch isSuspect := backlog[0].ID == s.suspect.ID && probedIndex != 0; {
+	case isSuspect && probedIndex > 0 && time.Since(s.probeTime) < maxProbeAge:
 		return 0, s.setSuspectAside(ctx, backlog[0])
 	case isSuspect && len(backlog) > 1:
-		return s.probeReceiver(ctx, backlog[1:])
-	case probedIndex > 0:
-		backlog = backlog[:probedIndex]
+		return s.probeReceiver(ctx, backlog[1])
+	}
+	unsent := backlog
+	if probedIndex >= 0 {
+		unsent = backlog[:probedIndex]
 	}
 	stepTime, deliveredCount := time.Now(), 0
 	var pause time.Duration
 	var err error
-	for acceptedCount := -1; acceptedCount != 0 && deliveredCount < len(backlog) && time.Since(stepTime) < maxUnconfirmedTime; deliveredCount += acceptedCount {
-		acceptedCount, pause, err = s.postBatch(ctx, backlog[deliveredCount:], probedIndex > 0)
+	for acceptedCount := -1; acceptedCount != 0 && deliveredCount < len(unsent) && time.Since(stepTime) < maxUnconfirmedTime; deliveredCount += acceptedCount {
+		acceptedCount, pause, err = s.postBatch(ctx, unsent[deliveredCount:], probedIndex > 0)
+	}
+	if deliveredCount == probedIndex && probedIndex < len(backlog) {
+		deliveredCount, s.probed.ID = deliveredCount+1, ""
 	}
 	if deliveredCount > 0 {
 		// A gateway that stops still confirms, so that its successor repeats nothing.

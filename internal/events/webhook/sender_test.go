@@ -145,6 +145,29 @@ func TestRejectedEventIsSetAsideAndResent(t *testing.T) {
 	}
 }
 
+func TestRunOfRejectedEventsBeyondOneStepBlocksNoLaterEvent(t *testing.T) {
+	f := newFixture(t)
+	const rejectedCount = maxStepEventCount + 100
+	sender := f.newSender(func(_ http.Header, body string) int {
+		if strings.Contains(body, `"meeting_id":"math"`) {
+			return http.StatusUnprocessableEntity
+		}
+		return http.StatusOK
+	})
+	f.queueEvents(rejectedCount)
+	eventstest.CommitEvents(t, f.client, "art", eventstest.NewSession(1, "ada", time.Now(), time.Hour)...)
+	require.NoError(t, f.ingester.WaitUntilCurrent(t.Context()))
+	f.runSteps(sender, 30, 1)
+	const setAsideCount = 100
+	for range 4 * setAsideCount {
+		_, err := sender.runStep(t.Context())
+		require.NoError(t, err)
+	}
+	rejected, err := f.tables.ListRejected(t.Context(), "", setAsideCount)
+	require.NoError(t, err)
+	require.Len(t, rejected, setAsideCount)
+}
+
 func TestOutageSetsNoEventAside(t *testing.T) {
 	f := newFixture(t)
 	sender := f.newSender(answerWith(http.StatusInternalServerError))

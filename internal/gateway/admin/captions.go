@@ -29,18 +29,21 @@ func (c *Client) ListCues(ctx context.Context, meetingID string, lessonID int64,
 	if lessonID == 0 {
 		return nil, RejectInput(errors.New("lesson_id is required"))
 	}
-	sessions, err := c.ReadAttendance(ctx, meetingID, lessonID, PageRequest{Limit: 1})
-	if err != nil {
+	// This fails for an unknown lesson.
+	if _, err := c.ReadAttendance(ctx, meetingID, lessonID, PageRequest{Limit: 1}); err != nil {
 		return nil, err
 	}
 	originUnixMs := lessonID
-	if len(sessions.Items) > 0 {
-		originUnixMs = sessions.Items[0].JoinedAt.UnixMilli()
-	}
 	var stored []signaling.CaptionMessage
-	err = c.callMeetingHistory(ctx, meetingID, func(ctx context.Context, tables *eventdb.Tables) (err error) {
+	err := c.callMeetingHistory(ctx, meetingID, func(ctx context.Context, tables *eventdb.Tables) error {
+		// The first remaining session may be a later one, after an erasure.
+		lessons, lessonErr := tables.ListLessons(ctx, eventdb.Filter{MeetingID: meetingID, LessonID: lessonID}, nil, 1)
+		if len(lessons) > 0 {
+			originUnixMs = lessons[0].FirstUnixMs
+		}
+		var err error
 		stored, err = tables.ListCaptions(ctx, meetingID, lessonID)
-		return err
+		return cmp.Or(lessonErr, err)
 	})
 	for _, caption := range stored {
 		if caption.Room == room {
