@@ -142,10 +142,17 @@ func (c *Client) RequestKeyframe(source signaling.SourceID) {
 	c.host.PostTask(func(now time.Duration) { c.host.engine.RequestKeyframe(now, source) })
 }
 
-// SendHeartbeat sends a heartbeat if the session is joined. Gateways require it only of the service's recorder.
+// SendHeartbeat sends a heartbeat if the session is joined. Gateways do not require it.
 func (c *Client) SendHeartbeat() {
 	c.host.PostTask(func(time.Duration) {
 		c.host.engine.media.gateway.sendMessage(&signaling.ClientMessage{Heartbeat: &signaling.Empty{}})
+	})
+}
+
+// CheckSession sends check if the session is joined. A SessionCheckEvent follows if it is still in the roster. The service's recorder uses it.
+func (c *Client) CheckSession(check signaling.SessionCheck) {
+	c.host.PostTask(func(time.Duration) {
+		c.host.engine.media.gateway.sendMessage(&signaling.ClientMessage{SessionCheck: &check})
 	})
 }
 

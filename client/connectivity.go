@@ -201,6 +201,7 @@ func (t *transport) runCheckTimers(now time.Duration) {
 	if c.unansweredSince == never {
 		if c.wasInterrupted {
 			c.wasInterrupted = false
+			m.emitEvent(now, SilenceEvent{TransportReference: t.getReference()})
 			m.recoveryDeadline = now + statisticsDelay
 			m.scheduleTimer(m.recoveryDeadline)
 		}
@@ -217,6 +218,9 @@ func (t *transport) runCheckTimers(now time.Duration) {
 		reportTime = c.silenceReportTime + signaling.SilenceReportInterval
 	}
 	if t.state == TransportConnected && m.pollDeadline(now, reportTime) {
+		if !c.wasInterrupted {
+			m.emitEvent(now, SilenceEvent{t.getReference(), now - c.lastArrivalTime})
+		}
 		c.silenceReportTime, c.wasInterrupted = now, true
 		m.gateway.reportSilence(t.getReference())
 	}

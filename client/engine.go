@@ -153,6 +153,9 @@ func (e *Engine) applyNotifications(now time.Duration, message *signaling.Server
 	if message.Lobby != nil {
 		e.environment.emitEvent(now, LobbyEvent{message.Lobby})
 	}
+	if message.SessionCheck != nil {
+		e.environment.emitEvent(now, SessionCheckEvent{*message.SessionCheck})
+	}
 	if message.Poll != nil {
 		e.environment.emitEvent(now, PollEvent{message.Poll})
 	}

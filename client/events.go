@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"net/netip"
+	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
@@ -114,6 +115,16 @@ type TransportEvent struct {
 	Cause error
 }
 
+// SilenceEvent reports that the forwarder of a connected transport has stopped answering, and again when it answers.
+type SilenceEvent struct {
+	signaling.TransportReference
+	// Duration counts from the last datagram. It is zero once the forwarder answers.
+	Duration time.Duration
+}
+
+// SessionCheckEvent answers Client.CheckSession.
+type SessionCheckEvent struct{ signaling.SessionCheck }
+
 // PictureEvent carries a complete picture whose references were delivered. Only a Client produces it.
 type PictureEvent struct {
 	SourceID signaling.SourceID
@@ -148,4 +159,6 @@ func (ViewerStatusEvent) isEvent()   {}
 func (LayerDemandEvent) isEvent()    {}
 func (RehomeEvent) isEvent()         {}
 func (TransportEvent) isEvent()      {}
+func (SilenceEvent) isEvent()        {}
+func (SessionCheckEvent) isEvent()   {}
 func (ClosedEvent) isEvent()         {}

@@ -27,9 +27,11 @@ type RecorderLoad struct {
 	// It is zero while the recorder drains or its disk is full.
 	Capacity uint32 `protobuf:"varint,2,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// It has no tokens.
-	Jobs          []*RecordingJob `protobuf:"bytes,3,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Jobs []*RecordingJob `protobuf:"bytes,3,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// The recordings of which this recorder captures or spools objects.
+	UploadingRecordingIds []string `protobuf:"bytes,4,rep,name=uploading_recording_ids,json=uploadingRecordingIds,proto3" json:"uploading_recording_ids,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RecorderLoad) Reset() {
@@ -79,6 +81,13 @@ func (x *RecorderLoad) GetCapacity() uint32 {
 func (x *RecorderLoad) GetJobs() []*RecordingJob {
 	if x != nil {
 		return x.Jobs
+	}
+	return nil
+}
+
+func (x *RecorderLoad) GetUploadingRecordingIds() []string {
+	if x != nil {
+		return x.UploadingRecordingIds
 	}
 	return nil
 }
@@ -240,18 +249,98 @@ func (x *PollJobsResponse) GetJobs() []*RecordingJob {
 	return nil
 }
 
+type ReserveCapacityRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MeetingId     string                 `protobuf:"bytes,1,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveCapacityRequest) Reset() {
+	*x = ReserveCapacityRequest{}
+	mi := &file_galemeet_cluster_v1_recorder_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveCapacityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveCapacityRequest) ProtoMessage() {}
+
+func (x *ReserveCapacityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_recorder_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveCapacityRequest.ProtoReflect.Descriptor instead.
+func (*ReserveCapacityRequest) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_recorder_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReserveCapacityRequest) GetMeetingId() string {
+	if x != nil {
+		return x.MeetingId
+	}
+	return ""
+}
+
+type ReserveCapacityResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveCapacityResponse) Reset() {
+	*x = ReserveCapacityResponse{}
+	mi := &file_galemeet_cluster_v1_recorder_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveCapacityResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveCapacityResponse) ProtoMessage() {}
+
+func (x *ReserveCapacityResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_recorder_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveCapacityResponse.ProtoReflect.Descriptor instead.
+func (*ReserveCapacityResponse) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_recorder_proto_rawDescGZIP(), []int{5}
+}
+
 type PlaceJobRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *RecordingJob          `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	// This recorder gets the job only if no other has capacity.
-	AvoidedName   string `protobuf:"bytes,2,opt,name=avoided_name,json=avoidedName,proto3" json:"avoided_name,omitempty"`
+	// The recorders that were tried, oldest first. One of them gets the job only if no other has capacity, and then the oldest.
+	AvoidedNames  []string `protobuf:"bytes,2,rep,name=avoided_names,json=avoidedNames,proto3" json:"avoided_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlaceJobRequest) Reset() {
 	*x = PlaceJobRequest{}
-	mi := &file_galemeet_cluster_v1_recorder_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_recorder_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +352,7 @@ func (x *PlaceJobRequest) String() string {
 func (*PlaceJobRequest) ProtoMessage() {}
 
 func (x *PlaceJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_recorder_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_recorder_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +365,7 @@ func (x *PlaceJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceJobRequest.ProtoReflect.Descriptor instead.
 func (*PlaceJobRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_recorder_proto_rawDescGZIP(), []int{4}
+	return file_galemeet_cluster_v1_recorder_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PlaceJobRequest) GetJob() *RecordingJob {
@@ -286,11 +375,11 @@ func (x *PlaceJobRequest) GetJob() *RecordingJob {
 	return nil
 }
 
-func (x *PlaceJobRequest) GetAvoidedName() string {
+func (x *PlaceJobRequest) GetAvoidedNames() []string {
 	if x != nil {
-		return x.AvoidedName
+		return x.AvoidedNames
 	}
-	return ""
+	return nil
 }
 
 type PlaceJobResponse struct {
@@ -302,7 +391,7 @@ type PlaceJobResponse struct {
 
 func (x *PlaceJobResponse) Reset() {
 	*x = PlaceJobResponse{}
-	mi := &file_galemeet_cluster_v1_recorder_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_recorder_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +403,7 @@ func (x *PlaceJobResponse) String() string {
 func (*PlaceJobResponse) ProtoMessage() {}
 
 func (x *PlaceJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_recorder_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_recorder_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +416,7 @@ func (x *PlaceJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceJobResponse.ProtoReflect.Descriptor instead.
 func (*PlaceJobResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_recorder_proto_rawDescGZIP(), []int{5}
+	return file_galemeet_cluster_v1_recorder_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PlaceJobResponse) GetRecorderName() string {
@@ -345,7 +434,7 @@ type ListRecordersRequest struct {
 
 func (x *ListRecordersRequest) Reset() {
 	*x = ListRecordersRequest{}
-	mi := &file_galemeet_cluster_v1_recorder_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_recorder_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +446,7 @@ func (x *ListRecordersRequest) String() string {
 func (*ListRecordersRequest) ProtoMessage() {}
 
 func (x *ListRecordersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_recorder_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_recorder_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +459,7 @@ func (x *ListRecordersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordersRequest.ProtoReflect.Descriptor instead.
 func (*ListRecordersRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_recorder_proto_rawDescGZIP(), []int{6}
+	return file_galemeet_cluster_v1_recorder_proto_rawDescGZIP(), []int{8}
 }
 
 type ListRecordersResponse struct {
@@ -382,7 +471,7 @@ type ListRecordersResponse struct {
 
 func (x *ListRecordersResponse) Reset() {
 	*x = ListRecordersResponse{}
-	mi := &file_galemeet_cluster_v1_recorder_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_recorder_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +483,7 @@ func (x *ListRecordersResponse) String() string {
 func (*ListRecordersResponse) ProtoMessage() {}
 
 func (x *ListRecordersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_recorder_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_recorder_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +496,7 @@ func (x *ListRecordersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordersResponse.ProtoReflect.Descriptor instead.
 func (*ListRecordersResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_recorder_proto_rawDescGZIP(), []int{7}
+	return file_galemeet_cluster_v1_recorder_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListRecordersResponse) GetRecorders() []*RecorderLoad {
@@ -421,11 +510,12 @@ var File_galemeet_cluster_v1_recorder_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_recorder_proto_rawDesc = "" +
 	"\n" +
-	"\"galemeet/cluster/v1/recorder.proto\x12\x13galemeet.cluster.v1\"u\n" +
+	"\"galemeet/cluster/v1/recorder.proto\x12\x13galemeet.cluster.v1\"\xad\x01\n" +
 	"\fRecorderLoad\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\rR\bcapacity\x125\n" +
-	"\x04jobs\x18\x03 \x03(\v2!.galemeet.cluster.v1.RecordingJobR\x04jobs\"|\n" +
+	"\x04jobs\x18\x03 \x03(\v2!.galemeet.cluster.v1.RecordingJobR\x04jobs\x126\n" +
+	"\x17uploading_recording_ids\x18\x04 \x03(\tR\x15uploadingRecordingIds\"|\n" +
 	"\fRecordingJob\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x14\n" +
@@ -435,17 +525,22 @@ const file_galemeet_cluster_v1_recorder_proto_rawDesc = "" +
 	"\x0fPollJobsRequest\x125\n" +
 	"\x04load\x18\x01 \x01(\v2!.galemeet.cluster.v1.RecorderLoadR\x04load\"I\n" +
 	"\x10PollJobsResponse\x125\n" +
-	"\x04jobs\x18\x01 \x03(\v2!.galemeet.cluster.v1.RecordingJobR\x04jobs\"i\n" +
+	"\x04jobs\x18\x01 \x03(\v2!.galemeet.cluster.v1.RecordingJobR\x04jobs\"7\n" +
+	"\x16ReserveCapacityRequest\x12\x1d\n" +
+	"\n" +
+	"meeting_id\x18\x01 \x01(\tR\tmeetingId\"\x19\n" +
+	"\x17ReserveCapacityResponse\"k\n" +
 	"\x0fPlaceJobRequest\x123\n" +
-	"\x03job\x18\x01 \x01(\v2!.galemeet.cluster.v1.RecordingJobR\x03job\x12!\n" +
-	"\favoided_name\x18\x02 \x01(\tR\vavoidedName\"7\n" +
+	"\x03job\x18\x01 \x01(\v2!.galemeet.cluster.v1.RecordingJobR\x03job\x12#\n" +
+	"\ravoided_names\x18\x02 \x03(\tR\favoidedNames\"7\n" +
 	"\x10PlaceJobResponse\x12#\n" +
 	"\rrecorder_name\x18\x01 \x01(\tR\frecorderName\"\x16\n" +
 	"\x14ListRecordersRequest\"X\n" +
 	"\x15ListRecordersResponse\x12?\n" +
-	"\trecorders\x18\x01 \x03(\v2!.galemeet.cluster.v1.RecorderLoadR\trecorders2\xad\x02\n" +
+	"\trecorders\x18\x01 \x03(\v2!.galemeet.cluster.v1.RecorderLoadR\trecorders2\x9b\x03\n" +
 	"\x11RecorderPlacement\x12W\n" +
-	"\bPollJobs\x12$.galemeet.cluster.v1.PollJobsRequest\x1a%.galemeet.cluster.v1.PollJobsResponse\x12W\n" +
+	"\bPollJobs\x12$.galemeet.cluster.v1.PollJobsRequest\x1a%.galemeet.cluster.v1.PollJobsResponse\x12l\n" +
+	"\x0fReserveCapacity\x12+.galemeet.cluster.v1.ReserveCapacityRequest\x1a,.galemeet.cluster.v1.ReserveCapacityResponse\x12W\n" +
 	"\bPlaceJob\x12$.galemeet.cluster.v1.PlaceJobRequest\x1a%.galemeet.cluster.v1.PlaceJobResponse\x12f\n" +
 	"\rListRecorders\x12).galemeet.cluster.v1.ListRecordersRequest\x1a*.galemeet.cluster.v1.ListRecordersResponseB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
 
@@ -461,16 +556,18 @@ func file_galemeet_cluster_v1_recorder_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_recorder_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_galemeet_cluster_v1_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_galemeet_cluster_v1_recorder_proto_goTypes = []any{
-	(*RecorderLoad)(nil),          // 0: galemeet.cluster.v1.RecorderLoad
-	(*RecordingJob)(nil),          // 1: galemeet.cluster.v1.RecordingJob
-	(*PollJobsRequest)(nil),       // 2: galemeet.cluster.v1.PollJobsRequest
-	(*PollJobsResponse)(nil),      // 3: galemeet.cluster.v1.PollJobsResponse
-	(*PlaceJobRequest)(nil),       // 4: galemeet.cluster.v1.PlaceJobRequest
-	(*PlaceJobResponse)(nil),      // 5: galemeet.cluster.v1.PlaceJobResponse
-	(*ListRecordersRequest)(nil),  // 6: galemeet.cluster.v1.ListRecordersRequest
-	(*ListRecordersResponse)(nil), // 7: galemeet.cluster.v1.ListRecordersResponse
+	(*RecorderLoad)(nil),            // 0: galemeet.cluster.v1.RecorderLoad
+	(*RecordingJob)(nil),            // 1: galemeet.cluster.v1.RecordingJob
+	(*PollJobsRequest)(nil),         // 2: galemeet.cluster.v1.PollJobsRequest
+	(*PollJobsResponse)(nil),        // 3: galemeet.cluster.v1.PollJobsResponse
+	(*ReserveCapacityRequest)(nil),  // 4: galemeet.cluster.v1.ReserveCapacityRequest
+	(*ReserveCapacityResponse)(nil), // 5: galemeet.cluster.v1.ReserveCapacityResponse
+	(*PlaceJobRequest)(nil),         // 6: galemeet.cluster.v1.PlaceJobRequest
+	(*PlaceJobResponse)(nil),        // 7: galemeet.cluster.v1.PlaceJobResponse
+	(*ListRecordersRequest)(nil),    // 8: galemeet.cluster.v1.ListRecordersRequest
+	(*ListRecordersResponse)(nil),   // 9: galemeet.cluster.v1.ListRecordersResponse
 }
 var file_galemeet_cluster_v1_recorder_proto_depIdxs = []int32{
 	1, // 0: galemeet.cluster.v1.RecorderLoad.jobs:type_name -> galemeet.cluster.v1.RecordingJob
@@ -479,13 +576,15 @@ var file_galemeet_cluster_v1_recorder_proto_depIdxs = []int32{
 	1, // 3: galemeet.cluster.v1.PlaceJobRequest.job:type_name -> galemeet.cluster.v1.RecordingJob
 	0, // 4: galemeet.cluster.v1.ListRecordersResponse.recorders:type_name -> galemeet.cluster.v1.RecorderLoad
 	2, // 5: galemeet.cluster.v1.RecorderPlacement.PollJobs:input_type -> galemeet.cluster.v1.PollJobsRequest
-	4, // 6: galemeet.cluster.v1.RecorderPlacement.PlaceJob:input_type -> galemeet.cluster.v1.PlaceJobRequest
-	6, // 7: galemeet.cluster.v1.RecorderPlacement.ListRecorders:input_type -> galemeet.cluster.v1.ListRecordersRequest
-	3, // 8: galemeet.cluster.v1.RecorderPlacement.PollJobs:output_type -> galemeet.cluster.v1.PollJobsResponse
-	5, // 9: galemeet.cluster.v1.RecorderPlacement.PlaceJob:output_type -> galemeet.cluster.v1.PlaceJobResponse
-	7, // 10: galemeet.cluster.v1.RecorderPlacement.ListRecorders:output_type -> galemeet.cluster.v1.ListRecordersResponse
-	8, // [8:11] is the sub-list for method output_type
-	5, // [5:8] is the sub-list for method input_type
+	4, // 6: galemeet.cluster.v1.RecorderPlacement.ReserveCapacity:input_type -> galemeet.cluster.v1.ReserveCapacityRequest
+	6, // 7: galemeet.cluster.v1.RecorderPlacement.PlaceJob:input_type -> galemeet.cluster.v1.PlaceJobRequest
+	8, // 8: galemeet.cluster.v1.RecorderPlacement.ListRecorders:input_type -> galemeet.cluster.v1.ListRecordersRequest
+	3, // 9: galemeet.cluster.v1.RecorderPlacement.PollJobs:output_type -> galemeet.cluster.v1.PollJobsResponse
+	5, // 10: galemeet.cluster.v1.RecorderPlacement.ReserveCapacity:output_type -> galemeet.cluster.v1.ReserveCapacityResponse
+	7, // 11: galemeet.cluster.v1.RecorderPlacement.PlaceJob:output_type -> galemeet.cluster.v1.PlaceJobResponse
+	9, // 12: galemeet.cluster.v1.RecorderPlacement.ListRecorders:output_type -> galemeet.cluster.v1.ListRecordersResponse
+	9, // [9:13] is the sub-list for method output_type
+	5, // [5:9] is the sub-list for method input_type
 	5, // [5:5] is the sub-list for extension type_name
 	5, // [5:5] is the sub-list for extension extendee
 	0, // [0:5] is the sub-list for field type_name
@@ -502,7 +601,7 @@ func file_galemeet_cluster_v1_recorder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_recorder_proto_rawDesc), len(file_galemeet_cluster_v1_recorder_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

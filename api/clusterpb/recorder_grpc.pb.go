@@ -19,9 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	RecorderPlacement_PollJobs_FullMethodName      = "/galemeet.cluster.v1.RecorderPlacement/PollJobs"
-	RecorderPlacement_PlaceJob_FullMethodName      = "/galemeet.cluster.v1.RecorderPlacement/PlaceJob"
-	RecorderPlacement_ListRecorders_FullMethodName = "/galemeet.cluster.v1.RecorderPlacement/ListRecorders"
+	RecorderPlacement_PollJobs_FullMethodName        = "/galemeet.cluster.v1.RecorderPlacement/PollJobs"
+	RecorderPlacement_ReserveCapacity_FullMethodName = "/galemeet.cluster.v1.RecorderPlacement/ReserveCapacity"
+	RecorderPlacement_PlaceJob_FullMethodName        = "/galemeet.cluster.v1.RecorderPlacement/PlaceJob"
+	RecorderPlacement_ListRecorders_FullMethodName   = "/galemeet.cluster.v1.RecorderPlacement/ListRecorders"
 )
 
 // RecorderPlacementClient is the client API for RecorderPlacement service.
@@ -33,8 +34,11 @@ const (
 type RecorderPlacementClient interface {
 	// Reports a recorder's load, and waits briefly for a job.
 	PollJobs(ctx context.Context, in *PollJobsRequest, opts ...grpc.CallOption) (*PollJobsResponse, error)
+	// Holds capacity briefly for the PlaceJob of a meeting. Fails with RESOURCE_EXHAUSTED if there is none, and otherwise as ListRecorders.
+	ReserveCapacity(ctx context.Context, in *ReserveCapacityRequest, opts ...grpc.CallOption) (*ReserveCapacityResponse, error)
 	// Gives a job to the least loaded recorder. Fails with RESOURCE_EXHAUSTED if all are full.
 	PlaceJob(ctx context.Context, in *PlaceJobRequest, opts ...grpc.CallOption) (*PlaceJobResponse, error)
+	// Fails with UNAVAILABLE until all recorders have had the time to report to a new leader.
 	ListRecorders(ctx context.Context, in *ListRecordersRequest, opts ...grpc.CallOption) (*ListRecordersResponse, error)
 }
 
@@ -50,6 +54,16 @@ func (c *recorderPlacementClient) PollJobs(ctx context.Context, in *PollJobsRequ
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PollJobsResponse)
 	err := c.cc.Invoke(ctx, RecorderPlacement_PollJobs_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recorderPlacementClient) ReserveCapacity(ctx context.Context, in *ReserveCapacityRequest, opts ...grpc.CallOption) (*ReserveCapacityResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReserveCapacityResponse)
+	err := c.cc.Invoke(ctx, RecorderPlacement_ReserveCapacity_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -85,8 +99,11 @@ func (c *recorderPlacementClient) ListRecorders(ctx context.Context, in *ListRec
 type RecorderPlacementServer interface {
 	// Reports a recorder's load, and waits briefly for a job.
 	PollJobs(context.Context, *PollJobsRequest) (*PollJobsResponse, error)
+	// Holds capacity briefly for the PlaceJob of a meeting. Fails with RESOURCE_EXHAUSTED if there is none, and otherwise as ListRecorders.
+	ReserveCapacity(context.Context, *ReserveCapacityRequest) (*ReserveCapacityResponse, error)
 	// Gives a job to the least loaded recorder. Fails with RESOURCE_EXHAUSTED if all are full.
 	PlaceJob(context.Context, *PlaceJobRequest) (*PlaceJobResponse, error)
+	// Fails with UNAVAILABLE until all recorders have had the time to report to a new leader.
 	ListRecorders(context.Context, *ListRecordersRequest) (*ListRecordersResponse, error)
 	mustEmbedUnimplementedRecorderPlacementServer()
 }
@@ -100,6 +117,9 @@ type UnimplementedRecorderPlacementServer struct{}
 
 func (UnimplementedRecorderPlacementServer) PollJobs(context.Context, *PollJobsRequest) (*PollJobsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PollJobs not implemented")
+}
+func (UnimplementedRecorderPlacementServer) ReserveCapacity(context.Context, *ReserveCapacityRequest) (*ReserveCapacityResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReserveCapacity not implemented")
 }
 func (UnimplementedRecorderPlacementServer) PlaceJob(context.Context, *PlaceJobRequest) (*PlaceJobResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PlaceJob not implemented")
@@ -142,6 +162,24 @@ func _RecorderPlacement_PollJobs_Handler(srv interface{}, ctx context.Context, d
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(RecorderPlacementServer).PollJobs(ctx, req.(*PollJobsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _RecorderPlacement_ReserveCapacity_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReserveCapacityRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecorderPlacementServer).ReserveCapacity(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RecorderPlacement_ReserveCapacity_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecorderPlacementServer).ReserveCapacity(ctx, req.(*ReserveCapacityRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -192,6 +230,10 @@ var RecorderPlacement_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "PollJobs",
 			Handler:    _RecorderPlacement_PollJobs_Handler,
+		},
+		{
+			MethodName: "ReserveCapacity",
+			Handler:    _RecorderPlacement_ReserveCapacity_Handler,
 		},
 		{
 			MethodName: "PlaceJob",

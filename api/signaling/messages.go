@@ -57,12 +57,20 @@ type ClientMessage struct {
 	Quality *QualityReport `json:"quality,omitempty"`
 	// Heartbeat asks the client's gateway for a heartbeat, and shows the owner that the client runs. See RecorderTimeout.
 	Heartbeat *Empty `json:"heartbeat,omitempty"`
+	// SessionCheck is for the service's recorder. The owner repeats it while the session is in the roster.
+	SessionCheck *SessionCheck `json:"session_check,omitempty"`
 	// ConfirmRecording answers ServerMessage.RecordingNotice.
 	ConfirmRecording *RecordingNotice `json:"confirm_recording,omitempty"`
 
 	// LobbyVersion accompanies ActionAdmitAll. It is the last Lobby.Version before the first attempt, also in a retry.
 	// Zero stands for the lobby at the attempt's arrival.
 	LobbyVersion uint64 `json:"lobby_version,omitempty"`
+}
+
+// SessionCheck proves that no commit had ended a session when its client sent the check.
+type SessionCheck struct {
+	// TimeMs is the time of sending, on any clock of the client.
+	TimeMs int64 `json:"time_ms"`
 }
 
 // ServerMessage may have several fields set. The empty message is a heartbeat.
@@ -109,6 +117,8 @@ type ServerMessage struct {
 	Chat []ChatMessage `json:"chat,omitempty"`
 	// ChatPosition comes with Chat and ChatGap. It is the value for the next Join.ChatPosition.
 	ChatPosition *ChatPosition `json:"chat_position,omitempty"`
+	// SessionCheck repeats ClientMessage.SessionCheck.
+	SessionCheck *SessionCheck `json:"session_check,omitempty"`
 	// HeartbeatIntervalMs replaces HeartbeatInterval for the rest of the connection.
 	HeartbeatIntervalMs uint32 `json:"heartbeat_interval_ms,omitempty"`
 	// Error without a RequestID ends the connection.

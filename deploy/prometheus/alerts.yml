@@ -149,6 +149,14 @@ groups:
           summary: The history database fails. Attendance and the webhook are late, and the store grows.
           action: Search the gateways' logs for "event maintenance failed".
 
+      - alert: GalemeetRecordingsAreNotFinished
+        expr: sum(increase(galemeet_gateway_recording_finisher_failures_total[3m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Recordings stay pending, and deleted ones keep their media.
+          action: Search the gateways' logs for "cannot finish or delete a recording".
+
       - alert: GalemeetNodeNotReady
         expr: galemeet_ready == 0 and on (instance) up{role!="forwarder"}
         for: 5m

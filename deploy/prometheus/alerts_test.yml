@@ -78,11 +78,12 @@ tests:
       - {series: 'galemeet_gateway_webhook_rejected_events', values: 1x40}
       - {series: 'galemeet_gateway_history_gaps_total', values: 1x40}
       - {series: 'galemeet_gateway_event_maintenance_failures_total', values: 0+1x40}
+      - {series: 'galemeet_gateway_recording_finisher_failures_total', values: 0+1x40}
       - {series: 'galemeet_ready{instance="a"}', values: 0x40}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 35m
-        exp_samples: [{labels: '{}', value: 29}]
+        exp_samples: [{labels: '{}', value: 30}]
       - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical", alertname=~"GalemeetNoGateway|GalemeetZoneWithoutForwarder|GalemeetStoreDiskNearlyFull"})
         eval_time: 3m
         exp_samples:

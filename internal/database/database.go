@@ -30,6 +30,8 @@ const (
 	maxIdleTime        = 10 * time.Second
 	// connectTimeout applies to each host of the URL, so that an unreachable primary does not hide its successor.
 	connectTimeout = 3 * time.Second
+	// statementsTimeout covers the round trips of a small transaction, and SQLite's wait for its lock.
+	statementsTimeout = 6 * time.Second
 
 	// embeddedOptions make a commit durable, let processes share the file, and overwrite deleted rows.
 	embeddedOptions = "mode=rw&_txlock=immediate&_pragma=busy_timeout(5000)&_pragma=journal_mode(WAL)&_pragma=synchronous(FULL)&_pragma=secure_delete(ON)"
@@ -42,6 +44,8 @@ const (
 type Database struct {
 	pool       *sql.DB
 	isEmbedded bool
+	// callTimeout is the result of GetCallTimeout.
+	callTimeout time.Duration
 	// migrationLock serializes the callers of migrateSchema until isMigrated is set.
 	migrationLock *semaphore.Weighted
 	isMigrated    atomic.Bool
@@ -51,8 +55,8 @@ type Database struct {
 
 // Open returns the database that cluster selects, without connecting to it. An embedded one must exist by its first use: see Prepare.
 func Open(cluster *config.Cluster) (*Database, error) {
-	d := &Database{isEmbedded: cluster.History.DatabaseURLFile == "", migrationLock: semaphore.NewWeighted(1)}
-	openPool := openPostgreSQL
+	d := &Database{isEmbedded: cluster.History.DatabaseURLFile == "", callTimeout: statementsTimeout, migrationLock: semaphore.NewWeighted(1)}
+	openPool := d.openPostgreSQL
 	if d.isEmbedded {
 		openPool = openEmbedded
 	}
@@ -74,7 +78,7 @@ func openEmbedded(cluster *config.Cluster) (*sql.DB, error) {
 	return sql.Open("sqlite", (&url.URL{Scheme: "file", OmitHost: true, Path: filepath.ToSlash(path), RawQuery: embeddedOptions}).String())
 }
 
-func openPostgreSQL(cluster *config.Cluster) (*sql.DB, error) {
+func (d *Database) openPostgreSQL(cluster *config.Cluster) (*sql.DB, error) {
 	content, err := textfile.Read(cluster.ResolvePath(cluster.History.DatabaseURLFile))
 	if err != nil {
 		return nil, fmt.Errorf("read history.database_url_file: %w", err)
@@ -92,6 +96,7 @@ func openPostgreSQL(cluster *config.Cluster) (*sql.DB, error) {
 	if options.ConnectTimeout == 0 {
 		options.ConnectTimeout = connectTimeout
 	}
+	d.callTimeout += time.Duration(1+len(options.Fallbacks)) * options.ConnectTimeout
 	// A prepared statement would keep the plan of a table that was empty before the first lessons.
 	options.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
 	return stdlib.OpenDB(*options), nil
@@ -100,7 +105,7 @@ func openPostgreSQL(cluster *config.Cluster) (*sql.DB, error) {
 // WithGuard returns a Database with the connections of d that calls guard before each query and transaction, and
 // fails with its error. guard must have queried d before it first succeeds. The result also refuses a retired database.
 func (d *Database) WithGuard(guard func(context.Context) error) *Database {
-	return &Database{pool: d.pool, isEmbedded: d.isEmbedded, guard: guard}
+	return &Database{pool: d.pool, isEmbedded: d.isEmbedded, callTimeout: d.callTimeout, guard: guard}
 }
 
 func (d *Database) prepareAccess(ctx context.Context) error {
@@ -112,6 +117,9 @@ func (d *Database) prepareAccess(ctx context.Context) error {
 
 // IsEmbedded reports whether the engine is SQLite.
 func (d *Database) IsEmbedded() bool { return d.isEmbedded }
+
+// GetCallTimeout returns the timeout for a small transaction. It lets a new connection try every host of the URL.
+func (d *Database) GetCallTimeout() time.Duration { return d.callTimeout }
 
 // DisableIdleConnections closes each connection after its use.
 func (d *Database) DisableIdleConnections() { d.pool.SetMaxIdleConns(0) }
@@ -125,9 +133,14 @@ func (d *Database) ReadUnixMs(ctx context.Context) (int64, error) {
 }
 
 // FormatUnixMs returns the SQL expression for the result of ReadUnixMs.
-func (d *Database) FormatUnixMs() string {
+func (d *Database) FormatUnixMs() string { return formatUnixMs(d.isEmbedded) }
+
+// FormatUnixMs is Database.FormatUnixMs.
+func (t *Transaction) FormatUnixMs() string { return formatUnixMs(t.isEmbedded) }
+
+func formatUnixMs(isEmbedded bool) string {
 	seconds := "extract(epoch FROM now())"
-	if d.isEmbedded {
+	if isEmbedded {
 		seconds = "unixepoch('subsec')"
 	}
 	return "CAST(" + seconds + " * 1000 AS bigint)"

@@ -5,9 +5,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
 	"github.com/galewood-learning/galemeet/internal/database"
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/events/ingest"
 	"github.com/galewood-learning/galemeet/internal/recording/dispatch"
 	"github.com/galewood-learning/galemeet/internal/recording/finisher"
 	"github.com/galewood-learning/galemeet/internal/recording/storage"
@@ -37,12 +42,26 @@ func (g *gateway) enableRecording() (stopFinisher func(), _ error) {
 	tables := eventdb.NewAttached(opened, outbox)
 	work := &finisher.Finisher{
 		Tables: tables, Objects: objects, IsRecordingOpen: g.admin.IsRecordingOpen, ConfirmTime: g.store.ConfirmTime,
-		ReadClusterTime: func(ctx context.Context) (time.Time, error) { return tables.ReadClusterTime(ctx, outbox) },
+		ReadClusterTime:  func(ctx context.Context) (time.Time, error) { return tables.ReadClusterTime(ctx, outbox) },
+		WaitUntilCurrent: ingest.New(g.store, tables, g.environment.Logger, nil).WaitUntilCurrent, ListUploads: recorders.ListUploads,
+		ReadOwnerIDs: func(ctx context.Context) ([]string, error) {
+			databaseID, outboxID, err := tables.VerifyAttachment(ctx, outbox)
+			return []string{databaseID, outboxID}, err
+		},
 	}
+	failureCount := promauto.With(g.environment.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "galemeet_gateway_recording_finisher_failures_total", Help: "Times that this gateway could not finish or delete a recording, and left that to another.",
+	})
+	warnings := rate.Sometimes{Interval: time.Minute}
 	ctx, cancel := context.WithCancel(context.Background())
 	var worker sync.WaitGroup
 	worker.Go(func() {
-		outbox.RunWhileElected(ctx, "recordings", func(ctx context.Context) { work.Run(ctx, g.environment.Logger) })
+		outbox.RunWhileElected(ctx, "recordings", func(ctx context.Context) {
+			if err := work.Run(ctx, g.environment.Logger); err != nil && ctx.Err() == nil {
+				failureCount.Inc()
+				warnings.Do(func() { g.environment.Logger.Warn("cannot finish or delete a recording", "error", err) })
+			}
+		})
 	})
 	return func() {
 		cancel()

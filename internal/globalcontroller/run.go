@@ -116,7 +116,7 @@ func (r *replica) run(ctx context.Context, address string, options Options) erro
 		_, err := r.getTerm(ctx, allowedRoles...)
 		return err
 	}
-	clusterpb.RegisterRecorderPlacementServer(server, dispatch.NewServer(authorizeCaller))
+	clusterpb.RegisterRecorderPlacementServer(server, dispatch.NewServer(authorizeCaller, r.getTermAge))
 	clusterpb.RegisterMediaDirectoryServer(server, directory.NewServer(authorizeCaller))
 	disk := &diskMonitor{environment: group, prober: diskprobe.Prober{Directory: options.DataDirectory}}
 	clusterpb.RegisterStoreDiskServer(server, disk)

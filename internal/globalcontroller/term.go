@@ -40,11 +40,13 @@ var (
 type term struct {
 	replica *replica
 	// ctx ends with the term. Its cause says why.
-	ctx       context.Context
-	end       context.CancelCauseFunc
-	epoch     uint64
-	guards    []clientv3.Cmp
-	committer *store.Committer
+	ctx   context.Context
+	end   context.CancelCauseFunc
+	epoch uint64
+	// servingTime is when the term began to answer calls.
+	servingTime time.Time
+	guards      []clientv3.Cmp
+	committer   *store.Committer
 	// shardRecords has the entries of store.ShardPrefix. It does not change after start.
 	shardRecords  []store.Entry
 	isAddingShard atomic.Bool
@@ -88,6 +90,7 @@ func (r *replica) runTerm(ctx context.Context) error {
 		return err
 	}
 	r.termStartErr.Store(nil)
+	current.servingTime = time.Now()
 	r.term.Store(current)
 	r.environment.SetStatus(node.Status{Ready: true, Leader: true})
 	defer r.environment.SetStatus(node.Status{Ready: true})
@@ -288,4 +291,12 @@ func (t *term) applyLoads(loads []*clusterpb.NodeLoad) {
 			t.leader.ApplyLoad(now, load.Incarnation, time.Duration(load.AgeMs)*time.Millisecond, load.Report)
 		}
 	})
+}
+
+// getTermAge returns zero without a term.
+func (r *replica) getTermAge() time.Duration {
+	if current := r.term.Load(); current != nil {
+		return time.Since(current.servingTime)
+	}
+	return 0
 }

@@ -189,7 +189,7 @@ func storeSession(t *testing.T, objects storage.Storage, session uint64, layerCo
 }
 
 func openMedia(t *testing.T, objects storage.Storage) *recording.Media {
-	stored, err := recording.WriteIndex(t.Context(), objects, "id")
+	stored, err := recording.WriteIndex(t.Context(), objects, "id", nil)
 	require.NoError(t, err)
 	index, err := recording.ReadIndex(t.Context(), objects, "id", stored.Name)
 	require.NoError(t, err)

@@ -28,7 +28,7 @@ func TestRecordingOfCameraAndScreenStartsAtFullResolution(t *testing.T) {
 	c.waitForNewStoredFrame(signaling.SourceCamera)
 	c.applyAction("north.math", signaling.ActionStopRecording, "roster_version")
 	recordingID, objects := c.waitForRecordings(1, eventdb.RecordingReady)[0].ID, storage.Directory(filepath.Join(filepath.Dir(c.ConfigPath), "recordings"))
-	stored, err := recording.WriteIndex(t.Context(), objects, recordingID)
+	stored, err := recording.WriteIndex(t.Context(), objects, recordingID, nil)
 	require.NoError(t, err)
 	media, path := &recording.Media{Index: stored.Index, RecordingID: recordingID, Objects: objects}, filepath.Join(t.TempDir(), "camera.webm")
 	reader, err := media.OpenTrack(t.Context(), media.FindTrack(recording.TrackFirstCamera))

@@ -67,7 +67,7 @@ func BenchmarkPlayback(b *testing.B) {
 	recordingID, objects := recording.MakeID("north.math", 1, 1), storage.Directory(filepath.Join(filepath.Dir(c.ConfigPath), "recordings"))
 	storeLesson(b, objects, recordingID, *playbackDuration, 180)
 	startTime := time.Now()
-	stored, err := recording.WriteIndex(b.Context(), objects, recordingID)
+	stored, err := recording.WriteIndex(b.Context(), objects, recordingID, nil)
 	require.NoError(b, err)
 	fmt.Printf("index of %d MB: %v\n", stored.ByteCount/1e6, time.Since(startTime))
 	_, err = databasetest.Open(b, cluster).ExecuteStatement(b.Context(),

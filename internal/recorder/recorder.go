@@ -86,6 +86,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		return fmt.Errorf("--data-directory: %w", err)
 	}
 	maintenance.Go(func() { r.spool.runMaintenance(uploadContext) })
+	maintenance.Go(func() { r.spool.checkStorage(uploadContext, environment.Name) })
 	r.pollJobs(ctx, uploadContext)
 	r.sessions.Wait()
 	defer time.AfterFunc(options.DrainTimeout, stopUploads).Stop()
@@ -116,7 +117,7 @@ func (r *recorder) registerMetrics() {
 }
 
 func (r *recorder) describeLoad() *clusterpb.RecorderLoad {
-	load := &clusterpb.RecorderLoad{Name: r.environment.Name}
+	load := &clusterpb.RecorderLoad{Name: r.environment.Name, UploadingRecordingIds: r.spool.listUploadingIDs()}
 	if !r.spool.hasWriteFailed.Load() {
 		load.Capacity = r.options.Capacity
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/galewood-learning/galemeet/internal/clock"
@@ -31,6 +32,8 @@ const (
 	uploadSuffix = ".upload"
 	// probeBytes is the free space below which a recorder whose disk has failed takes no recording.
 	probeBytes = 16 << 20
+	// maxMoveCount keeps the objects of a backlog from sharing the link until all of them time out.
+	maxMoveCount = 64
 )
 
 // spool keeps objects on the recorder's disk until the storage has them and the database knows of them.
@@ -40,11 +43,15 @@ type spool struct {
 	tables      *eventdb.Tables
 	logger      *slog.Logger
 	processID   string
+	registrar   registrar
+	moveSlots   *semaphore.Weighted
 
-	uploaders    sync.WaitGroup
-	uploadCount  atomic.Int64
-	backlogBytes prometheus.Gauge
-	warnings     rate.Sometimes
+	uploaders   sync.WaitGroup
+	uploadCount atomic.Int64
+	// incompleteUploads has each *upload with objects that the storage lacks, now or later.
+	incompleteUploads sync.Map
+	backlogBytes      prometheus.Gauge
+	warnings          rate.Sometimes
 	// hasWriteFailed is set until the disk has taken a probe.
 	hasWriteFailed atomic.Bool
 }
@@ -52,6 +59,7 @@ type spool struct {
 func newSpool(directory string, destination storage.Storage, tables *eventdb.Tables, logger *slog.Logger) *spool {
 	return &spool{
 		directory: storage.Directory(directory), destination: destination, tables: tables, logger: logger, processID: rand.Text(), warnings: rate.Sometimes{Interval: 10 * time.Second},
+		registrar: registrar{tables: tables, writerLock: make(chan struct{}, 1)}, moveSlots: semaphore.NewWeighted(maxMoveCount),
 		backlogBytes: prometheus.NewGauge(prometheus.GaugeOpts{Name: "galemeet_recorder_backlog_bytes", Help: "Size of the segments that only this recorder's disk has."}),
 	}
 }
@@ -102,6 +110,7 @@ func (s *spool) startUpload(ctx context.Context, description eventdb.Upload) *up
 	u.captureContext, u.endCapture = context.WithCancel(ctx)
 	u.description.Store(&description)
 	s.uploadCount.Add(1)
+	s.incompleteUploads.Store(u, nil)
 	s.uploaders.Go(func() {
 		defer s.uploadCount.Add(-1)
 		u.runUntilComplete(ctx)
@@ -109,13 +118,34 @@ func (s *spool) startUpload(ctx context.Context, description eventdb.Upload) *up
 	return u
 }
 
+func (s *spool) listUploadingIDs() (recordingIDs []string) {
+	for u := range s.incompleteUploads.Range {
+		recordingIDs = append(recordingIDs, u.(*upload).description.Load().RecordingID)
+	}
+	return recordingIDs
+}
+
+// checkStorage logs why recordings could not be stored or played. The recorder still takes lessons, because its disk bridges an outage.
+func (s *spool) checkStorage(ctx context.Context, recorderName string) {
+	checkContext, cancel := context.WithTimeout(ctx, storageTimeout)
+	defer cancel()
+	preparationErr := storage.Prepare(checkContext, s.destination, s.tables)
+	// In a new cluster, the database is usable only once a gateway runs.
+	for preparationErr != nil && clock.Sleep(checkContext, retryInterval) {
+		preparationErr = storage.Prepare(checkContext, s.destination, s.tables)
+	}
+	checkContext, cancel = context.WithTimeout(ctx, storageTimeout)
+	defer cancel()
+	if err := storage.Probe(checkContext, s.destination, recorderName); err != nil && ctx.Err() == nil {
+		s.logger.Error("the storage of recordings does not work; segments stay on this disk", "error", errors.Join(preparationErr, err))
+	}
+}
+
 // runMaintenance renews the leases of all uploads, and probes a failed disk, until ctx ends.
 func (s *spool) runMaintenance(ctx context.Context) {
 	for clock.Sleep(ctx, renewalInterval) {
 		if s.uploadCount.Load() > 0 {
-			renewalContext, cancel := context.WithTimeout(ctx, databaseTimeout)
-			s.logFailure(s.tables.RenewUploads(renewalContext, s.processID, leaseDuration))
-			cancel()
+			s.logFailure(s.registrar.renewUploads(ctx, s.processID))
 		}
 		if s.hasWriteFailed.Load() {
 			const directoryName = "probe" + uploadSuffix

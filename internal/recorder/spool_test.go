@@ -43,9 +43,12 @@ func TestRecordingSurvivesStorageOutageAndRestartUntilItsRetentionEnds(t *testin
 		require.NoError(t, tables.SetRetention(ctx, eventdb.RecordingRetention, time.Hour))
 		work := &finisher.Finisher{
 			Tables: tables, Objects: objects,
-			IsRecordingOpen: func(context.Context, string, int64, int64) (bool, error) { return false, nil },
-			ReadClusterTime: func(context.Context) (time.Time, error) { return clusterTime, nil },
-			ConfirmTime:     func(context.Context, time.Time) (time.Time, error) { return clusterTime, nil },
+			IsRecordingOpen:  func(context.Context, string, int64, int64) (bool, error) { return false, nil },
+			ReadClusterTime:  func(context.Context) (time.Time, error) { return clusterTime, nil },
+			ReadOwnerIDs:     func(context.Context) ([]string, error) { return nil, nil },
+			WaitUntilCurrent: func(context.Context, ...string) error { return nil },
+			ListUploads:      func(context.Context) (map[string]bool, error) { return nil, nil },
+			ConfirmTime:      func(context.Context, time.Time) (time.Time, error) { return clusterTime, nil },
 		}
 		finishRecording := func() {
 			require.EventuallyWithT(t, func(t *assert.CollectT) {
@@ -61,13 +64,10 @@ func TestRecordingSurvivesStorageOutageAndRestartUntilItsRetentionEnds(t *testin
 		}
 		finishRecording()
 		require.NoError(t, work.DeleteExpiredRecordings(ctx))
-		updated, err := tables.UpdateRecording(ctx, "id", func(r *eventdb.Recording) error {
-			r.IsPublished, r.Metadata["title"] = false, "Fractions"
-			return nil
-		})
+		finished, err := tables.FindRecording(ctx, "id")
 		require.NoError(t, err)
-		require.Equal(t, []any{eventdb.RecordingReady, int64(5020), 0}, []any{updated.State, updated.DurationMs, updated.GapCount})
-		require.Equal(t, []eventdb.Recording{*updated}, listRecordings(eventdb.Filter{ParticipantID: "member", MeetingIDPrefix: "north"}))
+		require.Equal(t, []any{eventdb.RecordingReady, int64(5020), 0}, []any{finished.State, finished.DurationMs, finished.GapCount})
+		require.Equal(t, []eventdb.Recording{*finished}, listRecordings(eventdb.Filter{ParticipantID: "member", MeetingIDPrefix: "north"}))
 		require.Empty(t, listRecordings(eventdb.Filter{ParticipantID: "other"}))
 		require.Empty(t, listRecordings(eventdb.Filter{MeetingIDPrefix: "nor"}))
 		backlog, err := tables.ListBacklog(ctx, 0, 10)

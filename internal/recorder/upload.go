@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/recording"
@@ -20,10 +22,8 @@ import (
 const (
 	// descriptionSuffix ends the name of a file with an eventdb.Upload. The last one by name is current.
 	descriptionSuffix = ".description"
-	// databaseTimeout is short, because the segments of an upload wait for each call.
-	databaseTimeout = 2 * time.Second
-	storageTimeout  = 30 * time.Second
-	retryInterval   = time.Second
+	storageTimeout    = 30 * time.Second
+	retryInterval     = time.Second
 	// directUploadTimeout is how long a segment is only in memory before it goes to the spool.
 	directUploadTimeout = time.Second
 	// finalLeaseDuration makes the last lease end after every lease that a concurrent finisher has seen.
@@ -56,6 +56,8 @@ func isSegment(object storage.Object) bool {
 // addSegment returns once the segment is durable in the storage or on the recorder's disk. It fails after any
 // failure of that disk, because the next outage of the storage would lose media.
 func (u *upload) addSegment(ctx context.Context, segment capturedSegment) error {
+	// The finisher reads them from there if the database has missed or lost the registration.
+	segment.header.ParticipantIDs = segment.participantIDs[len(u.description.Load().ParticipantIDs):]
 	content, encodedHeader, err := recording.EncodeSegment(segment.header)
 	if err != nil {
 		return err
@@ -144,7 +146,15 @@ func (u *upload) runUntilComplete(ctx context.Context) {
 			phaseContext = u.captureContext
 		}
 		// An outage of the database must not keep segments from the storage.
-		err := errors.Join(u.registerLease(ctx, eventdb.UploadLease{ProcessID: u.processID, Duration: leaseDuration, IsCapturing: isCapturing}), u.moveObjects(phaseContext, isCapturing))
+		var registration errgroup.Group
+		registration.Go(func() error {
+			return u.registerLease(ctx, eventdb.UploadLease{ProcessID: u.processID, Duration: leaseDuration, IsCapturing: isCapturing})
+		})
+		err := u.moveObjects(phaseContext, isCapturing)
+		if err == nil && !isCapturing {
+			u.incompleteUploads.Delete(u)
+		}
+		err = errors.Join(err, registration.Wait())
 		if err == nil && !isCapturing {
 			if err = u.registerLease(ctx, eventdb.UploadLease{Duration: finalLeaseDuration}); err == nil {
 				u.logFailure(u.directory.DeleteObjects(ctx, u.directoryName))
@@ -168,9 +178,7 @@ func (u *upload) registerLease(ctx context.Context, lease eventdb.UploadLease) e
 	if description == u.registeredDescription && lease == u.registeredLease {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, databaseTimeout)
-	defer cancel()
-	if err := u.tables.RegisterUpload(ctx, description, lease); err != nil {
+	if err := u.registrar.registerUpload(ctx, eventdb.Registration{Upload: description, Lease: lease}); err != nil {
 		return err
 	}
 	u.registeredDescription, u.registeredLease = description, lease
@@ -188,6 +196,10 @@ func (u *upload) moveObjects(ctx context.Context, isCapturing bool) error {
 }
 
 func (u *upload) moveObject(ctx context.Context, object storage.Object) error {
+	if err := u.moveSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer u.moveSlots.Release(1)
 	ctx, cancel := context.WithTimeout(ctx, storageTimeout)
 	defer cancel()
 	content, err := u.directory.ReadObject(ctx, u.directoryName, object.Name)

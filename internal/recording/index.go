@@ -16,9 +16,9 @@ type GapCause string
 // The causes. Only GapFreeze takes time in the playback.
 const (
 	GapPause GapCause = "pause"
-	// GapRecorder is the failure or replacement of a recorder, or a lost segment.
+	// GapRecorder is the failure or replacement of a recorder, the wait for one, or a lost segment.
 	GapRecorder GapCause = "recorder"
-	// GapFreeze is a failure of a forwarder or of the publisher's link.
+	// GapFreeze is a failure of a forwarder, or of the publisher's or the recorder's link to it.
 	GapFreeze GapCause = "freeze"
 )
 
@@ -86,34 +86,42 @@ func (h *SegmentHeader) hasSource() bool {
 	return len(h.Captions) > 0 || slices.ContainsFunc(h.Tracks, func(part TrackPart) bool { return len(part.Spans) > 0 })
 }
 
-// buildIndex joins segments, which are in the order of their names. It omits the empty ones at both ends.
-func buildIndex(segments []*SegmentHeader) *Index {
+// isEmpty reports whether the segment has only silence, and no sign of a failure.
+func (h *SegmentHeader) isEmpty() bool { return !h.hasSource() && len(h.Freezes) == 0 }
+
+// buildIndex joins segments, which are in the order of their names. It omits the empty ones and the pauses at both ends.
+func buildIndex(segments []*SegmentHeader, changes Changes) *Index {
 	index := &Index{Gaps: []Gap{}}
-	firstIndex := slices.IndexFunc(segments, (*SegmentHeader).hasSource)
-	if firstIndex < 0 {
+	if !slices.ContainsFunc(segments, (*SegmentHeader).hasSource) {
 		return index
 	}
-	isComplete := segments[len(segments)-1].IsFinal
-	for !segments[len(segments)-1].hasSource() {
-		segments = segments[:len(segments)-1]
+	firstIndex, lastIndex := 0, len(segments)-1
+	for segments[firstIndex].isEmpty() {
+		firstIndex++
+	}
+	for segments[lastIndex].isEmpty() {
+		lastIndex--
 	}
 	var previous *SegmentHeader
 	var continuousSinceMs int64
-	for _, segment := range segments[firstIndex:] {
-		if previous != nil && (previous.Session != segment.Session || previous.EndMs != segment.StartMs) {
-			index.addDiscontinuity(previous, segment)
+	for segmentIndex, segment := range segments {
+		if previous == nil || previous.Session != segment.Session || previous.EndMs != segment.StartMs {
+			index.addDiscontinuity(changes.listGaps(previous, segment))
 			continuousSinceMs = index.DurationMs
+		}
+		if previous = segment; segmentIndex < firstIndex || segmentIndex > lastIndex {
+			continue
 		}
 		for _, cue := range segment.Captions {
 			cue.StartMs = max(cue.StartMs+index.DurationMs-segment.StartMs, continuousSinceMs)
 			index.Captions = append(index.Captions, cue)
 		}
 		index.addSegment(segment)
-		previous = segment
 	}
-	if !isComplete {
-		index.Gaps = append(index.Gaps, Gap{Cause: GapRecorder, TimeMs: index.DurationMs})
-	}
+	index.addDiscontinuity(changes.listGaps(previous, nil))
+	index.Gaps = slices.DeleteFunc(index.Gaps, func(gap Gap) bool {
+		return gap.Cause == GapPause && (gap.TimeMs == 0 || gap.TimeMs == index.DurationMs)
+	})
 	index.Tracks = slices.DeleteFunc(index.Tracks, func(track *IndexedTrack) bool {
 		return len(track.Extents) == 0 || len(track.Spans) == 0 && track.Name != TrackFirstAudio
 	})
@@ -121,12 +129,11 @@ func buildIndex(segments []*SegmentHeader) *Index {
 	return index
 }
 
-func (x *Index) addDiscontinuity(previous, next *SegmentHeader) {
-	gap := Gap{GapRecorder, x.DurationMs, max(next.SessionStartUnixMs+next.StartMs-previous.SessionStartUnixMs-previous.EndMs, 0)}
-	if previous.IsFinal {
-		gap.Cause = GapPause
+func (x *Index) addDiscontinuity(gaps []Gap) {
+	for _, gap := range gaps {
+		gap.TimeMs = x.DurationMs
+		x.Gaps = append(x.Gaps, gap)
 	}
-	x.Gaps = append(x.Gaps, gap)
 	for _, track := range x.Tracks {
 		track.needsKeyframe = true
 	}

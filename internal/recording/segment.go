@@ -88,6 +88,8 @@ type SegmentHeader struct {
 	Freezes []Span `json:"freezes,omitempty"`
 	// Captions arrive after their speech, so they can start in an earlier segment.
 	Captions []captions.Cue `json:"captions,omitempty"`
+	// ParticipantIDs has those whose media the session has first got since its previous segment.
+	ParticipantIDs []string `json:"participant_ids,omitempty"`
 }
 
 // TrackPart is one track's part of a segment.

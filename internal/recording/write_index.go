@@ -24,10 +24,12 @@ type StoredIndex struct {
 	Name string
 	// ByteCount is the size of all segments.
 	ByteCount int64
+	// ParticipantIDs has everybody whom a segment names, in order.
+	ParticipantIDs []string
 }
 
 // WriteIndex stores an index of the segments that a recording has now. A call after further uploads stores another.
-func WriteIndex(ctx context.Context, objects storage.Storage, recordingID string) (stored StoredIndex, _ error) {
+func WriteIndex(ctx context.Context, objects storage.Storage, recordingID string, changes Changes) (stored StoredIndex, _ error) {
 	listed, err := objects.ListObjects(ctx, recordingID)
 	if err != nil {
 		return stored, err
@@ -54,7 +56,12 @@ func WriteIndex(ctx context.Context, objects storage.Storage, recordingID string
 	if err := reads.Wait(); err != nil {
 		return stored, err
 	}
-	stored.Index = buildIndex(slices.DeleteFunc(headers, func(header *SegmentHeader) bool { return header == nil }))
+	headers = slices.DeleteFunc(headers, func(header *SegmentHeader) bool { return header == nil })
+	for _, header := range headers {
+		stored.ParticipantIDs = append(stored.ParticipantIDs, header.ParticipantIDs...)
+	}
+	slices.Sort(stored.ParticipantIDs)
+	stored.Index, stored.ParticipantIDs = buildIndex(headers, changes), slices.Compact(stored.ParticipantIDs)
 	content, err := json.Marshal(stored.Index)
 	if err != nil || len(stored.Tracks) == 0 {
 		return stored, err

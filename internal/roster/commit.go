@@ -155,6 +155,7 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 		d.applyAbsencePolicy()
 	}
 	d.updateRecording()
+	d.logRecordingEvents()
 	d.recordEmptiness()
 	pending.commit = Commit{ExpectedVersion: r.version, Events: d.events, MemberCount: d.memberCount}
 	d.addChatWrites(&pending.commit)

@@ -29,7 +29,7 @@ func startRecordedLesson(t *testing.T) *writer {
 	return w
 }
 
-func TestRecorderIsNoMemberAndHasNoEvents(t *testing.T) {
+func TestRecorderIsNoMemberAndHasNoAttendanceEvents(t *testing.T) {
 	w := newWriter(t, roster.Options{MaxMemberCount: 1})
 	w.addMembers(signaling.RoleTeacher, "teacher")
 	w.moderate(signaling.ActionLock, "")
@@ -38,7 +38,8 @@ func TestRecorderIsNoMemberAndHasNoEvents(t *testing.T) {
 	for _, request := range []*roster.Request{join, {Origin: join.Origin, IsExpired: true}} {
 		require.Nil(t, w.Submit(0, request))
 		commit := w.BeginCommit(w.wallTime)
-		require.Empty(t, commit.Events)
+		require.Len(t, commit.Events, 1)
+		require.Equal(t, roster.EventRecording, commit.Events[0].Kind)
 		require.Equal(t, 1, commit.MemberCount)
 		status, newVersion := w.store.Apply(w.ownerEpoch, commit)
 		require.Nil(t, w.FinishCommit(0, status, newVersion).Outcomes[0].Err)

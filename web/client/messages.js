@@ -149,6 +149,7 @@
  * @property {TransportReference} [report_silence] ReportSilence says that a connected transport receives nothing, or answers an UplinkTimeout.
  * @property {QualityReport} [quality] Quality describes the recent media, for the history.
  * @property {Empty} [heartbeat] Heartbeat asks the client's gateway for a heartbeat, and shows the owner that the client runs. See RecorderTimeout.
+ * @property {SessionCheck} [session_check] SessionCheck is for the service's recorder. The owner repeats it while the session is in the roster.
  * @property {RecordingNotice} [confirm_recording] ConfirmRecording answers ServerMessage.RecordingNotice.
  * @property {number} [lobby_version] LobbyVersion accompanies ActionAdmitAll. It is the last Lobby.Version before the first attempt, also in a retry. Zero stands for the lobby at the attempt's arrival.
  */
@@ -529,8 +530,15 @@
  * @property {boolean} [chat_gap] ChatGap says that messages before those of Chat may be missing.
  * @property {ChatMessage[]} [chat] Chat has chat messages in order, the receiver's own included.
  * @property {ChatPosition} [chat_position] ChatPosition comes with Chat and ChatGap. It is the value for the next Join.ChatPosition.
+ * @property {SessionCheck} [session_check] SessionCheck repeats ClientMessage.SessionCheck.
  * @property {number} [heartbeat_interval_ms] HeartbeatIntervalMs replaces HeartbeatInterval for the rest of the connection.
  * @property {ErrorBody} [error] Error without a RequestID ends the connection.
+ */
+
+/**
+ * SessionCheck proves that no commit had ended a session when its client sent the check.
+ * @typedef {object} SessionCheck
+ * @property {number} time_ms TimeMs is the time of sending, on any clock of the client.
  */
 
 /**

@@ -29,12 +29,6 @@ func (t *Tables) ReadDatabaseID(ctx context.Context) (string, error) {
 	}
 }
 
-// ReadFirstUseTime returns the time of the first call of ReadDatabaseID.
-func (t *Tables) ReadFirstUseTime(ctx context.Context) (time.Time, error) {
-	unixMs, err := database.QueryValue[int64](ctx, t.database, "SELECT first_use_ms FROM history_settings")
-	return time.UnixMilli(unixMs), err
-}
-
 // ReadClusterTime returns the time at which events are recorded: that of the global controllers, unless
 // both the database's clock and the local one are later. An early time would shorten the retention.
 func (t *Tables) ReadClusterTime(ctx context.Context, outbox *events.Outbox) (time.Time, error) {

@@ -57,6 +57,7 @@ type Batch struct {
 	endedRows                            map[SessionPosition][]any
 	closedKeys, auditRows, retractedKeys [][]any
 	captionRows                          [][]any
+	recordings                           recordingBatch
 	// webhookRows start with a sequence number, which is nil until writeWebhookRows assigns the next one.
 	webhookRows [][]any
 }
@@ -118,6 +119,10 @@ func appendColumn(rows [][]any, value any) [][]any {
 func (b *Batch) addEvent(event *events.StoredEvent) error {
 	switch {
 	case event.Origin == clusterpb.EventOrigin_EVENT_ORIGIN_WEBHOOK_IMPORT:
+	case event.Kind == roster.EventRecording:
+		return b.recordings.addChange(event)
+	case event.Kind == KindRecordingCommand:
+		return b.recordings.addCommand(event)
 	case event.Kind == roster.EventCaption:
 		if event.ParticipantID != ErasedID {
 			b.captionRows = append(b.captionRows, buildCaptionRow(event))
@@ -209,6 +214,7 @@ func (b *Batch) writeRows(ctx context.Context, transaction *database.Transaction
 		transaction.DeleteRows(ctx, "audit_events", auditKeyColumns, b.retractedKeys),
 		applyRetentions(ctx, transaction, b.events),
 		transaction.InsertRows(ctx, "captions", captionColumns, b.captionRows),
+		b.recordings.writeRows(ctx, transaction),
 		b.writeWebhookRows(ctx, transaction, cursor.Inserted.UnixMs),
 	)
 }

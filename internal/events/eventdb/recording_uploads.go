@@ -1,13 +1,17 @@
 package eventdb
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
+	"slices"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/database"
 	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/recording"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
@@ -29,23 +33,73 @@ type UploadLease struct {
 	IsCapturing bool
 }
 
-// RegisterUpload creates the recording of upload if necessary, adds its participants, and replaces its lease.
-func (t *Tables) RegisterUpload(ctx context.Context, upload *Upload, lease UploadLease) error {
-	return t.database.RunTransaction(ctx, func(transaction *database.Transaction) (err error) {
-		executeStatement := func(statement string, arguments ...any) {
-			if err == nil {
-				_, err = transaction.ExecContext(ctx, statement, append([]any{upload.RecordingID}, arguments...)...)
-			}
-		}
-		executeStatement("INSERT INTO recordings (recording_id, meeting_id, lesson_id, start_ms) VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING",
-			upload.MeetingID, upload.LessonID, upload.StartUnixMs)
-		for _, participantID := range upload.ParticipantIDs {
-			executeStatement("INSERT INTO recording_participants VALUES ($1, $2) ON CONFLICT DO NOTHING", participantID)
-		}
-		executeStatement("INSERT INTO recording_uploads VALUES ($1, $2, $3, $4, "+t.database.FormatUnixMs()+` + $5) ON CONFLICT (recording_id, session)
-			DO UPDATE SET process_id = excluded.process_id, is_capturing = excluded.is_capturing, expiry_ms = excluded.expiry_ms`,
-			int64(upload.Session), lease.ProcessID, convertFlag(lease.IsCapturing), lease.Duration.Milliseconds())
-		return err
+// GetCallTimeout is database.Database.GetCallTimeout.
+func (t *Tables) GetCallTimeout() time.Duration { return t.database.GetCallTimeout() }
+
+// Registration is the state of an upload.
+type Registration struct {
+	*Upload
+	Lease UploadLease
+}
+
+// RegisterUploads creates the recording of each upload if necessary, adds its participants, and replaces its lease.
+// Its number of round trips is constant.
+func (t *Tables) RegisterUploads(ctx context.Context, registrations []Registration) error {
+	var recordingRows, participantRows, leaseRows [][]any
+	for _, r := range registrations {
+		recordingRows = append(recordingRows, []any{r.RecordingID, r.MeetingID, r.LessonID, r.StartUnixMs})
+		participantRows = appendParticipantRows(participantRows, r.RecordingID, r.ParticipantIDs)
+		leaseRows = append(leaseRows, []any{r.RecordingID, int64(r.Session), r.Lease.ProcessID, convertFlag(r.Lease.IsCapturing), r.Lease.Duration.Milliseconds()})
+	}
+	return t.database.RunTransaction(ctx, func(transaction *database.Transaction) error {
+		// The first error causes the later ones.
+		return cmp.Or(
+			insertRecordings(ctx, transaction, recordingRows),
+			insertRecordingParticipants(ctx, transaction, participantRows),
+			transaction.ExecuteForRows(ctx, "recording_id, session, process_id, is_capturing, duration_ms", leaseRows,
+				"INSERT INTO recording_uploads SELECT recording_id, session, process_id, is_capturing, "+transaction.FormatUnixMs()+` + duration_ms FROM input WHERE true
+				ON CONFLICT (recording_id, session) DO UPDATE SET process_id = excluded.process_id, is_capturing = excluded.is_capturing, expiry_ms = excluded.expiry_ms`),
+		)
+	})
+}
+
+// sortByTexts orders rows by their first two values. One order for all writers avoids deadlocks.
+func sortByTexts(rows [][]any) [][]any {
+	slices.SortFunc(rows, func(a, b []any) int {
+		return cmp.Or(cmp.Compare(a[0].(string), b[0].(string)), cmp.Compare(a[1].(string), b[1].(string)))
+	})
+	return rows
+}
+
+// insertRecordings takes the values of recordingKeyColumns.
+func insertRecordings(ctx context.Context, transaction *database.Transaction, rows [][]any) error {
+	return transaction.InsertRows(ctx, "recordings", recordingKeyColumns, sortByTexts(rows))
+}
+
+func appendParticipantRows(rows [][]any, recordingID string, participantIDs []string) [][]any {
+	for _, participantID := range participantIDs {
+		rows = append(rows, []any{recordingID, participantID})
+	}
+	return rows
+}
+
+func insertRecordingParticipants(ctx context.Context, transaction *database.Transaction, rows [][]any) error {
+	return transaction.InsertRows(ctx, "recording_participants", "recording_id, participant_id", sortByTexts(rows))
+}
+
+// AdoptRecording makes a recording due. If the database lacks it, it is added as unpublished, because its publication is unknown.
+func (t *Tables) AdoptRecording(ctx context.Context, recordingID string, description *recording.Description) error {
+	var changeRows [][]any
+	for _, change := range description.Changes {
+		changeRows = append(changeRows, []any{recordingID, int64(change.RosterVersion), change.UnixMs, string(change.Status)})
+	}
+	return t.runExclusively(ctx, func(transaction *database.Transaction) error {
+		return cmp.Or(
+			transaction.InsertRows(ctx, "recordings", recordingKeyColumns+", is_published",
+				[][]any{{recordingID, description.MeetingID, description.LessonID, description.StartUnixMs, convertFlag(false)}}),
+			transaction.InsertRows(ctx, "recording_changes", recordingChangeColumns, changeRows),
+			setDueTimes(ctx, transaction, [][]any{{recordingID, int64(0)}}),
+		)
 	})
 }
 
@@ -55,7 +109,7 @@ func (t *Tables) RenewUploads(ctx context.Context, processID string, duration ti
 	return err
 }
 
-// DueRecording is a recording whose objects have changed, and whose leases have all expired.
+// DueRecording is a recording whose objects or status have changed, and whose leases have all expired.
 type DueRecording struct {
 	ID, MeetingID         string
 	LessonID, StartUnixMs int64
@@ -75,39 +129,67 @@ func (t *Tables) ListDueRecordings(ctx context.Context, limit int) ([]DueRecordi
 
 // PostponeRecording makes a recording due again after delay.
 func (t *Tables) PostponeRecording(ctx context.Context, recordingID string, delay time.Duration) error {
-	_, err := t.database.ExecuteStatement(ctx, "INSERT INTO recording_uploads VALUES ($1, 0, '', 0, "+t.database.FormatUnixMs()+
-		" + $2) ON CONFLICT (recording_id, session) DO UPDATE SET expiry_ms = excluded.expiry_ms", recordingID, delay.Milliseconds())
+	return t.database.RunTransaction(ctx, func(transaction *database.Transaction) error {
+		return setDueTimes(ctx, transaction, [][]any{{recordingID, delay.Milliseconds()}})
+	})
+}
+
+// setDueTimes takes rows of a recording ID and a delay in milliseconds.
+func setDueTimes(ctx context.Context, transaction *database.Transaction, rows [][]any) error {
+	return transaction.ExecuteForRows(ctx, "recording_id, delay_ms", rows, "INSERT INTO recording_uploads SELECT recording_id, 0, '', 0, "+transaction.FormatUnixMs()+
+		" + delay_ms FROM input WHERE true ON CONFLICT (recording_id, session) DO UPDATE SET expiry_ms = excluded.expiry_ms")
+}
+
+// FinishDeletion follows the deletion of a recording's objects.
+func (t *Tables) FinishDeletion(ctx context.Context, due *DueRecording) error {
+	return t.runExclusively(ctx, func(transaction *database.Transaction) error {
+		_, participantsErr := transaction.ExecContext(ctx, "DELETE FROM recording_participants WHERE recording_id = $1", due.ID)
+		_, changesErr := transaction.ExecContext(ctx, "DELETE FROM recording_changes WHERE recording_id = $1", due.ID)
+		_, updatesErr := transaction.ExecContext(ctx, `DELETE FROM recording_updates WHERE meeting_id = $1 AND lesson_id = $2
+			AND (recording_id = $3 OR NOT EXISTS (SELECT 1 FROM recordings WHERE meeting_id = $1 AND lesson_id = $2 AND state <> 'deleted'))`, due.MeetingID, due.LessonID, due.ID)
+		return cmp.Or(participantsErr, changesErr, updatesErr, deleteExpiredLeases(ctx, transaction, due))
+	})
+}
+
+func deleteExpiredLeases(ctx context.Context, transaction *database.Transaction, due *DueRecording) error {
+	_, err := transaction.ExecContext(ctx, "DELETE FROM recording_uploads WHERE recording_id = $1 AND expiry_ms <= $2", due.ID, due.lastExpiryUnixMs)
 	return err
 }
 
-// FinishRecording stores the State, DurationMs, ByteCount, GapCount and IndexName of result, unless the recording is deleted.
-// A change of the state is queued for the webhook.
-func (t *Tables) FinishRecording(ctx context.Context, due *DueRecording, result *Recording, clusterTime time.Time) error {
+// FinishRecording stores the State, DurationMs, ByteCount, GapCount and IndexName of result, and adds participantIDs, unless the
+// recording is deleted or an erasure covers it. It then stays due, so that its objects are deleted. A new state or index is queued for the webhook.
+func (t *Tables) FinishRecording(ctx context.Context, due *DueRecording, result *Recording, participantIDs []string, clusterTime time.Time) error {
 	return t.runExclusively(ctx, func(transaction *database.Transaction) error {
-		previousState, err := database.QueryValue[RecordingState](ctx, transaction, "UPDATE recordings SET state = state WHERE recording_id = $1 RETURNING state", due.ID)
-		if err != nil || previousState == "deleted" && !due.IsDeleted {
-			// The recording stays due, so that its objects are deleted.
+		// This locks the row.
+		previous, err := database.QueryRows(ctx, transaction, func(r *Recording) []any { return []any{&r.State, &r.IndexName} },
+			"UPDATE recordings SET state = state WHERE recording_id = $1 AND state <> 'deleted' RETURNING state, index_name", due.ID)
+		if err != nil || len(previous) == 0 {
 			return err
 		}
-		if _, err := transaction.ExecContext(ctx, "DELETE FROM recording_uploads WHERE recording_id = $1 AND expiry_ms <= $2", due.ID, due.lastExpiryUnixMs); err != nil {
+		if err := insertRecordingParticipants(ctx, transaction, appendParticipantRows(nil, due.ID, participantIDs)); err != nil {
 			return err
 		}
-		if due.IsDeleted {
-			_, err := transaction.ExecContext(ctx, "DELETE FROM recording_participants WHERE recording_id = $1", due.ID)
+		if isErased, err := deleteErasedRecordings(ctx, transaction, "recording_id = $1", due.ID); err != nil || isErased {
+			return err
+		}
+		// An update of the whole lesson may have preceded the recording's row.
+		err = cmp.Or(applyRecordingUpdates(ctx, transaction, lessonKey{due.MeetingID, due.LessonID}, 0), deleteExpiredLeases(ctx, transaction, due))
+		if err != nil || previous[0].State == result.State && previous[0].IndexName == result.IndexName {
 			return err
 		}
 		_, err = transaction.ExecContext(ctx, "UPDATE recordings SET state = $2, duration_ms = $3, byte_count = $4, gap_count = $5, index_name = $6, recorded_ms = $7 WHERE recording_id = $1",
 			due.ID, string(result.State), result.DurationMs, result.ByteCount, result.GapCount, result.IndexName, clusterTime.UnixMilli())
-		if err != nil || previousState == result.State {
+		if err != nil {
 			return err
 		}
-		return queueRecordingEvent(ctx, transaction, due, result.State, clusterTime)
+		return queueRecordingEvent(ctx, transaction, due, result, clusterTime)
 	})
 }
 
-func queueRecordingEvent(ctx context.Context, transaction *database.Transaction, due *DueRecording, state RecordingState, clusterTime time.Time) error {
+// queueRecordingEvent derives the event's ID from result, so that it is the same if a failover of the database repeats the event.
+func queueRecordingEvent(ctx context.Context, transaction *database.Transaction, due *DueRecording, result *Recording, clusterTime time.Time) error {
 	event := events.Event{
-		ID: fmt.Sprintf("%s/%s/%d", due.MeetingID, due.ID, due.lastExpiryUnixMs), Kind: roster.EventKind("recording_" + state),
+		ID: fmt.Sprintf("%s/%s/%d", due.MeetingID, due.ID, crc32.ChecksumIEEE([]byte(result.IndexName))), Kind: roster.EventKind("recording_" + result.State),
 		Time: time.Now().UTC().Truncate(time.Millisecond), MeetingID: due.MeetingID, LessonID: due.LessonID, RecordingID: due.ID,
 	}
 	encoded, err := json.Marshal(event)

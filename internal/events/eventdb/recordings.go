@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
+	"maps"
 	"strings"
 	"time"
 
@@ -16,7 +16,7 @@ type RecordingState string
 
 // The recording states.
 const (
-	// RecordingCapturing means that a recorder has lately confirmed that it captures.
+	// RecordingCapturing means that a recorder has lately confirmed that it captures, and that the recording has not ended.
 	RecordingCapturing RecordingState = "recording"
 	// RecordingPending covers a pause, the wait for a recorder and the last uploads.
 	RecordingPending RecordingState = "pending"
@@ -73,23 +73,25 @@ func (t *Tables) ListRecordings(ctx context.Context, filter Filter, after *Recor
 		condition += arguments.bindValues(" AND (meeting_id, start_ms, recording_id) > (%s, %s, %s)", after.MeetingID, after.StartUnixMs, after.ID)
 	}
 	condition += arguments.bindValues(" ORDER BY meeting_id, start_ms, recording_id LIMIT %s", limit)
-	return t.queryRecordings(ctx, t.database, condition, arguments...)
+	return queryRecordings(ctx, t.database, condition, arguments...)
 }
 
 // FindRecording returns the recording with recordingID, or nil.
 func (t *Tables) FindRecording(ctx context.Context, recordingID string) (*Recording, error) {
-	return t.findRecording(ctx, t.database, recordingID)
-}
-
-func (t *Tables) findRecording(ctx context.Context, querier database.Querier, recordingID string) (*Recording, error) {
-	recordings, err := t.queryRecordings(ctx, querier, "recording_id = $1", recordingID)
+	recordings, err := queryRecordings(ctx, t.database, "recording_id = $1", recordingID)
 	if err != nil || len(recordings) == 0 {
 		return nil, err
 	}
 	return &recordings[0], nil
 }
 
-func (t *Tables) queryRecordings(ctx context.Context, querier database.Querier, condition string, arguments ...any) ([]Recording, error) {
+// timedQuerier is a database.Database or a database.Transaction.
+type timedQuerier interface {
+	database.Querier
+	FormatUnixMs() string
+}
+
+func queryRecordings(ctx context.Context, querier timedQuerier, condition string, arguments ...any) ([]Recording, error) {
 	type row struct {
 		Recording
 		startUnixMs  int64
@@ -99,7 +101,8 @@ func (t *Tables) queryRecordings(ctx context.Context, querier database.Querier, 
 	rows, err := database.QueryRows(ctx, querier, func(r *row) []any {
 		return []any{&r.ID, &r.MeetingID, &r.LessonID, &r.startUnixMs, &r.State, &r.DurationMs, &r.ByteCount, &r.GapCount, &r.IndexName, &r.IsPublished, &r.metadataJSON, &r.isCapturing}
 	}, `SELECT recording_id, meeting_id, lesson_id, start_ms, state, duration_ms, byte_count, gap_count, index_name, is_published = 1, metadata_json,
-		EXISTS (SELECT 1 FROM recording_uploads WHERE recording_id = recordings.recording_id AND is_capturing = 1 AND expiry_ms > `+t.database.FormatUnixMs()+`)
+		EXISTS (SELECT 1 FROM recording_uploads WHERE recording_id = recordings.recording_id AND is_capturing = 1 AND expiry_ms > `+querier.FormatUnixMs()+`)
+			AND NOT EXISTS (SELECT 1 FROM recording_changes WHERE recording_id = recordings.recording_id AND status = '')
 		FROM recordings WHERE state <> 'deleted' AND `+condition, arguments...)
 	recordings := make([]Recording, len(rows))
 	for index, r := range rows {
@@ -112,41 +115,61 @@ func (t *Tables) queryRecordings(ctx context.Context, querier database.Querier, 
 	return recordings, err
 }
 
-// UpdateRecording stores the changes of edit to IsPublished and Metadata. It returns nil for an unknown recording.
-func (t *Tables) UpdateRecording(ctx context.Context, recordingID string, edit func(*Recording) error) (recording *Recording, _ error) {
-	err := t.database.RunTransaction(ctx, func(transaction *database.Transaction) error {
-		// This locks the row.
-		_, err := transaction.ExecContext(ctx, "UPDATE recordings SET state = state WHERE recording_id = $1", recordingID)
-		if err == nil {
-			recording, err = t.findRecording(ctx, transaction, recordingID)
-		}
-		if recording == nil {
-			return err
-		}
-		if err := edit(recording); err != nil {
-			return err
-		}
-		metadataJSON, encodeErr := json.Marshal(recording.Metadata)
-		_, err = transaction.ExecContext(ctx, "UPDATE recordings SET is_published = $2, metadata_json = $3 WHERE recording_id = $1", recordingID, convertFlag(recording.IsPublished), string(metadataJSON))
-		return errors.Join(encodeErr, err)
-	})
-	return recording, err
+// ListUnfinishedRecordings returns the unfinished recordings of the lessons that a participant has attended. Their participants may be unknown yet.
+func (t *Tables) ListUnfinishedRecordings(ctx context.Context, participantID string) ([]Recording, error) {
+	return queryRecordings(ctx, t.database, `recording_id IN (SELECT recording_id FROM recording_uploads) AND (meeting_id, lesson_id) IN (
+		SELECT meeting_id, lesson_id FROM open_sessions WHERE participant_id = $1 UNION SELECT meeting_id, lesson_id FROM ended_sessions WHERE participant_id = $1)
+		ORDER BY meeting_id, start_ms`, participantID)
 }
 
-// DeleteRecording hides a recording at once, and makes ListDueRecordings return it for the deletion of its objects.
+// RecordingUpdate changes the fields that are set.
+type RecordingUpdate struct {
+	IsPublished *bool `json:"published"`
+	// Metadata is merged with the stored entries. An empty value deletes its key.
+	Metadata map[string]string `json:"metadata"`
+}
+
+// ApplyTo changes IsPublished and the entries of Metadata in target.
+func (u RecordingUpdate) ApplyTo(target *Recording) {
+	if u.IsPublished != nil {
+		target.IsPublished = *u.IsPublished
+	}
+	maps.Copy(target.Metadata, u.Metadata)
+	maps.DeleteFunc(target.Metadata, func(_, value string) bool { return value == "" })
+}
+
+// DeleteRecording hides an expired recording at once, and makes ListDueRecordings return it for the deletion of its objects.
+// Any other deletion is a RecordingCommand, because nothing would repeat it after a failover of the database.
 func (t *Tables) DeleteRecording(ctx context.Context, recordingID string) error {
 	return t.database.RunTransaction(ctx, func(transaction *database.Transaction) error {
-		for _, statement := range []string{
-			"UPDATE recordings SET state = 'deleted', metadata_json = '{}' WHERE recording_id = $1",
-			"DELETE FROM recording_participants WHERE recording_id = $1",
-			"INSERT INTO recording_uploads VALUES ($1, 0, '', 0, 0) ON CONFLICT DO NOTHING",
-		} {
-			if _, err := transaction.ExecContext(ctx, statement, recordingID); err != nil {
-				return err
-			}
-		}
-		return nil
+		return markRecordingDeleted(ctx, transaction, recordingID)
 	})
+}
+
+func markRecordingDeleted(ctx context.Context, transaction *database.Transaction, recordingID string) error {
+	for _, statement := range []string{
+		"UPDATE recordings SET state = 'deleted', metadata_json = '{}' WHERE recording_id = $1",
+		"DELETE FROM recording_participants WHERE recording_id = $1",
+		"INSERT INTO recording_uploads VALUES ($1, 0, '', 0, 0) ON CONFLICT (recording_id, session) DO UPDATE SET expiry_ms = 0",
+	} {
+		if _, err := transaction.ExecContext(ctx, statement, recordingID); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// RegisterRecordingDirectory implements storage.DirectoryRegistry.
+func (t *Tables) RegisterRecordingDirectory(ctx context.Context, path string, createMarker func() error) error {
+	path = database.SanitizeText(path)
+	isRegistered, err := database.QueryValue[bool](ctx, t.database, "SELECT EXISTS (SELECT 1 FROM recording_directories WHERE path = $1)", path)
+	if err != nil || isRegistered {
+		return err
+	}
+	if err = createMarker(); err == nil {
+		_, err = t.database.ExecuteStatement(ctx, "INSERT INTO recording_directories VALUES ($1) ON CONFLICT DO NOTHING", path)
+	}
+	return err
 }
 
 // ListExpiredRecordings returns the IDs of up to limit recordings that were finished before horizon.

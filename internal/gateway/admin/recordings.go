@@ -8,6 +8,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/recording"
 	"github.com/galewood-learning/galemeet/web"
@@ -51,19 +52,10 @@ func (c *Client) GetRecording(ctx context.Context, recordingID string) (found *e
 	return found, err
 }
 
-// RecordingUpdate changes the fields that are set.
-type RecordingUpdate struct {
-	IsPublished *bool `json:"published"`
-	// Metadata is merged with the stored entries. An empty value deletes its key.
-	Metadata map[string]string `json:"metadata"`
-}
-
-func (u RecordingUpdate) applyTo(target *eventdb.Recording) error {
-	if u.IsPublished != nil {
-		target.IsPublished = *u.IsPublished
-	}
-	maps.Copy(target.Metadata, u.Metadata)
-	maps.DeleteFunc(target.Metadata, func(_, value string) bool { return value == "" })
+// checkMetadataSize refuses an update that would give target too much metadata.
+func checkMetadataSize(target eventdb.Recording, update eventdb.RecordingUpdate) error {
+	target.Metadata = maps.Clone(target.Metadata)
+	update.ApplyTo(&target)
 	byteCount := 0
 	for key, value := range target.Metadata {
 		byteCount += len(key) + len(value)
@@ -78,17 +70,61 @@ func describeRecordingChange(action string, target *eventdb.Recording) Change {
 	return Change{MeetingID: target.MeetingID, Action: action + ":" + target.ID}
 }
 
+// commitRecordingCommand stores command in the outbox, and calls readResult once the database has applied it. target is nil for an erasure.
+func (c *Client) commitRecordingCommand(ctx context.Context, command eventdb.RecordingCommand, target *eventdb.Recording, readResult func(context.Context, *eventdb.Tables) error) error {
+	event := command.BuildEvent(target, time.Now())
+	if err := callStore(ctx, func(ctx context.Context) error { return c.outbox.AddChanges(ctx, []events.StoredEvent{event}) }); err != nil {
+		return err
+	}
+	return c.callMeetingHistory(ctx, event.RosterKey, readResult)
+}
+
+func readNoResult(context.Context, *eventdb.Tables) error { return nil }
+
 // UpdateRecording returns target after update.
-func (c *Client) UpdateRecording(ctx context.Context, caller *auth.Caller, target *eventdb.Recording, update RecordingUpdate) (updated *eventdb.Recording, err error) {
+func (c *Client) UpdateRecording(ctx context.Context, caller *auth.Caller, target *eventdb.Recording, update eventdb.RecordingUpdate) (*eventdb.Recording, error) {
+	return c.commitRecordingUpdate(ctx, caller, target, eventdb.RecordingCommand{Update: &update})
+}
+
+// UpdateLessonRecordings applies update to all recordings of the lesson of target, including unfinished and later ones.
+func (c *Client) UpdateLessonRecordings(ctx context.Context, caller *auth.Caller, target *eventdb.Recording, update eventdb.RecordingUpdate) error {
+	_, err := c.commitRecordingUpdate(ctx, caller, target, eventdb.RecordingCommand{Update: &update, CoversLesson: true})
+	return err
+}
+
+func (c *Client) commitRecordingUpdate(ctx context.Context, caller *auth.Caller, target *eventdb.Recording, command eventdb.RecordingCommand) (updated *eventdb.Recording, err error) {
+	if err := checkMetadataSize(*target, *command.Update); err != nil {
+		return nil, err
+	}
 	err = c.applyAudited(ctx, caller, func() error {
-		return c.callDatabase(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
-			if updated, err = tables.UpdateRecording(ctx, target.ID, update.applyTo); updated == nil && err == nil {
+		return c.commitRecordingCommand(ctx, command, target, func(ctx context.Context, tables *eventdb.Tables) (err error) {
+			if updated, err = tables.FindRecording(ctx, target.ID); updated == nil && err == nil {
 				return ErrNoSuchRecording
 			}
 			return err
 		})
 	}, describeRecordingChange("update_recording", target))
 	return updated, err
+}
+
+// ListUnfinishedRecordings returns the recordings that may have media of a participant, although ListRecordings does not know that yet.
+func (c *Client) ListUnfinishedRecordings(ctx context.Context, participantID string) (recordings []eventdb.Recording, err error) {
+	if err := auth.ValidateID("participant ID", participantID); err != nil {
+		return nil, RejectInput(err)
+	}
+	err = c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
+		recordings, err = tables.ListUnfinishedRecordings(ctx, participantID)
+		return err
+	})
+	return recordings, err
+}
+
+// EraseRecordings deletes each recording that has started by now, once it is finished with media of the participant.
+func (c *Client) EraseRecordings(ctx context.Context, participantID string) error {
+	if err := auth.ValidateID("participant ID", participantID); err != nil {
+		return RejectInput(err)
+	}
+	return c.commitRecordingCommand(ctx, eventdb.RecordingCommand{ErasedParticipantID: participantID}, nil, readNoResult)
 }
 
 // DeleteRecording ends all playback at once. A gateway then deletes the objects. It refuses a recording that has not been stopped.
@@ -101,7 +137,7 @@ func (c *Client) DeleteRecording(ctx context.Context, caller *auth.Caller, targe
 		}
 	}
 	return c.applyAudited(ctx, caller, func() error {
-		return c.callDatabase(ctx, func(ctx context.Context, tables *eventdb.Tables) error { return tables.DeleteRecording(ctx, target.ID) })
+		return c.commitRecordingCommand(ctx, eventdb.RecordingCommand{IsDeletion: true}, target, readNoResult)
 	}, describeRecordingChange("delete_recording", target))
 }
 

@@ -34,7 +34,7 @@ func (h *handler) bindRecording(run func(*apiRequest, *eventdb.Recording) (any, 
 func describeRecording(_ *apiRequest, target *eventdb.Recording) (any, error) { return target, nil }
 
 func (h *handler) updateRecording(request *apiRequest, target *eventdb.Recording) (any, error) {
-	var update admin.RecordingUpdate
+	var update eventdb.RecordingUpdate
 	if err := request.decodeBody(&update, maxBodyBytes); err != nil {
 		return nil, err
 	}

@@ -219,6 +219,8 @@ func (m *Meeting) handleMessage(client *Client, message *Message) {
 		m.recordQualityReport(client.session, message.Quality)
 	case message.ConfirmRecording != nil:
 		m.confirmNotice(client, message.ConfirmRecording.ID)
+	case message.SessionCheck != nil:
+		client.send(&signaling.ServerMessage{SessionCheck: message.SessionCheck})
 	case message.Resync != nil:
 		client.sentVersion = 0
 		client.send(m.broadcast.addRosterUpdate(client, &signaling.ServerMessage{}))

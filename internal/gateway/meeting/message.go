@@ -75,7 +75,7 @@ func countTrue(conditions ...bool) int {
 
 func (m *Message) validate() error {
 	requestCount := countTrue(m.Join != nil, m.Leave != nil, m.Change != nil, m.Moderate != nil, m.Chat != nil, m.Vote != nil, m.Caption != nil, m.Offer != nil)
-	notificationCount := countTrue(m.Subscribe != nil, m.Resync != nil, m.CloseTransport != nil, m.ReportSilence != nil, m.Quality != nil, m.Heartbeat != nil, m.ConfirmRecording != nil)
+	notificationCount := countTrue(m.Subscribe != nil, m.Resync != nil, m.CloseTransport != nil, m.ReportSilence != nil, m.Quality != nil, m.Heartbeat != nil, m.ConfirmRecording != nil, m.SessionCheck != nil)
 	switch {
 	case requestCount+notificationCount > 1:
 		return errors.New("message has several kinds; expected one")

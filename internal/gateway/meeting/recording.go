@@ -3,6 +3,7 @@ package meeting
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -18,15 +19,15 @@ var errRecordingDisabled = &signaling.Error{Code: signaling.CodeInvalidRequest, 
 
 // Recorders is the cluster's fleet of recorders. Its methods block.
 type Recorders interface {
-	// CheckCapacity returns the refusal for a new recording, or nil.
-	CheckCapacity(ctx context.Context) *signaling.Error
+	// ReserveCapacity returns the refusal for a new recording, or holds capacity briefly for its PlaceRecorder.
+	ReserveCapacity(ctx context.Context, meetingID string) *signaling.Error
 	// PlaceRecorder makes a recorder join a lesson, and returns its name, or an empty string after a failure.
-	PlaceRecorder(ctx context.Context, meetingID string, lessonID int64, avoidedName string) string
+	PlaceRecorder(ctx context.Context, meetingID string, lessonID int64, avoidedNames []string) string
 }
 
 type recorderState struct {
-	// name is that of the last placed recorder, which may be unable to reach this lesson.
-	name              string
+	// placedNames has the recorders that were placed since the last one that joined, and that one, oldest first. They may be unable to reach this lesson.
+	placedNames       []string
 	nextPlacementTime time.Duration
 	lastMessageTime   time.Duration
 }
@@ -48,7 +49,8 @@ func (m *Meeting) submitToRoster(request *roster.Request, handleError func(*sign
 		submitWithRefusal(errRecordingDisabled)
 	default:
 		m.services.System.StartTask(func() {
-			refusal := m.services.Recorders.CheckCapacity(m.ctx)
+			meetingID, _ := lesson.ParseKey(m.id)
+			refusal := m.services.Recorders.ReserveCapacity(m.ctx, meetingID)
 			m.queueTask(func() { submitWithRefusal(refusal) })
 		})
 	}
@@ -66,7 +68,7 @@ func (m *Meeting) getAnnouncedRecording() (scope signaling.RecordingScope, isPau
 // placeRecorder requests a recorder while the roster waits for one.
 func (m *Meeting) placeRecorder() {
 	if !m.roster.NeedsRecorder() {
-		m.recorder.nextPlacementTime = 0
+		m.recorder.nextPlacementTime, m.recorder.placedNames = 0, m.recorder.placedNames[max(len(m.recorder.placedNames)-1, 0):]
 		return
 	}
 	if m.services.Recorders == nil || m.now < m.recorder.nextPlacementTime {
@@ -74,10 +76,12 @@ func (m *Meeting) placeRecorder() {
 	}
 	m.recorder.nextPlacementTime = m.now + placementInterval
 	meetingID, _ := lesson.ParseKey(m.id)
-	lessonID, avoidedName := m.roster.GetLesson().ID, m.recorder.name
+	lessonID, avoidedNames := m.roster.GetLesson().ID, slices.Clone(m.recorder.placedNames)
 	m.services.System.StartTask(func() {
-		name := m.services.Recorders.PlaceRecorder(m.ctx, meetingID, lessonID, avoidedName)
-		m.queueTask(func() { m.recorder.name = name })
+		name := m.services.Recorders.PlaceRecorder(m.ctx, meetingID, lessonID, avoidedNames)
+		m.queueTask(func() {
+			m.recorder.placedNames = append(slices.DeleteFunc(m.recorder.placedNames, func(placedName string) bool { return placedName == name }), name)
+		})
 	})
 }
 

@@ -2,13 +2,14 @@ package dispatch
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -55,29 +56,39 @@ func (c *Client) listRecorders(ctx context.Context) ([]*clusterpb.RecorderLoad, 
 	return response.GetRecorders(), err
 }
 
-// CheckCapacity implements meeting.Recorders. Without an answer of the leader it refuses nothing, and the recording waits.
-func (c *Client) CheckCapacity(ctx context.Context) *signaling.Error {
-	recorders, err := c.listRecorders(ctx)
-	hasCapacity := err != nil
-	for _, load := range recorders {
-		hasCapacity = hasCapacity || len(load.Jobs) < int(load.Capacity)
-	}
-	if hasCapacity {
+// ReserveCapacity implements meeting.Recorders. Without an answer of the leader it refuses nothing, and the recording waits.
+func (c *Client) ReserveCapacity(ctx context.Context, meetingID string) *signaling.Error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	_, err := c.leader.ReserveCapacity(ctx, &clusterpb.ReserveCapacityRequest{MeetingId: meetingID})
+	if status.Code(err) != codes.ResourceExhausted {
 		return nil
 	}
 	c.failureCount.Inc()
-	return &signaling.Error{Code: signaling.CodeRecordingUnavailable, Message: fmt.Sprintf("no recorder has capacity (%d running); try again later", len(recorders))}
+	return &signaling.Error{Code: signaling.CodeRecordingUnavailable, Message: status.Convert(err).Message() + "; try again later"}
+}
+
+// ListUploads returns the IDs of the recordings of which a running recorder has objects that the storage lacks.
+func (c *Client) ListUploads(ctx context.Context) (map[string]bool, error) {
+	recorders, err := c.listRecorders(ctx)
+	isUploading := map[string]bool{}
+	for _, load := range recorders {
+		for _, recordingID := range load.UploadingRecordingIds {
+			isUploading[recordingID] = true
+		}
+	}
+	return isUploading, err
 }
 
 // PlaceRecorder implements meeting.Recorders.
-func (c *Client) PlaceRecorder(ctx context.Context, meetingID string, lessonID int64, avoidedName string) string {
+func (c *Client) PlaceRecorder(ctx context.Context, meetingID string, lessonID int64, avoidedNames []string) string {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var response *clusterpb.PlaceJobResponse
 	token, err := c.keyring.IssueRecorderToken(meetingID, lessonID, time.Now().Add(tokenLifetime))
 	if err == nil {
 		job := &clusterpb.RecordingJob{MeetingId: meetingID, Token: token, GatewayUrls: c.getGatewayURLs()}
-		response, err = c.leader.PlaceJob(ctx, &clusterpb.PlaceJobRequest{Job: job, AvoidedName: avoidedName})
+		response, err = c.leader.PlaceJob(ctx, &clusterpb.PlaceJobRequest{Job: job, AvoidedNames: avoidedNames})
 	}
 	if err != nil {
 		c.failureCount.Inc()

@@ -22,9 +22,10 @@ const (
 	retentionInterval = time.Minute
 	// postponementDelay separates the checks of a paused recording, and the attempts on one that fails.
 	postponementDelay = 10 * time.Second
-	stepTimeout       = time.Minute
-	batchSize         = 256
-	concurrency       = 16
+	// stepTimeout bounds the work on one recording, or one query.
+	stepTimeout = time.Minute
+	batchSize   = 256
+	concurrency = 16
 )
 
 // Finisher has no state of its own, so a successor or a concurrent one does no harm.
@@ -35,37 +36,51 @@ type Finisher struct {
 	IsRecordingOpen func(ctx context.Context, meetingID string, lessonID, startUnixMs int64) (bool, error)
 	ReadClusterTime func(context.Context) (time.Time, error)
 	ConfirmTime     func(context.Context, time.Time) (time.Time, error)
+	// WaitUntilCurrent is that of ingest.Ingester, and ListUploads that of dispatch.Client.
+	WaitUntilCurrent func(ctx context.Context, meetingIDs ...string) error
+	ListUploads      func(context.Context) (map[string]bool, error)
+	// ReadOwnerIDs returns recording.Description.OwnerIDs.
+	ReadOwnerIDs func(context.Context) ([]string, error)
 }
 
-// Run works until ctx ends.
-func (f *Finisher) Run(ctx context.Context, logger *slog.Logger) {
+// Run works until ctx ends, or until a failure, which may be this gateway's alone.
+func (f *Finisher) Run(ctx context.Context, logger *slog.Logger) error {
 	var searches sync.WaitGroup
 	defer searches.Wait()
-	searches.Go(func() { f.runOrphanDeletions(ctx, logger) })
-	retention, warnings := rate.Sometimes{Interval: retentionInterval}, rate.Sometimes{Interval: time.Minute}
-	for delay := pollInterval; clock.Sleep(ctx, delay); {
-		dueCount, err := f.FinishDueRecordings(ctx)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	searches.Go(func() { f.runOrphanSearches(ctx, logger) })
+	retention, err := rate.Sometimes{Interval: retentionInterval}, f.prepareStorage(ctx)
+	for delay := pollInterval; err == nil && clock.Sleep(ctx, delay); {
+		var dueCount int
+		dueCount, err = f.FinishDueRecordings(ctx)
 		retention.Do(func() { err = cmp.Or(err, f.DeleteExpiredRecordings(ctx)) })
-		if delay = pollInterval; err != nil && ctx.Err() == nil {
-			warnings.Do(func() { logger.Warn("cannot finish or delete a recording", "error", err) })
-		} else if dueCount == batchSize {
+		if delay = pollInterval; dueCount == batchSize {
 			delay = 0
 		}
 	}
+	return err
+}
+
+func (f *Finisher) prepareStorage(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	return storage.Prepare(ctx, f.Objects, f.Tables)
 }
 
 // FinishDueRecordings handles one batch, and returns its size.
 func (f *Finisher) FinishDueRecordings(ctx context.Context) (int, error) {
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	listContext, cancel := context.WithTimeout(ctx, f.Tables.GetCallTimeout())
 	defer cancel()
-	batch, err := f.Tables.ListDueRecordings(ctx, batchSize)
+	batch, err := f.Tables.ListDueRecordings(listContext, batchSize)
+	listUploads := sync.OnceValues(func() (map[string]bool, error) { return f.ListUploads(ctx) })
 	var workers errgroup.Group
 	workers.SetLimit(concurrency)
 	for _, due := range batch {
 		workers.Go(func() error {
-			isFinished, err := f.finishRecording(ctx, &due)
+			isFinished, err := f.finishRecording(ctx, &due, listUploads)
 			if err != nil || !isFinished {
-				return cmp.Or(err, f.Tables.PostponeRecording(ctx, due.ID, postponementDelay))
+				return cmp.Or(err, f.postponeRecording(ctx, due.ID))
 			}
 			return nil
 		})
@@ -73,23 +88,52 @@ func (f *Finisher) FinishDueRecordings(ctx context.Context) (int, error) {
 	return len(batch), cmp.Or(err, workers.Wait())
 }
 
-func (f *Finisher) finishRecording(ctx context.Context, due *eventdb.DueRecording) (isFinished bool, _ error) {
+func (f *Finisher) postponeRecording(ctx context.Context, recordingID string) error {
+	ctx, cancel := context.WithTimeout(ctx, f.Tables.GetCallTimeout())
+	defer cancel()
+	return f.Tables.PostponeRecording(ctx, recordingID, postponementDelay)
+}
+
+// readFinalChanges returns the changes of a recording that has ended. They lack the end if the database has lost it.
+func (f *Finisher) readFinalChanges(ctx context.Context, due *eventdb.DueRecording) (changes recording.Changes, hasEnded bool, err error) {
+	if changes, err = f.Tables.ListRecordingChanges(ctx, due.ID); err != nil || changes.HasEnd() {
+		return changes, true, err
+	}
+	if isOpen, err := f.IsRecordingOpen(ctx, due.MeetingID, due.LessonID, due.StartUnixMs); isOpen || err != nil {
+		return nil, false, err
+	}
+	if err = f.WaitUntilCurrent(ctx, due.MeetingID); err == nil {
+		changes, err = f.Tables.ListRecordingChanges(ctx, due.ID)
+	}
+	return changes, true, err
+}
+
+func (f *Finisher) finishRecording(ctx context.Context, due *eventdb.DueRecording, listUploads func() (map[string]bool, error)) (isFinished bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
 	if due.IsDeleted {
 		if err := f.Objects.DeleteObjects(ctx, due.ID); err != nil {
 			return false, err
 		}
-		return true, f.Tables.FinishRecording(ctx, due, nil, time.Time{})
+		return true, f.Tables.FinishDeletion(ctx, due)
 	}
-	if isOpen, err := f.IsRecordingOpen(ctx, due.MeetingID, due.LessonID, due.StartUnixMs); isOpen || err != nil {
+	changes, hasEnded, err := f.readFinalChanges(ctx, due)
+	if err != nil || !hasEnded {
 		return false, err
 	}
-	index, err := recording.WriteIndex(ctx, f.Objects, due.ID)
+	// A recorder that cannot renew its lease may still reach the global leader.
+	if isUploading, err := listUploads(); err != nil || isUploading[due.ID] {
+		return false, err
+	}
+	index, err := recording.WriteIndex(ctx, f.Objects, due.ID, changes)
 	if err != nil {
 		return false, err
 	}
 	result := &eventdb.Recording{State: eventdb.RecordingReady, DurationMs: index.DurationMs, ByteCount: index.ByteCount, IndexName: index.Name}
 	if index.Name == "" {
 		result.State = eventdb.RecordingFailed
+	} else if err := f.writeDescription(ctx, due, changes); err != nil {
+		return false, err
 	}
 	for _, gap := range index.Gaps {
 		if gap.Cause != recording.GapPause {
@@ -100,7 +144,16 @@ func (f *Finisher) finishRecording(ctx context.Context, due *eventdb.DueRecordin
 	if err != nil {
 		return false, err
 	}
-	return true, f.Tables.FinishRecording(ctx, due, result, clusterTime)
+	return true, f.Tables.FinishRecording(ctx, due, result, index.ParticipantIDs, clusterTime)
+}
+
+func (f *Finisher) writeDescription(ctx context.Context, due *eventdb.DueRecording, changes recording.Changes) error {
+	ownerIDs, err := f.ReadOwnerIDs(ctx)
+	if err != nil {
+		return err
+	}
+	description := &recording.Description{MeetingID: due.MeetingID, LessonID: due.LessonID, StartUnixMs: due.StartUnixMs, OwnerIDs: ownerIDs, Changes: changes}
+	return recording.WriteDescription(ctx, f.Objects, due.ID, description)
 }
 
 // readHorizon returns the time before which recordings have expired.
@@ -126,5 +179,8 @@ func (f *Finisher) DeleteExpiredRecordings(ctx context.Context) error {
 		}
 		isComplete = len(recordingIDs) < batchSize
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return f.Tables.DeleteRecordingErasures(ctx, horizon)
 }

@@ -2,58 +2,55 @@ package finisher
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewood-learning/galemeet/internal/config"
-	"github.com/galewood-learning/galemeet/internal/database/databasetest"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
-	"github.com/galewood-learning/galemeet/internal/recording"
-	"github.com/galewood-learning/galemeet/internal/recording/storage"
 )
 
-func TestRecordingThatTheDatabaseLacksIsDeletedAfterItsRetention(t *testing.T) {
-	databasetest.RunWithEachEngine(t, func(t *testing.T, cluster *config.Cluster) {
-		ctx, tables, objects := t.Context(), eventdb.New(databasetest.Open(t, cluster)), storage.Directory(t.TempDir())
-		knownID, expiredID, recentID, foreignID := recording.MakeID("known", 1, 1), recording.MakeID("expired", 1, 1), recording.MakeID("recent", 1, 1), "backups"
-		for _, recordingID := range []string{knownID, expiredID, recentID, foreignID} {
-			require.NoError(t, objects.CreateObject(ctx, recordingID, "old", nil))
-			require.NoError(t, os.Chtimes(filepath.Join(string(objects), recordingID, "old"), time.Time{}, time.Now().Add(-48*time.Hour)))
+func TestRecordingThatTheDatabaseLacksIsListedAgainOnlyByItsCluster(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		addRecording := func(startTime time.Time, ownerIDs ...string) *testRecording {
+			f.ReadOwnerIDs = func(context.Context) ([]string, error) { return ownerIDs, nil }
+			added := f.addRecording(startTime, "teacher")
+			require.NoError(t, f.finishRecordings())
+			return added
 		}
-		require.NoError(t, objects.CreateObject(ctx, recentID, "new", nil))
-		require.NoError(t, tables.RegisterUpload(ctx, &eventdb.Upload{RecordingID: knownID, MeetingID: "known"}, eventdb.UploadLease{}))
-		work := &Finisher{Tables: tables, Objects: objects, ConfirmTime: func(_ context.Context, now time.Time) (time.Time, error) { return now, nil }}
-		require.NoError(t, work.DeleteExpiredOrphans(ctx))
-		require.DirExists(t, filepath.Join(string(objects), expiredID), "the default retention is 90 days")
-		require.NoError(t, tables.SetRetention(ctx, eventdb.RecordingRetention, 24*time.Hour))
-		require.NoError(t, work.DeleteExpiredOrphans(ctx))
-		require.NoDirExists(t, filepath.Join(string(objects), expiredID))
-		for _, recordingID := range []string{knownID, recentID, foreignID} {
-			require.FileExists(t, filepath.Join(string(objects), recordingID, "old"))
+		foreign := addRecording(time.Now().Add(-time.Hour), "other-database", "other-store")
+		ofEarlierDatabase := addRecording(time.Now().Add(-time.Minute), "earlier-database", "store")
+		own := addRecording(time.Now(), "database", "store")
+		expected := f.findRecording(own)
+		expected.IsPublished = false
+		require.NoError(t, f.Objects.CreateObject(t.Context(), "backups", "name", nil))
+		for _, table := range []string{"recordings", "recording_changes", "recording_participants"} {
+			_, err := f.database.ExecuteStatement(t.Context(), "DELETE FROM "+table)
+			require.NoError(t, err)
 		}
-	})
-}
+		known := addRecording(time.Now().Add(time.Minute), "database", "store")
 
-func TestNewDatabaseKeepsEarlierRecordingsForOneRetention(t *testing.T) {
-	databasetest.RunWithEachEngine(t, func(t *testing.T, cluster *config.Cluster) {
-		const day = 24 * time.Hour
-		ctx, tables, objects, recordingID := t.Context(), eventdb.New(databasetest.Open(t, cluster)), storage.Directory(t.TempDir()), recording.MakeID("earlier", 1, 1)
-		_, err := tables.ReadDatabaseID(ctx)
+		foreignIDs, err := f.AdoptOrphans(t.Context())
 		require.NoError(t, err)
-		path := filepath.Join(string(objects), recordingID, "old")
-		require.NoError(t, objects.CreateObject(ctx, recordingID, "old", nil))
-		require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-200*day)))
-		deleteOrphansAfter := func(elapsed time.Duration) {
-			work := &Finisher{Tables: tables, Objects: objects, ConfirmTime: func(_ context.Context, now time.Time) (time.Time, error) { return now.Add(elapsed), nil }}
-			require.NoError(t, work.DeleteExpiredOrphans(ctx))
+		require.Equal(t, []string{foreign.ID}, foreignIDs)
+		require.NoError(t, f.finishRecordings())
+		require.Equal(t, expected, f.findRecording(own))
+		require.True(t, f.findRecording(known).IsPublished)
+
+		const day = 24 * time.Hour
+		for _, elapsed := range []time.Duration{89 * day, 91 * day} {
+			f.ConfirmTime = func(_ context.Context, now time.Time) (time.Time, error) { return now.Add(elapsed), nil }
+			require.NoError(t, f.DeleteExpiredRecordings(t.Context()))
+			require.NoError(t, f.finishRecordings())
+			isRetained := elapsed < 90*day
+			listed, err := f.Tables.ListRecordings(t.Context(), eventdb.Filter{ParticipantID: "teacher"}, nil, 10)
+			require.NoError(t, err)
+			require.Len(t, listed, map[bool]int{true: 3}[isRetained])
+			for recordingID, hasObjects := range map[string]bool{own.ID: isRetained, ofEarlierDatabase.ID: isRetained, foreign.ID: true, "backups": true} {
+				objects, err := f.Objects.ListObjects(t.Context(), recordingID)
+				require.NoError(t, err)
+				require.Equal(t, hasObjects, len(objects) > 0, "%s after %v", recordingID, elapsed)
+			}
 		}
-		deleteOrphansAfter(89 * day)
-		require.FileExists(t, path)
-		deleteOrphansAfter(91 * day)
-		require.NoFileExists(t, path)
 	})
 }

@@ -7,9 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"net/http"
 	"net/url"
-	"os"
 	"path"
 	"strings"
 
@@ -17,6 +15,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/textfile"
 )
 
 // attemptCount is small, because callers repeat what must succeed.
@@ -29,11 +28,11 @@ type bucket struct {
 
 func openBucket(cluster *config.Cluster) (Storage, error) {
 	settings := cluster.Recording.S3
-	content, err := os.ReadFile(cluster.ResolvePath(settings.CredentialsFile))
+	content, err := textfile.Read(cluster.ResolvePath(settings.CredentialsFile))
 	if err != nil {
 		return nil, fmt.Errorf("read recording.s3.credentials_file: %w", err)
 	}
-	keys := strings.Fields(strings.TrimPrefix(string(content), "\ufeff"))
+	keys := strings.Fields(string(content))
 	if len(keys) != 2 {
 		return nil, fmt.Errorf("recording.s3.credentials_file has %d words; expected the access key ID and the secret key", len(keys))
 	}
@@ -50,11 +49,8 @@ func openBucket(cluster *config.Cluster) (Storage, error) {
 func (b *bucket) CreateObject(ctx context.Context, recordingID, name string, content []byte) error {
 	// The endpoint has TLS or is on loopback, so a signed hash of the content would add only CPU time.
 	options := minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true}
-	options.SetMatchETagExcept("*")
+	// The write is unconditional, because some services refuse If-None-Match.
 	_, err := b.client.PutObject(ctx, b.name, path.Join(recordingID, name), bytes.NewReader(content), int64(len(content)), options)
-	if minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
-		return nil
-	}
 	return err
 }
 

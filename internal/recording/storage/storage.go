@@ -3,6 +3,8 @@ package storage
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"iter"
 	"time"
 
@@ -19,7 +21,7 @@ type Object struct {
 
 // Storage groups objects by recording. It is safe for concurrent use.
 type Storage interface {
-	// CreateObject returns once the object is durable. It succeeds without a change if the object exists.
+	// CreateObject returns once the object is durable. A repeated call must have the same content, and succeeds.
 	CreateObject(ctx context.Context, recordingID, name string, content []byte) error
 	ReadObject(ctx context.Context, recordingID, name string) ([]byte, error)
 	// ReadRange returns exactly byteCount bytes, which must be positive.
@@ -31,13 +33,31 @@ type Storage interface {
 	DeleteObjects(ctx context.Context, recordingID string) error
 }
 
-// Open returns the storage of cluster, without connecting to it.
+// Open returns the storage of cluster, without connecting to it. It fails until some process has called Prepare.
 func Open(cluster *config.Cluster) (Storage, error) {
 	if !cluster.Recording.IsEnabled() {
 		return nil, config.ErrRecordingDisabled
 	}
 	if cluster.Recording.Directory != "" {
-		return Directory(cluster.ResolvePath(cluster.Recording.Directory)), nil
+		return volume{Directory(cluster.ResolvePath(cluster.Recording.Directory))}, nil
 	}
 	return openBucket(cluster)
+}
+
+// Probe writes, lists, reads and deletes an object that belongs to no recording. Concurrent calls need different values of callerName.
+func Probe(ctx context.Context, objects Storage, callerName string) error {
+	const name, content = "probe", "probe"
+	prefix := "probe-" + callerName
+	if err := objects.CreateObject(ctx, prefix, name, []byte(content)); err != nil {
+		return fmt.Errorf("write an object: %w", err)
+	}
+	listed, listErr := objects.ListObjects(ctx, prefix)
+	suffix, readErr := objects.ReadRange(ctx, prefix, name, 1, int64(len(content)-1))
+	if err := errors.Join(listErr, readErr, objects.DeleteObjects(ctx, prefix)); err != nil {
+		return fmt.Errorf("list, read and delete an object: %w", err)
+	}
+	if len(listed) != 1 || string(suffix) != content[1:] {
+		return fmt.Errorf("after a write, the list has %d objects and a range has %q; expected 1 and %q", len(listed), suffix, content[1:])
+	}
+	return nil
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -63,13 +65,20 @@ func startSeaweedFS(t *testing.T) Storage {
 	return objects
 }
 
-func TestDirectoryKeepsImmutableObjects(t *testing.T) { checkStorage(t, Directory(t.TempDir())) }
+func TestDirectoryKeepsImmutableObjects(t *testing.T) {
+	objects := Directory(t.TempDir())
+	checkStorage(t, objects)
+	require.NoError(t, objects.CreateObject(t.Context(), "id2", "a", []byte("replacement")))
+	content, err := objects.ReadObject(t.Context(), "id2", "a")
+	require.NoError(t, err)
+	require.Equal(t, "other", string(content))
+}
 
-func TestBucketKeepsImmutableObjects(t *testing.T) { checkStorage(t, startSeaweedFS(t)) }
+func TestBucketKeepsObjects(t *testing.T) { checkStorage(t, startSeaweedFS(t)) }
 
 func checkStorage(t *testing.T, objects Storage) {
 	ctx := t.Context()
-	for _, write := range [][3]string{{"id", "b", "original"}, {"id", "b", "replacement"}, {"id", "a", "1"}, {"id2", "a", "other"}} {
+	for _, write := range [][3]string{{"id", "b", "original"}, {"id", "b", "original"}, {"id", "a", "1"}, {"id2", "a", "other"}} {
 		require.NoError(t, objects.CreateObject(ctx, write[0], write[1], []byte(write[2])))
 	}
 	content, err := objects.ReadObject(ctx, "id", "b")
@@ -100,4 +109,21 @@ func checkStorage(t *testing.T, objects Storage) {
 	require.NoError(t, objects.DeleteObjects(ctx, "id"))
 	requireObjects("id")
 	requireObjects("id2", Object{Name: "a", ByteCount: 5})
+	require.NoError(t, Probe(ctx, objects, "recorder-1"))
+	requireObjects("probe-recorder-1")
+}
+
+func TestBucketNeedsNoConditionalWriteAndProbeReportsOtherRefusals(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodPut || request.Header.Get("If-None-Match") != "" {
+			writer.WriteHeader(http.StatusNotImplemented)
+		}
+	}))
+	defer server.Close()
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "credentials"), []byte("test-key test-secret"), 0o600))
+	objects, err := Open(&config.Cluster{Directory: directory, Recording: config.Recording{S3: config.S3{Endpoint: server.URL, Bucket: "recordings", Region: "test", CredentialsFile: "credentials"}}})
+	require.NoError(t, err)
+	require.NoError(t, objects.CreateObject(t.Context(), "id", "a", []byte("content")))
+	require.ErrorContains(t, Probe(t.Context(), objects, "recorder-1"), "Not Implemented")
 }

@@ -184,10 +184,9 @@ func (h *handler) changeRecordings(request *apiRequest, applyChange func(*eventd
 	return nil
 }
 
-func (h *handler) applyUpdate(request *apiRequest, update admin.RecordingUpdate) error {
+func (h *handler) applyUpdate(request *apiRequest, update eventdb.RecordingUpdate) error {
 	return h.changeRecordings(request, func(part *eventdb.Recording) error {
-		_, err := h.Client.UpdateRecording(request.Context(), request.caller, part, update)
-		return err
+		return h.Client.UpdateLessonRecordings(request.Context(), request.caller, part, update)
 	})
 }
 
@@ -199,14 +198,14 @@ func (h *handler) publishRecordings(request *apiRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newValueResponse("published", isPublished), h.applyUpdate(request, admin.RecordingUpdate{IsPublished: &isPublished})
+	return newValueResponse("published", isPublished), h.applyUpdate(request, eventdb.RecordingUpdate{IsPublished: &isPublished})
 }
 
 func (h *handler) updateRecordings(request *apiRequest) (any, error) {
 	if isProtected, err := parseBoolean(request.parameters, "protect", false); err != nil || isProtected {
 		return nil, cmp.Or(err, rejectRestriction("protect", "true"))
 	}
-	return newValueResponse("updated", true), h.applyUpdate(request, admin.RecordingUpdate{Metadata: request.parseMetadata()})
+	return newValueResponse("updated", true), h.applyUpdate(request, eventdb.RecordingUpdate{Metadata: request.parseMetadata()})
 }
 
 func (h *handler) deleteRecordings(request *apiRequest) (any, error) {

@@ -1,0 +1,184 @@
+package eventdb
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/database"
+	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/recording"
+	"github.com/galewood-learning/galemeet/internal/roster"
+)
+
+// KindRecordingCommand belongs to neither log. Its Detail is a RecordingCommand as JSON.
+const KindRecordingCommand roster.EventKind = "recording_command"
+
+// changeDelay lets a recorder that has just joined register its upload before the recording is due.
+const changeDelay = time.Second
+
+const (
+	recordingKeyColumns    = "recording_id, meeting_id, lesson_id, start_ms"
+	recordingChangeColumns = "recording_id, roster_version, change_ms, status"
+)
+
+// RecordingCommand changes recordings through the outbox, so that a replay repeats it. It has an Update, IsDeletion or an ErasedParticipantID.
+type RecordingCommand struct {
+	// StartUnixMs selects a recording of the event's meeting and lesson.
+	StartUnixMs int64            `json:"start_unix_ms,omitempty"`
+	Update      *RecordingUpdate `json:"update,omitempty"`
+	// CoversLesson applies Update to all recordings of the lesson, including later ones.
+	CoversLesson bool `json:"covers_lesson,omitempty"`
+	IsDeletion   bool `json:"is_deletion,omitempty"`
+	// ErasedParticipantID deletes each recording that has started by the event's time, once it is finished with that participant's media.
+	ErasedParticipantID string `json:"erased_participant_id,omitempty"`
+}
+
+// BuildEvent returns the outbox's event for a command on target, which is nil for an erasure.
+func (c RecordingCommand) BuildEvent(target *Recording, now time.Time) events.StoredEvent {
+	event := events.StoredEvent{RosterKey: events.FleetID, Event: roster.Event{Kind: KindRecordingCommand, UnixMs: now.UnixMilli()}}
+	if target != nil {
+		event.RosterKey, event.LessonID, c.StartUnixMs = target.MeetingID, target.LessonID, target.StartTime.UnixMilli()
+	}
+	detail, _ := json.Marshal(c) // It has only strings, integers and booleans.
+	event.Detail = string(detail)
+	return event
+}
+
+// recordingBatch has the events of a Batch that concern recordings. Their effect does not depend on their order.
+type recordingBatch struct {
+	// keysByID has the values of recordingKeyColumns.
+	keysByID                            map[string][]any
+	changeRows, updateRows, erasureRows [][]any
+	// firstUpdateVersions has the lowest version of each lesson's updates.
+	firstUpdateVersions map[lessonKey]int64
+	deletedIDs          []string
+}
+
+// addRecording returns the ID of the recording with startUnixMs in the lesson of event.
+func (b *recordingBatch) addRecording(event *events.StoredEvent, startUnixMs int64) string {
+	if b.keysByID == nil {
+		b.keysByID, b.firstUpdateVersions = map[string][]any{}, map[lessonKey]int64{}
+	}
+	recordingID := recording.MakeID(event.GetMeetingID(), event.LessonID, startUnixMs)
+	b.keysByID[recordingID] = []any{recordingID, event.GetMeetingID(), event.LessonID, startUnixMs}
+	return recordingID
+}
+
+func (b *recordingBatch) addChange(event *events.StoredEvent) error {
+	var state signaling.Recording
+	if err := json.Unmarshal([]byte(event.Detail), &state); err != nil {
+		return fmt.Errorf("decode the event of a recording: %w", err)
+	}
+	b.changeRows = append(b.changeRows, []any{b.addRecording(event, state.StartUnixMs), int64(event.RosterVersion), event.UnixMs, string(state.Status)})
+	return nil
+}
+
+func (b *recordingBatch) addCommand(event *events.StoredEvent) error {
+	var command RecordingCommand
+	if err := json.Unmarshal([]byte(event.Detail), &command); err != nil {
+		return fmt.Errorf("decode a command on a recording: %w", err)
+	}
+	if command.ErasedParticipantID != "" {
+		b.erasureRows = append(b.erasureRows, []any{command.ErasedParticipantID, event.UnixMs})
+		return nil
+	}
+	recordingID := b.addRecording(event, command.StartUnixMs)
+	if command.IsDeletion {
+		b.deletedIDs = append(b.deletedIDs, recordingID)
+		return nil
+	}
+	if command.CoversLesson {
+		recordingID = ""
+	}
+	lesson, version := lessonKey{event.GetMeetingID(), event.LessonID}, int64(event.RosterVersion)
+	b.firstUpdateVersions[lesson] = min(version, cmp.Or(b.firstUpdateVersions[lesson], version))
+	updateJSON, err := json.Marshal(command.Update)
+	b.updateRows = append(b.updateRows, []any{lesson.meetingID, lesson.lessonID, version, recordingID, string(updateJSON)})
+	return err
+}
+
+func (b *recordingBatch) writeRows(ctx context.Context, transaction *database.Transaction) error {
+	var dueRows [][]any
+	changedIDs := map[any]bool{}
+	for _, row := range b.changeRows {
+		if recordingID := row[0]; !changedIDs[recordingID] {
+			changedIDs[recordingID], dueRows = true, append(dueRows, []any{recordingID, changeDelay.Milliseconds()})
+		}
+	}
+	// The first error causes the later ones.
+	err := cmp.Or(
+		insertRecordings(ctx, transaction, slices.Collect(maps.Values(b.keysByID))),
+		transaction.InsertRows(ctx, "recording_changes", recordingChangeColumns, b.changeRows),
+		setDueTimes(ctx, transaction, dueRows),
+		transaction.InsertRows(ctx, "recording_updates", "meeting_id, lesson_id, store_version, recording_id, update_json", b.updateRows),
+		transaction.InsertRows(ctx, "recording_erasures", "participant_id, erased_ms", b.erasureRows),
+	)
+	for lesson, firstVersion := range b.firstUpdateVersions {
+		err = cmp.Or(err, applyRecordingUpdates(ctx, transaction, lesson, firstVersion))
+	}
+	for _, recordingID := range b.deletedIDs {
+		err = cmp.Or(err, markRecordingDeleted(ctx, transaction, recordingID))
+	}
+	for _, row := range b.erasureRows {
+		_, deleteErr := deleteErasedRecordings(ctx, transaction, "state <> 'pending' AND participant_id = $1", row[0])
+		err = cmp.Or(err, deleteErr)
+	}
+	return err
+}
+
+// applyRecordingUpdates applies a lesson's updates from firstVersion on. Those that its recordings have already change nothing.
+func applyRecordingUpdates(ctx context.Context, transaction *database.Transaction, lesson lessonKey, firstVersion int64) error {
+	type updateRow struct {
+		recordingID string
+		updateJSON  []byte
+	}
+	updates, err := database.QueryRows(ctx, transaction, func(r *updateRow) []any { return []any{&r.recordingID, &r.updateJSON} },
+		"SELECT recording_id, update_json FROM recording_updates WHERE meeting_id = $1 AND lesson_id = $2 AND store_version >= $3 ORDER BY store_version",
+		lesson.meetingID, lesson.lessonID, firstVersion)
+	if err != nil || len(updates) == 0 {
+		return err
+	}
+	recordings, err := queryRecordings(ctx, transaction, "meeting_id = $1 AND lesson_id = $2", lesson.meetingID, lesson.lessonID)
+	for _, target := range recordings {
+		for _, row := range updates {
+			var update RecordingUpdate
+			if err = cmp.Or(err, json.Unmarshal(row.updateJSON, &update)); row.recordingID == "" || row.recordingID == target.ID {
+				update.ApplyTo(&target)
+			}
+		}
+		metadataJSON, _ := json.Marshal(target.Metadata) // It has only strings.
+		_, updateErr := transaction.ExecContext(ctx, "UPDATE recordings SET is_published = $2, metadata_json = $3 WHERE recording_id = $1 AND state <> 'deleted'",
+			target.ID, convertFlag(target.IsPublished), string(metadataJSON))
+		err = cmp.Or(err, updateErr)
+	}
+	return err
+}
+
+// deleteErasedRecordings deletes the recordings that match condition, and that have media of a participant whose erasure covers them.
+func deleteErasedRecordings(ctx context.Context, transaction *database.Transaction, condition string, argument any) (hasDeleted bool, _ error) {
+	recordingIDs, err := database.QueryRows(ctx, transaction, func(recordingID *string) []any { return []any{recordingID} },
+		`SELECT DISTINCT recording_id FROM recording_erasures JOIN recording_participants USING (participant_id) JOIN recordings USING (recording_id)
+		WHERE start_ms <= erased_ms AND `+condition, argument)
+	for _, recordingID := range recordingIDs {
+		err = cmp.Or(err, markRecordingDeleted(ctx, transaction, recordingID))
+	}
+	return len(recordingIDs) > 0, err
+}
+
+// DeleteRecordingErasures forgets the erasures before horizon, which precedes every unexpired recording.
+func (t *Tables) DeleteRecordingErasures(ctx context.Context, horizon time.Time) error {
+	_, err := t.database.ExecuteStatement(ctx, "DELETE FROM recording_erasures WHERE erased_ms < $1", horizon.UnixMilli())
+	return err
+}
+
+// ListRecordingChanges returns what the lesson's roster has committed about a recording.
+func (t *Tables) ListRecordingChanges(ctx context.Context, recordingID string) (recording.Changes, error) {
+	return database.QueryRows(ctx, t.database, func(c *recording.Change) []any { return []any{&c.RosterVersion, &c.UnixMs, &c.Status} },
+		"SELECT roster_version, change_ms, status FROM recording_changes WHERE recording_id = $1 ORDER BY roster_version", recordingID)
+}

@@ -1,0 +1,13 @@
+# ready-event-precedes-uploads
+
+**Found by** the model tester `recording`.
+
+**How it showed.** A recorder reached neither the storage nor the database around the stop. `recording_ready` announced 6 of 33 s, and the recording later grew without an event.
+
+**Cause.** Only a lease in the database delayed the finisher, and only a new state had an event.
+
+**Fix.** Recorders also report their incomplete uploads to the global leader, and the finisher waits for those. A recorder that has crashed or reaches nothing may never return, so its recording is finished with a gap. Each later index has its own event. The event's ID derives from the index, so a repetition after a failover of the database has the same one.
+
+**Cost.** One call to the leader per batch. Recordings are not finished without a leader. A receiver can get several `recording_ready` for one recording.
+
+**Test.** `TestRecordingWaitsForARecorderWithoutALease`, `TestEachResultOfARecordingIsAnnouncedOnce`.
