@@ -93,12 +93,10 @@ func (x *RecorderLoad) GetUploadingRecordingIds() []string {
 }
 
 type RecordingJob struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	MeetingId string                 `protobuf:"bytes,1,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
-	// A signaling.RecordingScope. It is empty until the recorder has joined.
-	Scope         string   `protobuf:"bytes,2,opt,name=scope,proto3" json:"scope,omitempty"`
-	Token         string   `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
-	GatewayUrls   []string `protobuf:"bytes,4,rep,name=gateway_urls,json=gatewayUrls,proto3" json:"gateway_urls,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MeetingId     string                 `protobuf:"bytes,1,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
+	Token         string                 `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	GatewayUrls   []string               `protobuf:"bytes,4,rep,name=gateway_urls,json=gatewayUrls,proto3" json:"gateway_urls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,13 +134,6 @@ func (*RecordingJob) Descriptor() ([]byte, []int) {
 func (x *RecordingJob) GetMeetingId() string {
 	if x != nil {
 		return x.MeetingId
-	}
-	return ""
-}
-
-func (x *RecordingJob) GetScope() string {
-	if x != nil {
-		return x.Scope
 	}
 	return ""
 }
@@ -515,13 +506,12 @@ const file_galemeet_cluster_v1_recorder_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\rR\bcapacity\x125\n" +
 	"\x04jobs\x18\x03 \x03(\v2!.galemeet.cluster.v1.RecordingJobR\x04jobs\x126\n" +
-	"\x17uploading_recording_ids\x18\x04 \x03(\tR\x15uploadingRecordingIds\"|\n" +
+	"\x17uploading_recording_ids\x18\x04 \x03(\tR\x15uploadingRecordingIds\"l\n" +
 	"\fRecordingJob\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x14\n" +
-	"\x05scope\x18\x02 \x01(\tR\x05scope\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\tR\x05token\x12!\n" +
-	"\fgateway_urls\x18\x04 \x03(\tR\vgatewayUrls\"H\n" +
+	"\fgateway_urls\x18\x04 \x03(\tR\vgatewayUrlsJ\x04\b\x02\x10\x03\"H\n" +
 	"\x0fPollJobsRequest\x125\n" +
 	"\x04load\x18\x01 \x01(\v2!.galemeet.cluster.v1.RecorderLoadR\x04load\"I\n" +
 	"\x10PollJobsResponse\x125\n" +

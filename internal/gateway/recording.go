@@ -37,7 +37,7 @@ func (g *gateway) enableRecording() (stopFinisher func(), _ error) {
 		return append([]string{g.options.PublicURL}, otherURLs...)
 	})
 	g.registry.services.Recorders = recorders
-	g.router.recordingNotices = &recordingNotices{findRunningScope: recorders.FindRunningScope, client: g.admin}
+	g.router.recordingNotices = newRecordingNotices(g.router.resolver, g.admin)
 	outbox := events.NewOutbox(g.store)
 	tables := eventdb.NewAttached(opened, outbox)
 	work := &finisher.Finisher{

@@ -45,8 +45,8 @@ func (r *router) checkToken(writer http.ResponseWriter, request *http.Request) {
 	}
 	claims, refusal := r.verifyToken(string(token))
 	result := signaling.TokenCheck{Error: refusal}
-	if result.CanRecord = refusal == nil && r.recordingNotices != nil; result.CanRecord {
-		result.Record = r.recordingNotices.findScope(&claims)
+	if refusal == nil && r.recordingNotices != nil {
+		result = r.recordingNotices.describeRecording(&claims)
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Cache-Control", "no-store")

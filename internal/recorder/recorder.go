@@ -54,8 +54,7 @@ type recorder struct {
 	sessions    sync.WaitGroup
 
 	mutex sync.Mutex
-	// scopesByJob has an empty scope for a job that has not joined yet.
-	scopesByJob map[*clusterpb.RecordingJob]signaling.RecordingScope
+	jobs  map[*clusterpb.RecordingJob]struct{}
 }
 
 // Run records until ctx ends. It then leaves its lessons to other recorders, and completes its uploads.
@@ -74,7 +73,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	}
 	defer opened.Close()
 	r := &recorder{
-		environment: environment, options: options, httpClient: httpClient, scopesByJob: map[*clusterpb.RecordingJob]signaling.RecordingScope{},
+		environment: environment, options: options, httpClient: httpClient, jobs: map[*clusterpb.RecordingJob]struct{}{},
 		spool: newSpool(options.DataDirectory, destination, eventdb.NewUsed(opened), environment.Logger),
 	}
 	r.registerMetrics()
@@ -123,22 +122,22 @@ func (r *recorder) describeLoad() *clusterpb.RecorderLoad {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for job, scope := range r.scopesByJob {
-		load.Jobs = append(load.Jobs, &clusterpb.RecordingJob{MeetingId: job.MeetingId, Scope: string(scope)})
+	for job := range r.jobs {
+		load.Jobs = append(load.Jobs, &clusterpb.RecordingJob{MeetingId: job.MeetingId})
 	}
 	return load
 }
 
-func (r *recorder) setScope(job *clusterpb.RecordingJob, scope signaling.RecordingScope) {
+func (r *recorder) addJob(job *clusterpb.RecordingJob) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.scopesByJob[job] = scope
+	r.jobs[job] = struct{}{}
 }
 
 func (r *recorder) removeJob(job *clusterpb.RecordingJob) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	delete(r.scopesByJob, job)
+	delete(r.jobs, job)
 }
 
 func (r *recorder) pollJobs(ctx, uploadContext context.Context) {
@@ -151,7 +150,7 @@ func (r *recorder) pollJobs(ctx, uploadContext context.Context) {
 			r.environment.SetStatus(node.Status{Ready: true})
 		}
 		for _, job := range response.GetJobs() {
-			r.setScope(job, "")
+			r.addJob(job)
 			r.sessions.Go(func() {
 				defer r.removeJob(job)
 				if err := r.recordLesson(ctx, uploadContext, job); err != nil && ctx.Err() == nil {
@@ -180,7 +179,6 @@ func (r *recorder) recordLesson(ctx, uploadContext context.Context, job *cluster
 	if state.Status != signaling.RecordingRunning {
 		return nil
 	}
-	r.setScope(job, state.Scope)
 	output := r.spool.startUpload(uploadContext, eventdb.Upload{
 		RecordingID: recording.MakeID(job.MeetingId, joined.LessonID, state.StartUnixMs),
 		MeetingID:   job.MeetingId, LessonID: joined.LessonID, StartUnixMs: state.StartUnixMs, Session: joined.RosterVersion,

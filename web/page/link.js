@@ -5,10 +5,12 @@ import { describeError } from './errors.js';
 import { formatTime, translate } from './localization.js';
 
 /** @typedef {{sub: string, meeting: string, role: string, name?: string, nbf?: number}} TokenClaims */
-/** @typedef {{error?: ErrorBody, can_record?: boolean, record?: RecordingScope}} TokenCheck */
+/** @typedef {{error?: ErrorBody, can_record?: boolean, record?: RecordingScope, record_paused?: boolean, record_unknown?: boolean}} TokenCheck */
 
 /** A slower check is given up, because the join verifies the token too. */
 const CHECK_TIMEOUT_MS = 3000;
+/** @type {TokenCheck} */
+const FAILED_CHECK = { record: 'everyone', record_unknown: true };
 
 /**
  * The claims are only displayed. The gateway verifies them.
@@ -26,12 +28,12 @@ export function decodeClaims(token) {
 
 /**
  * @param {string} token
- * @returns {Promise<TokenCheck>} Empty after a failure.
+ * @returns {Promise<TokenCheck>} After a failure, the lesson may be recorded.
  */
 export function checkToken(token) {
   return fetch('/check-token', { method: 'POST', body: token, signal: AbortSignal.timeout(CHECK_TIMEOUT_MS) })
-    .then((response) => (response.ok ? response.json() : {}))
-    .catch(() => ({}));
+    .then((response) => (response.ok ? response.json() : FAILED_CHECK))
+    .catch(() => FAILED_CHECK);
 }
 
 /**

@@ -1,5 +1,6 @@
 // The meeting page: device check, meeting, end.
 
+/** @import { RecordingScope } from '../client/messages.js' */
 /** @import { SavedState } from './reload.js' */
 
 import { MeetingSession } from '../client/galemeet.js';
@@ -68,8 +69,9 @@ function showEnd(reason, rejoinLabel) {
  * @param {SavedState | null} saved
  * @param {{meeting: string, role: string}} claims
  * @param {ActionTracker} actions
+ * @param {RecordingScope | undefined} announcedScope That of the last notice of a recording.
  */
-async function runMeeting(token, devices, picker, saved, { meeting: meetingID, role }, actions) {
+async function runMeeting(token, devices, picker, saved, { meeting: meetingID, role }, actions, announcedScope) {
   const gatewayURLs = saved?.gatewayURLs ?? [location.origin];
   const session = new MeetingSession({ gatewayURLs, token, ...getSlotOptions(getScreenLimits()), suspended: saved?.meeting?.session, lessonID: saved?.meeting?.lessonID });
   // The browser's console and the tests read the session's statistics.
@@ -95,6 +97,7 @@ async function runMeeting(token, devices, picker, saved, { meeting: meetingID, r
     selectedLessonID = lessonID;
     session.leave();
   });
+  const recordingView = new RecordingView(session, teacherControls, devices, announcedScope);
   const views = [
     timetableView,
     new Sound(session),
@@ -105,7 +108,7 @@ async function runMeeting(token, devices, picker, saved, { meeting: meetingID, r
     new PeoplePanel(session, stage, teacherControls),
     chatPanel,
     teacherControls,
-    new RecordingView(session, teacherControls),
+    recordingView,
     new Activities(session, panels, teacherControls, actions, meetingID),
     new AutomaticCaptions(session, devices),
     new Downloads(session, token, meetingID),
@@ -133,7 +136,7 @@ async function runMeeting(token, devices, picker, saved, { meeting: meetingID, r
   suspendPage = () => ({
     devices: devices.getPreferences(),
     ...getRetainedState(),
-    meeting: session.isLeaving || session.state === 'ended' ? undefined : { session: session.suspend() },
+    meeting: session.isLeaving || session.state === 'ended' ? undefined : { session: session.suspend(), announcedScope: recordingView.announcedScope },
   });
   for (const model of [session, devices, actions]) model.addEventListener('change', requestRender);
   render();
@@ -175,14 +178,15 @@ async function runPage() {
   const picker = new DevicePicker(devices);
   const canPublish = claims.role !== 'viewer';
   if (canPublish || saved?.meeting) devices.restorePreferences(saved?.devices);
+  let announcedScope = saved?.meeting?.announcedScope;
   if (!saved?.meeting) {
     suspendPage = () => ({ ...saved, devices: devices.getPreferences() });
     showScreen('device-check');
     const stopRecordingNotice = startRecordingNotice(token, tokenCheck);
     await runDeviceCheck(devices, picker, canPublish);
-    stopRecordingNotice();
+    announcedScope = stopRecordingNotice();
   }
-  await runMeeting(token, devices, picker, saved, claims, actions);
+  await runMeeting(token, devices, picker, saved, claims, actions, announcedScope);
 }
 
 await runPage();

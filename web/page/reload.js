@@ -1,5 +1,6 @@
 // Carries a participant's state across a reload of the page, in the tab's sessionStorage.
 
+/** @import { RecordingScope } from '../client/messages.js' */
 /** @import { SuspendedSession } from '../client/session.js' */
 /** @import { SavedChat } from './chat.js' */
 /** @import { DevicePreferences } from './devices.js' */
@@ -16,7 +17,7 @@ import { readItem, writeItem } from './storage.js';
  * @property {View} [view]
  * @property {string} [panelName]
  * @property {string[]} [gatewayURLs] Those of the last session, because the link's gateway may be down.
- * @property {{session: SuspendedSession | null, lessonID?: number}} [meeting] Absent unless the participant was past the device check.
+ * @property {{session: SuspendedSession | null, lessonID?: number, announcedScope?: RecordingScope}} [meeting] Absent unless the participant was past the device check.
  */
 
 const STORAGE_KEY = 'galemeet';

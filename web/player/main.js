@@ -6,6 +6,7 @@ import { takeToken } from '../page/credential.js';
 import { findElement, setText, setVisible } from '../page/dom.js';
 import { defineMessages, formatTime, localizePage, translate } from '../page/localization.js';
 import { startCaptions } from './captions.js';
+import { describeEmptyInterval } from './empty_intervals.js';
 import { Player } from './player.js';
 
 /** @typedef {{cause: keyof typeof GAP_TEXTS, time_ms: number, duration_ms: number}} Gap */
@@ -64,7 +65,7 @@ function startPlayer({ title, start_time: startTime, tracks, gaps }, baseURL) {
     player.speed = Number(speedSelect.value);
     const timeMs = Math.round(1000 * clock.currentTime);
     const gap = gaps.findLast(({ time_ms: gapTimeMs }) => gapTimeMs <= timeMs && timeMs < gapTimeMs + GAP_NOTICE_DURATION_MS);
-    setText('#state', player.isBuffering ? translate('Loading…') : gap ? describeGap(gap) : '');
+    setText('#state', player.isBuffering ? translate('Loading…') : gap ? describeGap(gap) : describeEmptyInterval(tracks, timeMs));
   });
   stage.addEventListener('click', () => (clock.paused ? clock.play().catch(() => {}) : clock.pause()));
   container.addEventListener('error', () => setText('#problem', translate(ERROR_TEXTS.default)), { capture: true });

@@ -3,7 +3,6 @@ package dispatch
 import (
 	"context"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,8 +21,6 @@ const (
 	callTimeout = 1500 * time.Millisecond
 	// tokenLifetime covers the difference between two gateways' clocks. A session outlives its token.
 	tokenLifetime = 5 * time.Minute
-	// scopeCacheDuration makes a join storm cost the leader one call per gateway and second.
-	scopeCacheDuration = time.Second
 )
 
 // Client implements meeting.Recorders. It is safe for concurrent use.
@@ -33,10 +30,6 @@ type Client struct {
 	getGatewayURLs func() []string
 	logger         *slog.Logger
 	failureCount   prometheus.Counter
-
-	mutex             sync.Mutex
-	scopesByMeetingID map[string]signaling.RecordingScope
-	scopeReadTime     time.Time
 }
 
 // NewClient returns the client of a gateway. A recorder tries the result of getGatewayURLs in order.
@@ -95,30 +88,4 @@ func (c *Client) PlaceRecorder(ctx context.Context, meetingID string, lessonID i
 		c.logger.Debug("cannot place a recorder", "error", err)
 	}
 	return response.GetRecorderName()
-}
-
-// FindRunningScope returns the widest scope with which a lesson of the meeting is being recorded, or the empty one.
-// Without an answer of the leader, the previous one stays in use.
-func (c *Client) FindRunningScope(meetingID string) signaling.RecordingScope {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if time.Since(c.scopeReadTime) >= scopeCacheDuration {
-		if recorders, err := c.listRecorders(context.Background()); err == nil {
-			c.scopesByMeetingID = collectScopes(recorders)
-		}
-		c.scopeReadTime = time.Now()
-	}
-	return c.scopesByMeetingID[meetingID]
-}
-
-func collectScopes(recorders []*clusterpb.RecorderLoad) map[string]signaling.RecordingScope {
-	scopes := map[string]signaling.RecordingScope{}
-	for _, load := range recorders {
-		for _, job := range load.Jobs {
-			if job.Scope != "" && scopes[job.MeetingId] != signaling.ScopeEveryone {
-				scopes[job.MeetingId] = signaling.RecordingScope(job.Scope)
-			}
-		}
-	}
-	return scopes
 }
