@@ -126,6 +126,7 @@ func (r *Roster) BeginCommit(wallTime time.Time) *Commit {
 func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 	pending := &pendingCommit{isContinuation: r.hasUnfinishedAction()}
 	d := newDraft(r, wallTime)
+	d.stopRestoredRecording()
 	switch {
 	case pending.isContinuation:
 		d.continueAction()

@@ -110,6 +110,13 @@ func (d *draft) stopRecording(*Request) {
 	d.head.Settings.Recording = signaling.Recording{}
 }
 
+// stopRestoredRecording precedes a batch. After a restore of the store, a teacher may have paused, stopped or deleted the recording since the backup.
+func (d *draft) stopRestoredRecording() {
+	if d.roster.chat.isGapUnwritten {
+		d.stopRecording(nil)
+	}
+}
+
 // endRecording follows the last member's departure. Only under LessonPolicy.Record does the next join start another
 // recording, with no wider scope than the policy's or this one's, and paused if this one is.
 func (d *draft) endRecording() {

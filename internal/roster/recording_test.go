@@ -162,3 +162,15 @@ func TestRecordingDisabledCancelsARecordingThatHasNotStarted(t *testing.T) {
 	w.addMembers(signaling.RoleTeacher, "teacher")
 	require.Zero(t, w.GetSettings().Recording)
 }
+
+func TestRestoreOfTheStoreEndsTheRecording(t *testing.T) {
+	w := startRecordedLesson(t)
+	state, _ := w.store.ReadState()
+	state.MayLackChat = true
+	w.Roster = roster.New(state, w.options, w.now)
+	restoredStartUnixMs := w.GetSettings().Recording.StartUnixMs
+	w.wallTime = w.wallTime.Add(time.Minute)
+	w.requireCode("", w.makeRecordingStart(""))
+	require.Nil(t, w.FindRecorder())
+	require.Greater(t, w.GetSettings().Recording.StartUnixMs, restoredStartUnixMs)
+}
