@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -30,10 +31,12 @@ func (c *Client) SendCaption(ctx context.Context, caption signaling.Caption) err
 }
 
 // SendCaption submits a caption and returns the request's ID. Captions keep their order. One is refused if the member moves before its commit.
+// The default of caption.RosterVersion is the current version.
 func (e *Engine) SendCaption(now time.Duration, caption signaling.Caption) uint64 {
 	if caption.Room == nil && e.meeting.memberIndex != 0 {
 		caption.Room = new(e.GetRoom())
 	}
+	caption.RosterVersion = cmp.Or(caption.RosterVersion, e.meeting.rosterVersion)
 	return e.membership.submitRosterRequest(now, &signaling.ClientMessage{Caption: &caption})
 }
 

@@ -159,6 +159,7 @@ func (e *Engine) applyNotifications(now time.Duration, message *signaling.Server
 	if message.Poll != nil {
 		e.environment.emitEvent(now, PollEvent{message.Poll})
 	}
+	e.applyRecordingNotice(now, message)
 	e.meeting.applyChat(now, message)
 	e.meeting.applyCaptions(now, message)
 	if message.Rehome != nil {

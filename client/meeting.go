@@ -21,10 +21,12 @@ type meetingReplica struct {
 	idHashes      []uint32
 	rosterVersion uint64
 	lobbyVersion  uint64
-	settings      signaling.Settings
-	rooms         signaling.Rooms
-	assignment    *signaling.Assignment
-	speaker       signaling.Speaker
+	// unconfirmedNotice waits for a snapshot.
+	unconfirmedNotice *signaling.RecordingNotice
+	settings          signaling.Settings
+	rooms             signaling.Rooms
+	assignment        *signaling.Assignment
+	speaker           signaling.Speaker
 	// announcedSpeaker is the gateway's last speaker. It differs from speaker while the forwarder selects a camera.
 	announcedSpeaker signaling.Speaker
 	chat             chatState

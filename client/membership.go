@@ -152,6 +152,7 @@ func (m *membership) sendJoin(now time.Duration) {
 		State:              m.config.State,
 		CompactHands:       true,
 		CompactStudents:    true,
+		ConfirmsRecording:  true,
 		ChatPosition:       new(m.meeting.chat.position),
 	}
 	if m.meeting.memberIndex != 0 {

@@ -26,8 +26,8 @@ import (
 
 const (
 	defaultModel = "whisper-1"
-	// requestTimeout ends a transcription whose caption would be too late to follow the lesson.
-	requestTimeout = 10 * time.Second
+	// TranscriptionTimeout ends a transcription whose caption would be too late to follow the lesson.
+	TranscriptionTimeout = 10 * time.Second
 	// maxRequestCount bounds the audio that a stalled server keeps in a gateway's memory to 128 MiB.
 	maxRequestCount  = 512
 	maxResponseBytes = 64 << 10
@@ -50,7 +50,7 @@ func NewTranscriber(cluster *config.Cluster, logger *slog.Logger) (*Transcriber,
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxRequestCount, maxRequestCount
 	t := &Transcriber{settings: cluster.Transcription, requestSlots: semaphore.NewWeighted(maxRequestCount), logger: logger, logLimiter: rate.Sometimes{Interval: logInterval}}
 	// A redirect would send the audio to an address that the operator has not configured.
-	t.client = http.Client{Transport: transport, Timeout: requestTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	t.client = http.Client{Transport: transport, Timeout: TranscriptionTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	if t.settings.APIKeyFile != "" {
 		content, err := textfile.Read(cluster.ResolvePath(t.settings.APIKeyFile))
 		if err != nil {

@@ -20,6 +20,8 @@ var markupEscaper = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;")
 
 // Cue is a caption on the timeline of a lesson or of a recording.
 type Cue struct {
+	// ID is signaling.CaptionMessage.ID, in a recording of a later version than b5090c41.
+	ID         string `json:"id,omitempty"`
 	StartMs    int64  `json:"start_ms"`
 	DurationMs int64  `json:"duration_ms"`
 	Speaker    string `json:"speaker,omitempty"`

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/client"
 	"github.com/galewood-learning/galemeet/internal/media/opus"
 	"github.com/galewood-learning/galemeet/internal/recording"
 	"github.com/galewood-learning/galemeet/internal/recording/webm"
@@ -12,9 +13,16 @@ import (
 const (
 	// maxAudioErrorMs is how much earlier a frame is played to follow the previous one. Beyond it, silence is inserted.
 	maxAudioErrorMs = opus.FrameMs
-	// maxAudioLagMs is how much later a frame is played to follow the previous one, until its speaker pauses. Beyond it, the frame is dropped.
+	// maxAudioLagMs is how much later a frame is played to follow the previous one, until its speaker stops. Beyond it, pauses are shortened.
 	// It covers audioEncodingDelay, by which the first sender reports advance a source, and maxAudioErrorMs.
 	maxAudioLagMs = 60
+	// maxBacklogMs is the lag beyond which speech is dropped too. A stalled uplink causes a lag, because it delivers its backlog faster than real time.
+	maxBacklogMs = 10_000
+	// A pause is at least minPauseMs of frames that are pauseAttenuation dB quieter than the recent speech, or that a forwarder takes for silence.
+	// A weak consonant is as quiet, but shorter.
+	minPauseMs, pauseAttenuation, silenceLevel = 100, 20, 65
+	// peakDecayPerMs, in dB, lets a speaker lower the voice.
+	peakDecayPerMs = 0.005
 	// audioIdleMs is the silence after which a track is free for another speaker.
 	audioIdleMs = 1000
 )
@@ -26,6 +34,9 @@ type audioTrack struct {
 	frames []webm.Frame
 	// endMs is the end of the last added frame, and writtenMs that of the last one in a segment.
 	endMs, writtenMs int64
+	// peakLevel is the source's recent loudest level in -dBov, and quietMs the duration of its last consecutive quiet frames.
+	peakLevel float64
+	quietMs   int64
 }
 
 func (t *audioTrack) isIdle(timeMs int64) bool { return t.source == 0 || timeMs > t.endMs+audioIdleMs }
@@ -42,20 +53,39 @@ func selectAudioTrack(tracks []*audioTrack, source signaling.SourceID, timeMs in
 	return tracks[index]
 }
 
-// addPacket splits the frames that a forwarder has joined, so that a segment can end between them.
-func (t *audioTrack) addPacket(source signaling.SourceID, timeMs int64, packet []byte) {
-	if t.source == source {
+// addPacket splits the frames that a forwarder has joined, so that a segment can end between them. It reports whether maxBacklogMs has cost speech.
+func (t *audioTrack) addPacket(source signaling.SourceID, timeMs int64, packet *client.AudioFrame) (hasLostSpeech bool) {
+	switch {
+	case t.source == source:
 		t.advanceLastFrames(t.endMs - timeMs)
+	case t.endMs-timeMs > maxAudioLagMs:
+		// All tracks are busy, and a speaker must not inherit another's lag.
+		return false
+	default:
+		t.source, t.peakLevel, t.quietMs = source, silenceLevel, 0
 	}
-	t.source = source
-	if opus.CountFrames(packet) == 1 {
-		t.addFrame(timeMs, packet)
-		return
+	isPause := t.observeLevel(packet.Level, opus.GetDurationMs(packet.Data))
+	if lagMs := max(t.endMs, t.writtenMs) - timeMs; lagMs > maxBacklogMs || isPause && lagMs > maxAudioLagMs {
+		return !isPause
 	}
-	for frame := range opus.IterateFrames(packet) {
-		t.addFrame(timeMs, opus.MakeSingleFramePacket(packet[0], frame))
+	if opus.CountFrames(packet.Data) == 1 {
+		t.addFrame(timeMs, packet.Data)
+		return false
+	}
+	for frame := range opus.IterateFrames(packet.Data) {
+		t.addFrame(timeMs, opus.MakeSingleFramePacket(packet.Data[0], frame))
 		timeMs += opus.FrameMs
 	}
+	return false
+}
+
+// observeLevel reports whether a packet with level and durationMs continues a pause of the source.
+func (t *audioTrack) observeLevel(level uint8, durationMs int64) (isPause bool) {
+	t.peakLevel = min(t.peakLevel+peakDecayPerMs*float64(durationMs), float64(level))
+	if t.quietMs += durationMs; float64(level) < min(t.peakLevel+pauseAttenuation, silenceLevel) {
+		t.quietMs = 0
+	}
+	return t.quietMs > minPauseMs
 }
 
 // advanceLastFrames moves the last consecutive frames by up to overlapMs into the silence before them.
@@ -84,7 +114,7 @@ func (t *audioTrack) advanceLastFrames(overlapMs int64) {
 func (t *audioTrack) addFrame(timeMs int64, packet []byte) {
 	startMs, durationMs := max(t.endMs, t.writtenMs), opus.GetDurationMs(packet)
 	switch holeMs := timeMs - startMs; {
-	case holeMs < -maxAudioLagMs || durationMs == 0:
+	case durationMs == 0:
 		return
 	case holeMs > maxAudioErrorMs:
 		startMs += (holeMs + opus.FrameMs/2) / opus.FrameMs * opus.FrameMs

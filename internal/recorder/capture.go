@@ -1,7 +1,6 @@
 package recorder
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -19,16 +18,14 @@ const (
 	segmentDelay = maxJitter + maxCorrection
 	// minFreezeMs is the least interval before a camera's keyframe that is marked as a gap.
 	minFreezeMs = 500
-	cameraCount = 2
 )
 
 // capture turns the media of one session into segments. It does no I/O, and its times count from the join.
 type capture struct {
 	scope signaling.RecordingScope
+	selection
 	// header describes the next segment, without its end and content.
 	header recording.SegmentHeader
-	// permittedIDs has the participant IDs of the members within scope, by member index.
-	permittedIDs map[uint32]string
 	// participantIDs has everybody of whom media was captured.
 	participantIDs []string
 	clocks         sourceClocks
@@ -43,7 +40,8 @@ type capture struct {
 }
 
 func newCapture(scope signaling.RecordingScope, session uint64, startTime time.Time) *capture {
-	c := &capture{scope: scope, header: recording.SegmentHeader{Session: session, SessionStartUnixMs: startTime.UnixMilli()}, permittedIDs: map[uint32]string{}, clocks: sourceClocks{bySource: map[signaling.SourceID]*sourceClock{}}}
+	c := &capture{scope: scope, header: recording.SegmentHeader{Session: session, SessionStartUnixMs: startTime.UnixMilli()}, clocks: sourceClocks{bySource: map[signaling.SourceID]*sourceClock{}}}
+	c.permittedIDs, c.speechEndTimes = map[uint32]string{}, map[uint32]time.Duration{}
 	for _, name := range []recording.TrackName{recording.TrackScreen, recording.TrackFirstCamera, recording.TrackSecondCamera} {
 		c.videoTracks = append(c.videoTracks, &videoTrack{Track: recording.Track{Name: name}})
 	}
@@ -51,65 +49,10 @@ func newCapture(scope signaling.RecordingScope, session uint64, startTime time.T
 	return c
 }
 
-// selectSources assigns the video tracks, and returns their subscriptions. It reorders members.
-func (c *capture) selectSources(now time.Duration, members []signaling.Member, speaker signaling.Speaker) (subscriptions []client.Subscription) {
-	members = slices.DeleteFunc(members, func(member signaling.Member) bool {
-		return member.Room != 0 || member.Role != signaling.RoleTeacher && c.scope != signaling.ScopeEveryone
-	})
-	clear(c.permittedIDs)
-	for _, member := range members {
-		c.permittedIDs[member.Index] = member.ID
-	}
-	members = slices.DeleteFunc(members, func(member signaling.Member) bool { return !member.Camera && !member.Screen })
-	getRank := func(member signaling.Member) int {
-		return slices.Index([]bool{member.Spotlighted, member.Index == speaker.Current, member.Role == signaling.RoleTeacher, member.Index == speaker.Previous, true}, true)
-	}
-	slices.SortStableFunc(members, func(a, b signaling.Member) int { return cmp.Compare(getRank(a), getRank(b)) })
-	var screens, cameras []signaling.SourceID
-	for _, member := range members {
-		if member.Screen && len(screens) == 0 {
-			screens = append(screens, signaling.MakeSourceID(member.Index, signaling.SourceScreen))
-		}
-		isListener := member.Role != signaling.RoleTeacher && !member.Spotlighted && member.Index != speaker.Current && member.Index != speaker.Previous
-		if member.Camera && len(cameras) < cameraCount && !isListener {
-			cameras = append(cameras, signaling.MakeSourceID(member.Index, signaling.SourceCamera))
-		}
-	}
-	assignSources(now, c.videoTracks[:1], screens)
-	assignSources(now, c.videoTracks[1:], cameras)
-	for _, track := range c.videoTracks {
-		if track.source != 0 {
-			subscriptions = append(subscriptions, client.Subscription{SourceID: track.source, MaxLayer: signaling.LayerCount - 1})
-		}
-	}
-	return subscriptions
-}
-
-// assignSources keeps each source on its track. sources is no longer than tracks.
-func assignSources(now time.Duration, tracks []*videoTrack, sources []signaling.SourceID) {
-	for _, track := range tracks {
-		if !slices.Contains(sources, track.source) {
-			track.setSource(now.Milliseconds(), 0)
-		}
-	}
-	for _, source := range sources {
-		if findVideoTrack(tracks, source) == nil {
-			findVideoTrack(tracks, 0).setSource(now.Milliseconds(), source)
-		}
-	}
-}
-
-func findVideoTrack(tracks []*videoTrack, source signaling.SourceID) *videoTrack {
-	if index := slices.IndexFunc(tracks, func(track *videoTrack) bool { return track.source == source }); index >= 0 {
-		return tracks[index]
-	}
-	return nil
-}
-
-// acceptFrame returns the time of a frame whose publisher is within the scope.
+// acceptFrame returns the time of a frame whose publisher is within the scope, and has confirmed the notice.
 func (c *capture) acceptFrame(now time.Duration, source signaling.SourceID, timestamp uint32) (timeMs int64, isPermitted bool) {
 	participantID, isPermitted := c.permittedIDs[source.GetMemberIndex()]
-	if !isPermitted {
+	if !isPermitted || c.uninformedIndexes[source.GetMemberIndex()] {
 		return 0, false
 	}
 	c.addParticipant(participantID)
@@ -126,11 +69,12 @@ func (c *capture) addParticipant(participantID string) {
 // addCaption needs no check of the scope, because the gateway sends a recorder only the captions that it may store.
 func (c *capture) addCaption(now time.Duration, event *client.CaptionEvent) {
 	c.addParticipant(event.SpeakerID)
-	c.captions = append(c.captions, captions.Cue{StartMs: (now - event.Age).Milliseconds(), DurationMs: event.DurationMs, Speaker: cmp.Or(event.Name, event.SpeakerID), Text: event.Text})
+	c.captions = append(c.captions, recording.MakeCue(&event.CaptionMessage, (now-event.Age).Milliseconds()))
 }
 
 // addPicture reports whether the source should send a keyframe.
 func (c *capture) addPicture(now time.Duration, event *client.PictureEvent) (needsKeyframe bool) {
+	c.expireSpeech(now, event.SourceID.GetMemberIndex())
 	track := findVideoTrack(c.videoTracks, event.SourceID)
 	if track == nil {
 		return false
@@ -144,8 +88,18 @@ func (c *capture) addPicture(now time.Duration, event *client.PictureEvent) (nee
 }
 
 func (c *capture) addAudio(now time.Duration, event *client.AudioEvent) {
-	if timeMs, isPermitted := c.acceptFrame(now, event.SourceID, event.Timestamp); isPermitted {
-		selectAudioTrack(c.audioTracks, event.SourceID, timeMs).addPacket(event.SourceID, timeMs, event.Data)
+	timeMs, isPermitted := c.acceptFrame(now, event.SourceID, event.Timestamp)
+	if !isPermitted {
+		return
+	}
+	c.observeSpeech(now, event.SourceID.GetMemberIndex(), event.Level)
+	if hasLostSpeech := selectAudioTrack(c.audioTracks, event.SourceID, timeMs).addPacket(event.SourceID, timeMs, &event.AudioFrame); !hasLostSpeech {
+		return
+	}
+	if last := len(c.freezes) - 1; last >= 0 && timeMs < c.freezes[last].EndMs+minFreezeMs {
+		c.freezes[last].EndMs = max(c.freezes[last].EndMs, timeMs+opus.FrameMs)
+	} else {
+		c.freezes = append(c.freezes, recording.Span{StartMs: timeMs, EndMs: timeMs + opus.FrameMs})
 	}
 }
 

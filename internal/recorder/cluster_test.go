@@ -31,6 +31,8 @@ type testCluster struct {
 	pictures [][][]byte
 	// observeFrame gets the label of each frame before it is published.
 	observeFrame func(frameLabel)
+	// signalingClient, unless it is nil, connects later publishers to the gateway.
+	signalingClient *http.Client
 }
 
 func startTestCluster(t testing.TB, forwarderCount, capacity int) *testCluster {
@@ -111,7 +113,7 @@ func (c *testCluster) startPublisher(meetingID string, role signaling.Role, vide
 	token, err := c.keyring.IssueToken(auth.Claims{ParticipantID: string(role), MeetingID: meetingID, Role: role, ExpiresAt: time.Now().Add(time.Hour)})
 	require.NoError(c.t, err)
 	sources := signaling.MemberState{Microphone: true, Camera: videoKind == signaling.SourceCamera, Screen: videoKind == signaling.SourceScreen}
-	publisher, err := client.Join(c.t.Context(), client.Config{GatewayURLs: c.GetGatewayURLs(""), Token: token, Senders: sources, State: sources}, nil)
+	publisher, err := client.Join(c.t.Context(), client.Config{GatewayURLs: c.GetGatewayURLs(""), Token: token, Senders: sources, State: sources}, c.signalingClient)
 	require.NoError(c.t, err)
 	var publishers sync.WaitGroup
 	c.t.Cleanup(publisher.Close)

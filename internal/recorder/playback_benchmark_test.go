@@ -35,7 +35,7 @@ func storeLesson(t testing.TB, objects storage.Storage, recordingID string, dura
 	for index, audioIndex := 0, 0; index < int(30*duration.Seconds()); index++ {
 		now, isStudentSpeaking := time.Duration(index)*time.Second/30, index/turnPictureCount%2 == 1
 		if index%turnPictureCount == 0 {
-			student := signaling.Member{ID: "student", Index: 2, Role: signaling.RoleStudent, MemberState: signaling.MemberState{Camera: isStudentSpeaking}}
+			student := signaling.Member{ID: "student", Index: 2, Role: signaling.RoleStudent, Spotlighted: true, MemberState: signaling.MemberState{Camera: isStudentSpeaking}}
 			c.selectSources(now, []signaling.Member{teacher, student}, signaling.Speaker{Current: 2})
 		}
 		for ; 20*int64(audioIndex) <= now.Milliseconds(); audioIndex++ {

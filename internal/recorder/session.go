@@ -154,11 +154,9 @@ func (s *session) handleEvent(now time.Duration, event client.Event) error {
 	case client.SenderClockEvent:
 		s.capture.clocks.observeSenderClock(event)
 	case client.RosterEvent, client.SpeakerEvent:
-		subscriptions := s.capture.selectSources(now, s.client.GetRoster().Members, s.client.GetSpeaker())
-		// The cause of a closed session follows the remaining events.
-		if err := s.client.Subscribe(subscriptions); !errors.Is(err, client.ErrClosed) {
-			return err
-		}
+		s.capture.selectSources(now, s.client.GetRoster().Members, s.client.GetSpeaker())
+	case client.NoticeProgressEvent:
+		s.capture.observeNotices(now, event.NoticeProgress, event.IsComplete)
 	case client.SessionCheckEvent:
 		s.confirmedTime = time.Duration(event.TimeMs) * time.Millisecond
 	case client.SilenceEvent:
@@ -177,6 +175,12 @@ func (s *session) handleEvent(now time.Duration, event client.Event) error {
 		} else if event.TransportID == s.connectedID {
 			s.connectedID, s.disconnectionTime = 0, now
 			s.freezes.startOutage(now)
+		}
+	}
+	if subscriptions, mayDiffer := s.capture.takeSubscriptions(); mayDiffer {
+		// The cause of a closed session follows the remaining events.
+		if err := s.client.Subscribe(subscriptions); !errors.Is(err, client.ErrClosed) {
+			return err
 		}
 	}
 	return nil

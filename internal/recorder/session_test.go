@@ -172,3 +172,5 @@ func TestSpeechBeforeSilenceIsInASegmentWithinFourSeconds(t *testing.T) {
 		require.NoError(s.t, s.endSession(errRemoved))
 	})
 }
+
+func (*sessionTest) Subscribe([]client.Subscription) error { return nil }

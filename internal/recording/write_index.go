@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/recording/storage"
 )
 
@@ -29,7 +30,8 @@ type StoredIndex struct {
 }
 
 // WriteIndex stores an index of the segments that a recording has now. A call after further uploads stores another.
-func WriteIndex(ctx context.Context, objects storage.Storage, recordingID string, changes Changes) (stored StoredIndex, _ error) {
+// recorded has the captions that the index must have, whether or not a segment does.
+func WriteIndex(ctx context.Context, objects storage.Storage, recordingID string, changes Changes, recorded ...signaling.CaptionMessage) (stored StoredIndex, _ error) {
 	listed, err := objects.ListObjects(ctx, recordingID)
 	if err != nil {
 		return stored, err
@@ -57,6 +59,7 @@ func WriteIndex(ctx context.Context, objects storage.Storage, recordingID string
 		return stored, err
 	}
 	headers = slices.DeleteFunc(headers, func(header *SegmentHeader) bool { return header == nil })
+	addMissingCaptions(headers, changes, recorded)
 	for _, header := range headers {
 		stored.ParticipantIDs = append(stored.ParticipantIDs, header.ParticipantIDs...)
 	}

@@ -206,7 +206,13 @@ func (l *Loop) RemoveSession(meetingKey relay.MeetingKey, key SessionKey) {
 
 // SetTiles replaces a viewer's subscriptions. The caller has validated them.
 func (l *Loop) SetTiles(meetingKey relay.MeetingKey, key SessionKey, tiles []*clusterpb.Tile) {
-	l.postSessionTask(meetingKey, key, func(s *session) { s.viewing.setTiles(tiles) })
+	l.postSessionTask(meetingKey, key, func(s *session) {
+		if s.config.IsRecorder {
+			// A recorder subscribes when it may first store a source, so nothing earlier is replayed to it.
+			s.viewing.admissionTime = l.now
+		}
+		s.viewing.setTiles(tiles)
+	})
 }
 
 // HandOverSession performs clusterpb.HandOver.

@@ -20,8 +20,8 @@ type Announcement struct {
 type noticeState struct {
 	// sentID is the last notice that the joined clients were sent.
 	sentID uint64
-	// confirmedIndexes is the next signaling.NoticeProgress.Confirmed.
-	confirmedIndexes []uint32
+	// confirmed has the sessions that have confirmed a notice since the last flushNotices.
+	confirmed []*session
 }
 
 func (m *Meeting) buildAnnouncement(lessonID int64) *Announcement {
@@ -71,14 +71,15 @@ func (m *Meeting) confirmImplicitly(client *Client) {
 func (m *Meeting) confirmNotice(client *Client, noticeID uint64) {
 	if noticeID == m.getNoticeID() && m.needsNotice(m.roster.FindParticipant(client.origin.ParticipantID)) {
 		client.session.confirmedNoticeID = noticeID
-		m.notices.confirmedIndexes = append(m.notices.confirmedIndexes, client.session.index)
+		m.notices.confirmed = append(m.notices.confirmed, client.session)
 	}
 }
 
 // flushNotices sends the notice of a new recorder to the members, and their confirmations to the recorder.
 func (m *Meeting) flushNotices() {
-	if noticeID := m.getNoticeID(); noticeID != m.notices.sentID {
-		m.notices = noticeState{sentID: noticeID}
+	noticeID := m.getNoticeID()
+	if noticeID != m.notices.sentID {
+		m.notices.sentID = noticeID
 		m.broadcast.sendToSelected(&signaling.ServerMessage{RecordingNotice: &signaling.RecordingNotice{ID: noticeID}}, m.needsNotice)
 		for client := range sortClients(m.clients) {
 			if client.isJoined {
@@ -86,12 +87,17 @@ func (m *Meeting) flushNotices() {
 			}
 		}
 	}
-	if len(m.notices.confirmedIndexes) == 0 {
+	var indexes []uint32
+	for _, s := range m.notices.confirmed {
+		if s.confirmedNoticeID == noticeID {
+			indexes = append(indexes, s.index)
+		}
+	}
+	if m.notices.confirmed = nil; len(indexes) == 0 {
 		return
 	}
 	// A recorder without a connection gets the pending members with its next Joined.
 	if client := m.sessions.findClient(m.roster.FindRecorder().Index); client != nil && client.isJoined {
-		client.send(&signaling.ServerMessage{NoticeProgress: &signaling.NoticeProgress{Confirmed: m.notices.confirmedIndexes}})
+		client.send(&signaling.ServerMessage{NoticeProgress: &signaling.NoticeProgress{Confirmed: indexes}})
 	}
-	m.notices.confirmedIndexes = nil
 }

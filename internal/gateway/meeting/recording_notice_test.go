@@ -10,6 +10,12 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
+func (c *fakeCluster) scheduleRecordedLesson() {
+	recorded := makeLesson(ownLessonID, 0)
+	recorded.Policy = &clusterpb.LessonPolicy{Record: string(signaling.ScopeEveryone)}
+	c.setLessons(recorded)
+}
+
 func (c *fakeCluster) addConfirmingStudent(participantID string) *participant {
 	p := c.newParticipant(participantID, signaling.RoleStudent)
 	p.join.ConfirmsRecording = true
@@ -33,9 +39,7 @@ func (p *participant) listPendingIndexes() (indexes []uint32) {
 
 func TestRecorderLearnsWhoHasNotConfirmedTheNotice(t *testing.T) {
 	runScheduledLesson(t, func(t *testing.T, c *fakeCluster) {
-		recorded := makeLesson(ownLessonID, 0)
-		recorded.Policy = &clusterpb.LessonPolicy{Record: string(signaling.ScopeEveryone)}
-		c.setLessons(recorded)
+		c.scheduleRecordedLesson()
 		teacher, attentive, stalled := c.addTeacher(), c.addConfirmingStudent("a"), c.addConfirmingStudent("b")
 		recorder := c.addMember(signaling.RecorderID, signaling.RoleRecorder, signaling.MemberState{})
 		require.NotNil(t, teacher.findNotice())
@@ -54,5 +58,21 @@ func TestRecorderLearnsWhoHasNotConfirmedTheNotice(t *testing.T) {
 		stalled.notify(signaling.ClientMessage{ConfirmRecording: notice})
 		c.advance(stepDuration)
 		require.NotContains(t, recorder.listPendingIndexes(), stalled.index)
+	})
+}
+
+func TestConfirmationInTheFirstBatchOfANewOwnerReachesTheRecorder(t *testing.T) {
+	runScheduledLesson(t, func(t *testing.T, c *fakeCluster) {
+		c.scheduleRecordedLesson()
+		teacher := c.addTeacher()
+		recorder := c.addMember(signaling.RecorderID, signaling.RoleRecorder, signaling.MemberState{})
+		c.startOwner().Stop()
+		for _, p := range []*participant{recorder, teacher} {
+			p.receive().prepareResume()
+			p.connect(c.owner)
+		}
+		c.advance(10 * stepDuration)
+		require.NotNil(t, recorder.findAnswer().Joined)
+		require.Empty(t, recorder.listPendingIndexes())
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
@@ -37,5 +38,22 @@ func TestRecorderOfTeachersHearsAQuietTeacherBesideLouderStudents(t *testing.T) 
 	m.advanceTime(time.Second)
 	for _, recorder := range recorders {
 		require.Len(t, recorder.stampsBySource, 1+signaling.MaxAudioSlotCount)
+	}
+}
+
+func TestRecorderGetsNoPictureFromBeforeItsSubscription(t *testing.T) {
+	for _, kind := range []signaling.SourceKind{signaling.SourceCamera, signaling.SourceScreen} {
+		m := newWireMeeting(t, 1)
+		source, recorder := m.addPublisher(kind, 1), m.addClient()
+		source.interval = time.Second / 30
+		m.addViewer(0, 2, source)
+		recorder.isRecorder = true
+		recorder.connectTo(0)
+		m.advanceTime(2 * time.Second)
+		source.needsKeyframe = true
+		m.advanceTime(200 * time.Millisecond)
+		m.loops[0].SetTiles(wireMeetingKey, recorder.getSession().config.Key, []*clusterpb.Tile{{SourceId: source.id}})
+		m.loops[0].drainInbox()
+		requireStartAt(t, source, m.now, recorder)
 	}
 }
