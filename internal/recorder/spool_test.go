@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -111,4 +112,14 @@ func TestStoppedRecordingIsPendingWhileTheStorageIsUnresponsive(t *testing.T) {
 			require.Equal(collect, eventdb.RecordingPending, recordings[0].State)
 		}, storageTimeout-time.Second, 50*time.Millisecond)
 	})
+}
+
+func TestStorageThatCannotWorkIsLoggedAtTheStart(t *testing.T) {
+	directory, filePath := t.TempDir(), filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(filePath, nil, 0o600))
+	for path, expectedPattern := range map[string]string{directory: "^$", filePath: "ERROR.*does not work.*write an object"} {
+		var log strings.Builder
+		newSpool(t.TempDir(), storage.Directory(path), nil, slog.New(slog.NewTextHandler(&log, nil))).checkStorage(t.Context(), "recorder-1")
+		require.Regexp(t, expectedPattern, log.String())
+	}
 }

@@ -8,6 +8,8 @@
 
 **Fix.** Each commit that changes a recording's status or recorder emits an event. The ingester creates the row from it, and stores it in `recording_changes`. The index takes each gap's cause and duration from those changes, on the gateways' clocks. Segments of sessions without a change, as those of b5090c41, keep the earlier estimate. The Go client reports a forwarder's silence, and the recorder marks it.
 
+**Not marked.** The failover of a publisher's forwarder that is not the recorder's, unless a camera freezes: the recorder cannot tell it from a pause in speech. With real processes on one machine, one SIGKILL lost 180 ms of speech, and one SIGSTOP 380 ms.
+
 **Cost.** One outbox event and one row per change. A start that takes 1 s or more now counts as a gap.
 
 **Test.** `TestEachChangeOfARecordingHasAnEvent`, `TestGapsFollowTheChangesOfTheRoster`, `TestSilenceOfTheForwarderIsAGapWithoutACamera`, `TestEachResultOfARecordingIsAnnouncedOnce`. `TestRecordingAgreesWithTheRosterUnderRandomFaults` compares each stored frame and gap with the roster's periods (`-fault-seed`), and `TestPeriodCheckerReportsInjectedViolations` checks its checker.

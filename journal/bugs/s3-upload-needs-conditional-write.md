@@ -10,4 +10,4 @@
 
 **Cost.** A repeated upload adds a version in a versioned bucket. The bucket no longer refuses other content under an existing name; no caller writes that.
 
-**Test.** `TestBucketNeedsNoConditionalWriteAndProbeReportsOtherRefusals`.
+**Test.** `TestBucketNeedsNoConditionalWriteAndProbeReportsOtherRefusals`, `TestStorageThatCannotWorkIsLoggedAtTheStart`.

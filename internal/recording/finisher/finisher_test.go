@@ -223,6 +223,12 @@ func TestErasureDeletesRecordingsWhoseParticipantsAreKnownLater(t *testing.T) {
 		finished := f.addRecording(time.Now().Add(-time.Hour), "erased")
 		require.NoError(t, f.finishRecordings())
 		unfinished, other := f.addRecording(time.Now().Add(-time.Minute), "erased"), f.addRecording(time.Now().Add(-time.Second), "other")
+		f.insertEvents(f.setVersion(events.StoredEvent{RosterKey: testMeetingID, Event: roster.Event{Kind: roster.EventJoined, LessonID: testLessonID, ParticipantID: "erased"}}))
+		for participantID, expectedCount := range map[string]int{"erased": 2, "absent": 0} {
+			listed, err := f.Tables.ListUnfinishedRecordings(t.Context(), participantID)
+			require.NoError(t, err)
+			require.Len(t, listed, expectedCount, participantID)
+		}
 		f.insertEvents(f.makeCommand(eventdb.RecordingCommand{ErasedParticipantID: "erased"}, nil))
 		later := f.addRecording(time.Now().Add(time.Minute), "erased")
 		for range 2 {
@@ -233,7 +239,7 @@ func TestErasureDeletesRecordingsWhoseParticipantsAreKnownLater(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, []bool{isKept, isKept}, []bool{f.findRecording(target) != nil, len(objects) > 0}, target.StartTime)
 		}
-		require.Len(t, f.listWebhookKinds(), 3)
+		require.Equal(t, []roster.EventKind{"recording_ready", roster.EventJoined, "recording_ready", "recording_ready"}, f.listWebhookKinds())
 	})
 }
 
@@ -244,5 +250,22 @@ func TestFinisherWithoutDatabaseResigns(t *testing.T) {
 		f.ConfirmTime = func(_ context.Context, now time.Time) (time.Time, error) { return now, f.database.Close() }
 		require.Error(t, f.Run(ctx, slog.New(slog.DiscardHandler)))
 		require.NoError(t, ctx.Err())
+	})
+}
+
+func TestUnwritableDirectoryIsNoFailureWithoutRecordings(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		// A path below a file is unwritable also for root.
+		var err error
+		f.Objects, err = storage.Open(&config.Cluster{Recording: config.Recording{Directory: filepath.Join(f.directory, ".galemeet-recordings", "directory")}})
+		require.NoError(t, err)
+		hasPolled := false
+		f.ConfirmTime = func(_ context.Context, now time.Time) (time.Time, error) {
+			hasPolled = true
+			f.insertEvents(f.makeRecording(now).changes...)
+			return now, nil
+		}
+		require.ErrorContains(t, f.Run(t.Context(), slog.New(slog.DiscardHandler)), "mkdir")
+		require.True(t, hasPolled)
 	})
 }
