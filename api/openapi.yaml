@@ -878,7 +878,7 @@ components:
         state: {enum: [recording, pending, ready, failed], description: "pending covers a pause, the wait for a recorder and the last uploads. A failed recording has no media."}
         duration_ms: {type: integer}
         size_bytes: {type: integer}
-        gap_count: {type: integer, description: The gaps that failures have caused.}
+        gap_count: {type: integer, description: The gaps that failures or the wait for a recorder have caused.}
         published: {type: boolean, description: Links play only a published recording.}
         metadata: {type: object, additionalProperties: {type: string}}
     Schedule:

@@ -4,6 +4,7 @@ package finisher
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -50,20 +51,25 @@ func (f *Finisher) Run(ctx context.Context, logger *slog.Logger) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	searches.Go(func() { f.runOrphanSearches(ctx, logger) })
-	retention, err := rate.Sometimes{Interval: retentionInterval}, f.prepareStorage(ctx)
-	for delay := pollInterval; err == nil && clock.Sleep(ctx, delay); {
-		var dueCount int
-		dueCount, err = f.FinishDueRecordings(ctx)
-		retention.Do(func() { err = cmp.Or(err, f.DeleteExpiredRecordings(ctx)) })
+	retention, preparationErr := rate.Sometimes{Interval: retentionInterval}, f.prepareStorage(ctx)
+	for delay := pollInterval; clock.Sleep(ctx, delay); {
+		dueCount, err := f.FinishDueRecordings(ctx)
+		if retention.Do(func() { err = cmp.Or(err, f.DeleteExpiredRecordings(ctx)) }); err != nil {
+			return errors.Join(err, preparationErr)
+		}
+		// An unwritable directory is no failure in a cluster that has no recordings.
+		if preparationErr != nil {
+			preparationErr = f.prepareStorage(ctx)
+		}
 		if delay = pollInterval; dueCount == batchSize {
 			delay = 0
 		}
 	}
-	return err
+	return nil
 }
 
 func (f *Finisher) prepareStorage(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	ctx, cancel := context.WithTimeout(ctx, f.Tables.GetCallTimeout())
 	defer cancel()
 	return storage.Prepare(ctx, f.Objects, f.Tables)
 }
