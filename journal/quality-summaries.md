@@ -14,7 +14,7 @@ Only the chosen options were built. The numbers of the others are calculated.
 | | A WebSocket message every 5 s | A report costs 1.4 idle seconds, so 28% more CPU per idle member |
 | | Every 2 minutes, and every 20 s while impaired | Chosen: 1.2% and 7%. "End for all" loses the students' last interval |
 | Storage | A row per report | 115 million rows a day |
-| | A row per session, replaced with a backoff | Chosen: 4 writes in 45 unimpaired minutes, and 14 in impaired ones. Beyond 48 periods, the adjacent pair that loses least is merged |
+| | A row per session, replaced with a backoff | Chosen first, until it [lost data](bugs/quality-summaries-lost.md): 4 writes in 45 unimpaired minutes, and 14 in impaired ones. Beyond 48 periods, the adjacent pair that loses least is merged |
 | Diagnosis | Stored | A better rule would not apply to the past |
 | | At each read | Chosen |
 

@@ -150,7 +150,7 @@ func markSharedEpisodes(sessions []Session, findings []*finding) {
 		if count := len(session.Periods); count > 0 && !session.Periods[count-1].hasCondition(KindDownlink) {
 			last := &session.Periods[count-1]
 			endMs := last.getInterval().endMs
-			reported[last.Forwarder] = append(reported[last.Forwarder], interval{endMs, endMs + signaling.QualityReportInterval.Milliseconds()})
+			reported[last.Forwarder] = append(reported[last.Forwarder], interval{endMs, endMs + (signaling.QualityReportInterval + flushInterval).Milliseconds()})
 		}
 	}
 	for forwarder, intervals := range impaired {

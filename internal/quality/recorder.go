@@ -16,11 +16,8 @@ const (
 	flushTimeout  = 30 * time.Second
 	// finalFlushTimeout bounds the delay of a gateway's exit.
 	finalFlushTimeout = 2 * time.Second
-	// maxWriteDelay bounds the unimpaired time that a crash loses.
-	maxWriteDelay = 15 * time.Minute
-	// maxBackoffExponent lets the delay between the writes of an impaired session double up to 315 s.
-	maxBackoffExponent = 6
-	// idleTimeout frees the summary of a session that has ended, or moved to another owner.
+	// idleTimeout frees the summary of a session that has ended, or moved to another owner. It is written
+	// once more then, because a standby that lags by up to that time may have replaced the database.
 	idleTimeout = 5 * time.Minute
 	// maxPostponementCount frees a summary whose session never reaches the database. That takes an hour of flushes without an error.
 	maxPostponementCount = int(time.Hour / flushInterval)
@@ -32,26 +29,14 @@ const (
 
 // entry is the summary of one session.
 type entry struct {
-	key                                 eventdb.QualityKey
-	summary                             Summary
-	createTime, changeTime, writeTime   time.Time
-	version, writtenVersion, writeCount int
-	// An impairment up to impairedVersion is written with a backoff, and a change up to finalVersion at once.
-	impairedVersion, finalVersion int
+	key                     eventdb.QualityKey
+	summary                 Summary
+	createTime, writeTime   time.Time
+	version, writtenVersion int
+	// isRepeated is set from the repetition of the last write until the next change.
+	isRepeated bool
 	// postponementCount counts the flushes at which the database lacked the session.
 	postponementCount int
-}
-
-func (e *entry) isWriteDue(now time.Time) bool {
-	if e.version == e.writtenVersion {
-		return false
-	}
-	delay := maxWriteDelay
-	if e.impairedVersion > e.writtenVersion {
-		delay = flushInterval<<min(e.writeCount, maxBackoffExponent) - flushInterval
-	}
-	// The first write lets the diagnosis of a running lesson count the session as unimpaired.
-	return e.writeCount == 0 || e.finalVersion > e.writtenVersion || now.Sub(e.writeTime) >= delay || now.Sub(e.changeTime) >= idleTimeout
 }
 
 // Recorder collects the summaries of the sessions that a gateway owns. It is safe for concurrent use, and only Run waits for the database.
@@ -66,7 +51,7 @@ func NewRecorder(writeRows func(context.Context, []eventdb.QualityRow) (postpone
 	return &Recorder{writeRows: writeRows, entries: map[eventdb.QualityKey]*entry{}}
 }
 
-func (r *Recorder) changeSummary(now time.Time, key eventdb.QualityKey, change func(*Summary) (isImpaired bool)) {
+func (r *Recorder) changeSummary(now time.Time, key eventdb.QualityKey, change func(*Summary)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	e := r.entries[key]
@@ -77,43 +62,31 @@ func (r *Recorder) changeSummary(now time.Time, key eventdb.QualityKey, change f
 		e = &entry{key: key, createTime: now}
 		r.entries[key] = e
 	}
-	e.version, e.changeTime = e.version+1, now
-	if change(&e.summary) {
-		e.impairedVersion = e.version
-	}
+	e.version, e.isRepeated = e.version+1, false
+	change(&e.summary)
 }
 
 // RecordReport adds a client's report. forwarder is the name of the session's current one.
 func (r *Recorder) RecordReport(now time.Time, key eventdb.QualityKey, forwarder string, report *signaling.QualityReport) {
-	r.changeSummary(now, key, func(summary *Summary) bool { return summary.addReport(now.UnixMilli(), forwarder, report) })
+	r.changeSummary(now, key, func(summary *Summary) { summary.addReport(now.UnixMilli(), forwarder, report) })
 }
 
 // RecordEvent adds a change of the session's servers.
 func (r *Recorder) RecordEvent(now time.Time, key eventdb.QualityKey, kind Kind, server string) {
-	r.changeSummary(now, key, func(summary *Summary) bool {
+	r.changeSummary(now, key, func(summary *Summary) {
 		if len(summary.Events) < maxEventCount {
 			summary.Events = append(summary.Events, Event{now.UnixMilli(), kind, server})
 		}
-		return true
 	})
 }
 
-// RecordDisconnection makes the next flush write the session's summary.
-func (r *Recorder) RecordDisconnection(key eventdb.QualityKey) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if e := r.entries[key]; e != nil {
-		e.finalVersion = e.version
-	}
-}
-
-// Run writes the summaries that are due until ctx ends, and then all that have changed.
+// Run writes the summaries that have changed, until ctx ends and once afterwards.
 func (r *Recorder) Run(ctx context.Context, logger *slog.Logger) {
 	var lastErr error
-	runFlush := func(ctx context.Context, now time.Time, timeout time.Duration) {
+	runFlush := func(ctx context.Context, timeout time.Duration) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		err := r.flushEntries(ctx, now)
+		err := r.flushEntries(ctx, time.Now())
 		if err != nil && lastErr == nil {
 			logger.Warn("cannot write quality summaries", "error", err)
 		}
@@ -122,9 +95,9 @@ func (r *Recorder) Run(ctx context.Context, logger *slog.Logger) {
 	for {
 		select {
 		case <-time.After(flushInterval):
-			runFlush(ctx, time.Now(), flushTimeout)
+			runFlush(ctx, flushTimeout)
 		case <-ctx.Done():
-			runFlush(context.WithoutCancel(ctx), time.Now().Add(idleTimeout), finalFlushTimeout)
+			runFlush(context.WithoutCancel(ctx), finalFlushTimeout)
 			return
 		}
 	}
@@ -148,7 +121,7 @@ func (r *Recorder) flushEntries(ctx context.Context, now time.Time) error {
 			if slices.Contains(postponedIndexes, index) && e.postponementCount < maxPostponementCount {
 				e.postponementCount++
 			} else {
-				e.writtenVersion, e.writeTime, e.writeCount = versions[index], now, e.writeCount+1
+				e.writtenVersion, e.writeTime = versions[index], now
 			}
 		}
 	}
@@ -160,10 +133,13 @@ func (r *Recorder) collectDueEntries(now time.Time) (dueEntries []*entry) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for key, e := range r.entries {
-		if e.isWriteDue(now) {
+		switch {
+		case e.version != e.writtenVersion:
 			dueEntries = append(dueEntries, e)
-		} else if now.Sub(e.changeTime) >= idleTimeout {
+		case e.isRepeated:
 			delete(r.entries, key)
+		case now.Sub(e.writeTime) >= idleTimeout:
+			e.version, e.isRepeated, dueEntries = e.version+1, true, append(dueEntries, e)
 		}
 	}
 	return dueEntries

@@ -59,8 +59,9 @@ func TestPeriodBeforeFailoverNamesFailedForwarder(t *testing.T) {
 	require.Equal(t, []Period{{0, metrics{DurationMs: 20_000}, "f1"}, {20_000, metrics{DurationMs: 20_000}, "f2"}}, summary.Periods)
 }
 
-func TestRecorderLimitsWritesAndFreesIdleSessions(t *testing.T) {
-	for lossPermille, expectedWriteCount := range map[uint32]int{0: 4, 100: 14} {
+func TestRecorderWritesEachReportAndRepeatsLastOne(t *testing.T) {
+	const reportCount = int(45 * time.Minute / signaling.ImpairedQualityReportInterval)
+	for _, lossPermille := range []uint32{0, 100} {
 		var written []eventdb.QualityRow
 		recorder := NewRecorder(func(_ context.Context, rows []eventdb.QualityRow) ([]int, error) {
 			written = append(written, rows...)
@@ -71,8 +72,11 @@ func TestRecorderLimitsWritesAndFreesIdleSessions(t *testing.T) {
 				recorder.RecordReport(startTime.Add(elapsed), eventdb.QualityKey{}, "f1", newReport(metrics{DurationMs: 20_000, DownlinkLossPermille: lossPermille}))
 			}
 			require.NoError(t, recorder.flushEntries(t.Context(), startTime.Add(elapsed)))
+			if elapsed < 45*time.Minute+idleTimeout {
+				require.Len(t, written, min(reportCount, int(elapsed/signaling.ImpairedQualityReportInterval)))
+			}
 		}
-		require.Len(t, written, expectedWriteCount)
+		require.Len(t, written, reportCount+1)
 		require.Empty(t, recorder.entries)
 		last := written[len(written)-1]
 		summary, err := decodeSummary(last.SummaryJSON, last.CreatedUnixMs)
@@ -97,10 +101,10 @@ func TestRecorderKeepsSummaryUntilDatabaseHasItsSession(t *testing.T) {
 	writeErr = nil
 	for range maxPostponementCount {
 		require.NoError(t, recorder.flushEntries(t.Context(), endTime))
-		require.True(t, recorded.isWriteDue(endTime))
+		require.Zero(t, recorded.writtenVersion)
 	}
-	for range 2 {
-		require.NoError(t, recorder.flushEntries(t.Context(), endTime))
+	for _, elapsed := range []time.Duration{0, idleTimeout, idleTimeout} {
+		require.NoError(t, recorder.flushEntries(t.Context(), endTime.Add(elapsed)))
 	}
 	require.Empty(t, recorder.entries)
 }

@@ -61,7 +61,7 @@ func listMeanMetrics(m *signaling.QualityMetrics) [8]meanMetric {
 }
 
 // addReport clamps the untrusted periods of a report that arrived at unixMs. They cannot replace an earlier period or end in the future.
-func (s *Summary) addReport(unixMs int64, forwarder string, report *signaling.QualityReport) (isImpaired bool) {
+func (s *Summary) addReport(unixMs int64, forwarder string, report *signaling.QualityReport) {
 	for _, reported := range report.Periods {
 		startMs := unixMs - int64(reported.AgeMs)
 		endMs := min(startMs+int64(reported.DurationMs), unixMs)
@@ -84,10 +84,8 @@ func (s *Summary) addReport(unixMs int64, forwarder string, report *signaling.Qu
 		for _, metric := range listMeanMetrics(&period.QualityMetrics) {
 			*metric.value = min(*metric.value, metric.maxValue)
 		}
-		isImpaired = isImpaired || period.getConditions() != 0
 		s.addPeriod(period)
 	}
-	return isImpaired
 }
 
 func (s *Summary) addPeriod(period Period) {

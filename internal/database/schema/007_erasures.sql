@@ -10,7 +10,9 @@ CREATE TABLE erasures (
 );
 CREATE INDEX erasures_by_time ON erasures (erased_ms);
 CREATE INDEX pending_erasures ON erasures (participant_id) WHERE is_pending = 1;
-INSERT INTO erasures SELECT participant_id, max(event_ms), 0, 0 FROM audit_events WHERE meeting_id = '-' AND action = 'erase_participant' GROUP BY participant_id;
+-- event_ms is from the clock of the command's host alone.
+INSERT INTO erasures SELECT participant_id, max(CASE WHEN event_ms < recorded_ms THEN event_ms ELSE recorded_ms END), 0, 0
+    FROM audit_events WHERE meeting_id = '-' AND action = 'erase_participant' GROUP BY participant_id;
 
 -- The cursor's values at the last maintenance passes, oldest first.
 CREATE TABLE outbox_watermarks (

@@ -122,9 +122,6 @@ func (m *Meeting) unbindClient(s *session) {
 	if client == nil {
 		return
 	}
-	if s.qualityKey != nil {
-		m.services.Quality.RecordDisconnection(*s.qualityKey)
-	}
 	s.client, client.session, client.isJoined, client.offer = nil, nil, false, nil
 	if !client.isClosed {
 		m.unjoined[client], client.joinTime = struct{}{}, m.now

@@ -1,12 +1,15 @@
 package recovery
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 func (s *testStore) writeBackup() (path string) {
@@ -93,4 +96,23 @@ func TestFourStoppedMembersWaitForFifthThatMayHoldRestore(t *testing.T) {
 	s.startMembers(startWithRecovery, 1, 2, 3, 4)
 	s.writeKeys(1)
 	require.GreaterOrEqual(t, time.Since(startTime), absentMemberTimeout)
+}
+
+func TestTouchedLogDoesNotReviveSupersededRestore(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "restore-trusts-file-ages", "acknowledged keys on member", func(t *testing.T) {
+		t.Run("five members", func(t *testing.T) {
+			s := startTestStore(t, 5)
+			path := s.writeBackup()
+			s.killMembers(s.listMembers()...)
+			s.restoreBackup(0, path)
+			s.startMembers(startWithRecovery, 1, 2, 3, 4)
+			s.writeKeys(5)
+			s.killMembers(s.listMembers()...)
+			logPath, err := dataDirectory(s.getDirectory(0)).findLastLogFile(memberDirectory)
+			require.NoError(t, errors.Join(err, os.Chtimes(logPath, time.Time{}, time.Now().Add(time.Second))))
+			s.startMembers(startWithRecovery, s.listMembers()...)
+			s.requireKeysOn(1, 2, 3, 4)
+		})
+	})
 }

@@ -113,19 +113,23 @@ func buildDatabaseFromPairs(path string, compactRevision int64, pairs iter.Seq[*
 	})
 }
 
+// buildCompactedDatabase creates a database at path with the keys that view has at revision.
+func buildCompactedDatabase(view checkpoint.View, revision int64, path string) error {
+	return buildDatabase(path, revision, func(visit checkpoint.Visitor) error {
+		// The earlier releases require an entry at the compaction revision. A deletion of an absent key is one without effect.
+		tombstone, err := proto.Marshal(&mvccpb.KeyValue{Key: []byte(barrierKey)})
+		if err = errors.Join(err, view.Scan(revision, revision, visit)); err != nil {
+			return err
+		}
+		return visit(append(mvcc.RevToBytes(mvcc.Revision{Main: revision, Sub: math.MaxInt32}, mvcc.NewRevBytes()), 't'), tombstone)
+	})
+}
+
 // backUpUnmigratedView saves the current keys of view at path, in a backup that the earlier releases can restore.
 func backUpUnmigratedView(view checkpoint.View, path string) error {
 	databasePath := generatePartialPath(path)
 	defer os.Remove(databasePath)
-	err := buildDatabase(databasePath, view.LastRevision, func(visit checkpoint.Visitor) error {
-		// They require an entry at the compaction revision. A deletion of an absent key is one without effect.
-		tombstone, err := proto.Marshal(&mvccpb.KeyValue{Key: []byte(barrierKey)})
-		if err = errors.Join(err, view.Scan(view.LastRevision, view.LastRevision, visit)); err != nil {
-			return err
-		}
-		return visit(append(mvcc.RevToBytes(mvcc.Revision{Main: view.LastRevision, Sub: math.MaxInt32}, mvcc.NewRevBytes()), 't'), tombstone)
-	})
-	if err != nil {
+	if err := buildCompactedDatabase(view, view.LastRevision, databasePath); err != nil {
 		return err
 	}
 	return writeBackupFile(path, migration.BackupHeader, func(content io.Writer) error { return copyFileTo(content, databasePath) })

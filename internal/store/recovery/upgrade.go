@@ -10,6 +10,9 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/pki"
@@ -124,6 +127,8 @@ func (m *Manager) compareUnmigratedStores(ctx context.Context, own memberStatus,
 		return cmp.Compare(left.unmigratedRevision, right.unmigratedRevision)
 	})
 	isConfirmed := false
+	// confirmed is the last member whose whole store equals a prefix of this one.
+	var confirmed *memberStatus
 	for len(remaining) > 0 {
 		revision := remaining[0].unmigratedRevision
 		equalNames, differingNames, err := m.compareAtRevision(ctx, revision, remaining, peers)
@@ -136,6 +141,11 @@ func (m *Manager) compareUnmigratedStores(ctx context.Context, own memberStatus,
 			return fmt.Errorf("its keys at revision %d differ from those of %q, and no third copy shows which database is corrupt; "+
 				"start all global controllers, or restore the output of galemeet backup --data-directory of the intact one", revision, differingNames[0])
 		}
+		if index := slices.IndexFunc(remaining, func(other memberStatus) bool {
+			return other.unmigratedRevision == revision && slices.Contains(equalNames, other.name)
+		}); index >= 0 {
+			confirmed = new(remaining[index])
+		}
 		isConfirmed = isConfirmed || len(equalNames) > 0
 		remaining = slices.DeleteFunc(remaining, func(other memberStatus) bool {
 			return other.unmigratedRevision == revision || slices.Contains(differingNames, other.name)
@@ -144,7 +154,35 @@ func (m *Manager) compareUnmigratedStores(ctx context.Context, own memberStatus,
 	if !isConfirmed {
 		m.environment.Logger.Warn("no other global controller has a recent store, so only the checksums of its records verify this one before the migration")
 	}
-	return nil
+	if confirmed == nil || confirmed.unmigratedRevision == finalRevision {
+		return nil
+	}
+	return m.rebuildReplayedCopy(ctx, confirmed.unmigratedRevision, log.entries[log.countEntriesUpTo(confirmed.last.index):])
+}
+
+// rebuildReplayedCopy replaces the revisions after confirmedRevision, which no other member can confirm, by the result of laterEntries.
+// The log has checksums, and the keys of format 2 have none.
+func (m *Manager) rebuildReplayedCopy(ctx context.Context, confirmedRevision int64, laterEntries []*raftpb.Entry) error {
+	path := m.directory.getPath(replayedFileName)
+	rebuiltPath := generatePartialPath(path)
+	defer os.Remove(rebuiltPath)
+	var lastRevision int64
+	err := viewDatabase(path, func(view checkpoint.View) error {
+		lastRevision = view.LastRevision
+		return buildCompactedDatabase(view, confirmedRevision, rebuiltPath)
+	})
+	isComplete := false
+	if err == nil {
+		err = replayEntries(ctx, rebuiltPath, laterEntries, func(keys mvcc.KV) error {
+			// The rebuilt copy lacks an earlier quota alarm, and then applies the writes that the members refused.
+			isComplete = keys.Rev() == lastRevision
+			return nil
+		})
+	}
+	if err != nil || !isComplete {
+		return err
+	}
+	return os.Rename(rebuiltPath, path)
 }
 
 // compareAtRevision omits members that have compacted revision, and all of them if this one has.

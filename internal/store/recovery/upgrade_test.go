@@ -18,6 +18,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -155,6 +156,42 @@ func TestMigrationDoesNotSpreadCorruption(t *testing.T) {
 			s.requireMigratedKeys(expected, 0, 1, 2)
 		})
 	}
+}
+
+func TestMigrationTakesWritesThatOnlyOneDiskHasFromItsLog(t *testing.T) {
+	s := startUnmigratedStore(t, 3)
+	s.killMembers(0)
+	s.applyOperations(clientv3.OpPut(keyPrefix+"late-revocation", ""))
+	s.waitForDatabaseFiles()
+	expected := s.describeKeys(1)
+	s.killMembers(1, 2)
+	s.eraseDisk(2)
+	s.flipBit(1, "late-revocation")
+	s.startMembers(startWithRecovery, 0, 1, 2)
+	s.requireMigratedKeys(expected, 0, 1, 2)
+}
+
+func TestMigrationDetectsCorruptKeyWithoutRecentSecondCopy(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "migration-trusts-one-disk", "keys of member 0", func(t *testing.T) {
+		t.Run("three members", func(t *testing.T) {
+			s := startUnmigratedStore(t, 3)
+			s.killMembers(0)
+			s.writeKeys(1)
+			revision := s.applyOperations(clientv3.OpPut("compacted", ""))
+			require.NoError(t, s.client.Retry(s.ctx, func(ctx context.Context, etcd *clientv3.Client) error {
+				_, err := etcd.Compact(ctx, revision)
+				return err
+			}))
+			s.waitForDatabaseFiles()
+			expected := s.describeKeys(1)
+			s.killMembers(1, 2)
+			s.eraseDisk(2)
+			s.flipBit(1, "revocation")
+			s.startMembers(startWithRecovery, 0, 1, 2)
+			s.requireMigratedKeys(expected, 0, 1, 2)
+		})
+	})
 }
 
 func TestMigrationWaitsWhileOnlyTwoCopiesDiffer(t *testing.T) {
