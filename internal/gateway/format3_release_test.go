@@ -87,7 +87,8 @@ func TestUpgradeFromFormat3AndRollback(t *testing.T) {
 		defer cancel()
 		output, err := exec.CommandContext(ctx, releaseBinary, "history", "erase", "teacher", "--config", c.ConfigPath).CombinedOutput()
 		require.Error(t, err)
-		require.Contains(t, string(output), "does not have format 3")
+		require.Contains(t, string(output), "store is unavailable")
+		require.Equal(t, expected, c.readHistoryOutput(t))
 
 		for _, restoringBinary := range []string{binary, releaseBinary} {
 			c.binary = restoringBinary

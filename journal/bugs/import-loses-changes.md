@@ -10,6 +10,6 @@
 
 **Rejected.** On paper: a new ID for the target, after which no earlier backup would name the database; triggers in the source, which stop no read.
 
-**Cost.** History and recording requests get 503 from the import until the restart, and while the store is unavailable. A recorder does not notice `history attach`, or the import of a copy of its file.
+**Cost.** History and recording requests get 503 from the import until the restart, and while the store is unavailable. A recorder does not notice `history attach`, or the import of a copy of its file; its recordings are still listed, because their rows come from the outbox.
 
 **Test.** `TestHistoryContinuesInPostgreSQLAfterImport`.

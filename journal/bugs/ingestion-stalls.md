@@ -10,6 +10,6 @@
 
 **Rejected.** On paper: halving only after a timeout, which the next gateway's term would forget.
 
-**Cost.** COST
+**Cost.** The peak rate lacks the side transactions.
 
 **Test.** `TestCatchUpCompletesOnDatabaseThatFailsLargeBatches`, `TestLargeBatchesOfManyShardsNeedOneConnectionEach`, `TestTermEndsAtRestoreThatReplacesOutboxID`, `TestWatermarksOutlastTerm`.

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,9 +11,11 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/database/databasetest"
+	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/events/eventstest"
 	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 func TestStoreThatRepeatsGenerationLosesNoSession(t *testing.T) {
@@ -50,6 +53,10 @@ func TestTermEndsAtRestoreThatReplacesOutboxID(t *testing.T) {
 	eventstest.StartWorker(t, f.Run)
 	f.waitUntilCurrent()
 	f.replaceGeneration(2, clientv3.OpDelete("history/outbox-id"))
+	require.Eventually(t, func() bool {
+		records, _ := f.outbox.ReadPage(t.Context(), "")
+		return slices.ContainsFunc(records, func(record events.Record) bool { return store.GetGeneration(record.Version) == 2 })
+	}, testTimeout, testInterval, "the ingester writes no barrier")
 	f.commitSession("ada")
 	f.requireHistory(2, "ada left")
 }
