@@ -1273,9 +1273,11 @@ type ParticipantRecord_Session struct {
 	LessonId             int64                  `protobuf:"varint,15,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
 	TokenId              string                 `protobuf:"bytes,16,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	TokenIssueUnixMs     int64                  `protobuf:"varint,17,opt,name=token_issue_unix_ms,json=tokenIssueUnixMs,proto3" json:"token_issue_unix_ms,omitempty"`
+	DeletedChatVersion   uint64                 `protobuf:"varint,18,opt,name=deleted_chat_version,json=deletedChatVersion,proto3" json:"deleted_chat_version,omitempty"`
 	ChatRefusal          uint32                 `protobuf:"varint,60,opt,name=chat_refusal,json=chatRefusal,proto3" json:"chat_refusal,omitempty"`
 	LastCaptionRequestId uint64                 `protobuf:"varint,80,opt,name=last_caption_request_id,json=lastCaptionRequestId,proto3" json:"last_caption_request_id,omitempty"`
 	CaptionOutcome       uint32                 `protobuf:"varint,81,opt,name=caption_outcome,json=captionOutcome,proto3" json:"caption_outcome,omitempty"`
+	LastCaptionVersion   uint64                 `protobuf:"varint,82,opt,name=last_caption_version,json=lastCaptionVersion,proto3" json:"last_caption_version,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1429,6 +1431,13 @@ func (x *ParticipantRecord_Session) GetTokenIssueUnixMs() int64 {
 	return 0
 }
 
+func (x *ParticipantRecord_Session) GetDeletedChatVersion() uint64 {
+	if x != nil {
+		return x.DeletedChatVersion
+	}
+	return 0
+}
+
 func (x *ParticipantRecord_Session) GetChatRefusal() uint32 {
 	if x != nil {
 		return x.ChatRefusal
@@ -1446,6 +1455,13 @@ func (x *ParticipantRecord_Session) GetLastCaptionRequestId() uint64 {
 func (x *ParticipantRecord_Session) GetCaptionOutcome() uint32 {
 	if x != nil {
 		return x.CaptionOutcome
+	}
+	return 0
+}
+
+func (x *ParticipantRecord_Session) GetLastCaptionVersion() uint64 {
+	if x != nil {
+		return x.LastCaptionVersion
 	}
 	return 0
 }
@@ -1730,7 +1746,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\vrequest_key\x18\x03 \x01(\tR\n" +
 	"requestKey\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x16\n" +
-	"\x06option\x18\x05 \x01(\rR\x06option\"\xf4\x10\n" +
+	"\x06option\x18\x05 \x01(\rR\x06option\"\xd8\x11\n" +
 	"\x11ParticipantRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1762,7 +1778,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x04room\x18< \x01(\rR\x04room\x12N\n" +
 	"\n" +
 	"room_moves\x18= \x03(\v2/.galemeet.cluster.v1.ParticipantRecord.RoomMoveR\troomMoves\x12\x1c\n" +
-	"\tcaptioner\x18P \x01(\bR\tcaptioner\x1a\x98\x06\n" +
+	"\tcaptioner\x18P \x01(\bR\tcaptioner\x1a\xfc\x06\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x13connection_sequence\x18\x02 \x01(\rR\x12connectionSequence\x12!\n" +
@@ -1784,10 +1800,12 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x17deleted_chat_request_id\x18\x0e \x01(\x04R\x14deletedChatRequestId\x12\x1b\n" +
 	"\tlesson_id\x18\x0f \x01(\x03R\blessonId\x12\x19\n" +
 	"\btoken_id\x18\x10 \x01(\tR\atokenId\x12-\n" +
-	"\x13token_issue_unix_ms\x18\x11 \x01(\x03R\x10tokenIssueUnixMs\x12!\n" +
+	"\x13token_issue_unix_ms\x18\x11 \x01(\x03R\x10tokenIssueUnixMs\x120\n" +
+	"\x14deleted_chat_version\x18\x12 \x01(\x04R\x12deletedChatVersion\x12!\n" +
 	"\fchat_refusal\x18< \x01(\rR\vchatRefusal\x125\n" +
 	"\x17last_caption_request_id\x18P \x01(\x04R\x14lastCaptionRequestId\x12'\n" +
-	"\x0fcaption_outcome\x18Q \x01(\rR\x0ecaptionOutcome\x1aL\n" +
+	"\x0fcaption_outcome\x18Q \x01(\rR\x0ecaptionOutcome\x120\n" +
+	"\x14last_caption_version\x18R \x01(\x04R\x12lastCaptionVersion\x1aL\n" +
 	"\x04Wait\x12#\n" +
 	"\rstart_version\x18\x01 \x01(\x04R\fstartVersion\x12\x1f\n" +
 	"\vend_version\x18\x02 \x01(\x04R\n" +

@@ -175,6 +175,9 @@ type Join struct {
 	// for a repeated join, and the ID of another lesson of the Timetable to change to that one in a new session.
 	// Without either, the join enters the open lesson.
 	RequestedLessonID int64 `json:"requested_lesson_id,omitempty"`
+	// Room is the last Member.Room of the expired session, in an automatic rejoin. If the participant is no longer in that
+	// breakout room, the microphone and the screen stay off.
+	Room uint8 `json:"room,omitempty"`
 	// AgeMs is the time from the person's request to join until the opening of this WebSocket, in a join without LessonID.
 	// The join is refused like a rejoin if a removal, an end or the participant's request on another device came later.
 	AgeMs int64 `json:"age_ms,omitempty"`

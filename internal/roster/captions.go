@@ -147,7 +147,7 @@ func (d *draft) applyCaption(sender *Participant, request *Request) *signaling.E
 		outcome = d.addMemberCaption(sender, request.ID, *request.Caption)
 	}
 	session := &d.editRecord(sender.ID).Session
-	session.LastCaptionRequestID, session.CaptionOutcome = request.ID, outcome
+	session.LastCaptionRequestID, session.LastCaptionVersion, session.CaptionOutcome = request.ID, 0, outcome
 	return captionErrors[outcome]
 }
 

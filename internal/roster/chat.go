@@ -34,12 +34,12 @@ type chatLog struct {
 	batches []*ChatBatch
 	// isGapUnwritten makes the next commit write a batch with FollowsGap.
 	isGapUnwritten bool
-	// messageIDs has the ID of each message in batches.
-	messageIDs map[string]bool
+	// messageIDs has the ID of each message in batches, with its batch's Version.
+	messageIDs map[string]uint64
 }
 
 func newChatLog(batches []*ChatBatch, isGapUnwritten bool) chatLog {
-	log := chatLog{batches: batches, isGapUnwritten: isGapUnwritten, messageIDs: map[string]bool{}}
+	log := chatLog{batches: batches, isGapUnwritten: isGapUnwritten, messageIDs: map[string]uint64{}}
 	for _, batch := range batches {
 		log.indexBatch(batch)
 	}
@@ -48,7 +48,7 @@ func newChatLog(batches []*ChatBatch, isGapUnwritten bool) chatLog {
 
 func (l *chatLog) indexBatch(batch *ChatBatch) {
 	for index := range batch.Messages {
-		l.messageIDs[batch.Messages[index].ID] = true
+		l.messageIDs[batch.Messages[index].ID] = batch.Version
 	}
 }
 
@@ -62,7 +62,7 @@ func (l *chatLog) applyCommit(commit *Commit, version uint64) {
 		}
 	}
 	if l.batches = commit.ApplyChat(l.batches, version); commit.Chat != nil {
-		l.indexBatch(commit.Chat)
+		l.indexBatch(l.batches[len(l.batches)-1])
 	}
 }
 
@@ -81,8 +81,16 @@ func formatRequestKey(memberIndex uint32, requestID uint64) string {
 // hasChatMessage recognizes a retry by its own ID, because a rate-limited message may be retried after a later one.
 func (d *draft) hasChatMessage(sender *Participant, requestID uint64) bool {
 	messageID := formatRequestKey(sender.Index, requestID)
-	return requestID == sender.Session.DeletedChatRequestID || d.roster.chat.messageIDs[messageID] ||
+	return requestID == sender.Session.DeletedChatRequestID || d.roster.chat.messageIDs[messageID] != 0 ||
 		slices.ContainsFunc(d.chat.Messages, func(message signaling.ChatMessage) bool { return message.ID == messageID })
+}
+
+// getChatVersion returns the commit of a message for which hasChatMessage is true, or zero for this draft's.
+func (d *draft) getChatVersion(sender *Participant, requestID uint64) uint64 {
+	if requestID == sender.Session.DeletedChatRequestID {
+		return sender.Session.DeletedChatVersion
+	}
+	return d.roster.chat.messageIDs[formatRequestKey(sender.Index, requestID)]
 }
 
 func (d *draft) applyChat(sender *Participant, request *Request) *signaling.Error {
@@ -151,7 +159,8 @@ func (d *draft) recordDeletedChat(firstChatID uint64) {
 			_, err := fmt.Sscanf(message.ID, requestKeyFormat, &memberIndex, &requestID)
 			sender := d.findRecord(message.ParticipantID)
 			if err == nil && sender.IsMember() && sender.Index == memberIndex && requestID > sender.Session.DeletedChatRequestID {
-				d.editRecord(sender.ID).Session.DeletedChatRequestID = requestID
+				session := &d.editRecord(sender.ID).Session
+				session.DeletedChatRequestID, session.DeletedChatVersion = requestID, batch.Version
 			}
 		}
 	}

@@ -247,7 +247,7 @@ func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version 
 		}
 	}
 	r.chat.applyCommit(commit, version)
-	r.polls.applyCommit(commit)
+	r.polls.applyCommit(commit, version)
 	r.captions = commit.ApplyCaptions(r.captions)
 	if slices.ContainsFunc(update.Changes, RecordChange.IsRoomChange) {
 		update.HasModeration, update.MayRestrictMedia = true, true

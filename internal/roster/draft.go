@@ -148,11 +148,13 @@ func (d *draft) applyRequest(request *Request) (uint64, *signaling.Error) {
 	case request.ID == session.RefusedChatRequestID:
 		return 0, session.ChatRefusal.toError()
 	case d.hasChatMessage(participant, request.ID):
-		return 0, nil
+		return d.getChatVersion(participant, request.ID), nil
 	case request.Chat != nil:
 		return 0, d.applyChat(participant, request)
 	case request.Vote != nil:
-		return 0, d.applyVote(participant, request)
+		return d.roster.polls.getVoteVersion(participant, request), d.applyVote(participant, request)
+	case request.Caption != nil && request.ID == session.LastCaptionRequestID && session.CaptionOutcome == captionAccepted:
+		return session.LastCaptionVersion, nil
 	case request.Caption != nil:
 		return 0, d.applyCaption(participant, request)
 	case request.ID < max(session.LastRequestID, session.Refusal.RequestID):

@@ -50,7 +50,8 @@ func (s *schedule) needsTeacher() bool { return s.lessonID != 0 && !s.policy.Ope
 
 // isUnapplied reports whether lesson runs and has not applied the policy of s.
 func (s *schedule) isUnapplied(lesson *Lesson) bool {
-	return s.lessonID != 0 && lesson.ID != 0 &&
+	// An import may restore a removed schedule, whose policy must then not apply again.
+	return s.lessonID != 0 && lesson.ID != 0 && !s.status.IsRemoved &&
 		(s.actionDigests != lesson.ActionDigests || s.needsTeacher() && !lesson.NeedsTeacher || s.policy.RecordingDisabled && !lesson.IsRecordingDisabled)
 }
 

@@ -28,6 +28,8 @@ type Ballot struct {
 	PollID int64
 	// RequestKey tells a retry from a second vote.
 	RequestKey string
+	// Version is that of its commit, once that has applied.
+	Version uint64
 	signaling.NamedVote
 }
 
@@ -43,6 +45,8 @@ type pollLog struct {
 	ballots []Ballot
 	// requestKeys has each Ballot.RequestKey.
 	requestKeys map[voterKey]string
+	// versions has the Version of each committed Ballot, by its RequestKey.
+	versions map[string]uint64
 }
 
 func (l *pollLog) findLatestPoll() *Poll {
@@ -54,29 +58,38 @@ func (l *pollLog) findLatestPoll() *Poll {
 
 func (l *pollLog) indexBallot(ballot *Ballot) {
 	if l.requestKeys == nil {
-		l.requestKeys = map[voterKey]string{}
+		l.requestKeys, l.versions = map[voterKey]string{}, map[string]uint64{}
 	}
-	l.requestKeys[voterKey{ballot.PollID, ballot.ParticipantID}] = ballot.RequestKey
+	l.requestKeys[voterKey{ballot.PollID, ballot.ParticipantID}], l.versions[ballot.RequestKey] = ballot.RequestKey, ballot.Version
 }
 
-func (l *pollLog) applyCommit(commit *Commit) {
-	if l.polls, l.ballots = commit.ApplyPolls(l.polls, l.ballots); commit.DeletesPolls {
-		l.requestKeys = nil
+// getVoteVersion returns the commit of the vote that request repeats, or zero.
+func (l *pollLog) getVoteVersion(voter *Participant, request *Request) uint64 {
+	return l.versions[formatRequestKey(voter.Index, request.ID)]
+}
+
+func (l *pollLog) applyCommit(commit *Commit, version uint64) {
+	if l.polls, l.ballots = commit.ApplyPolls(l.polls, l.ballots, version); commit.DeletesPolls {
+		l.requestKeys, l.versions = nil, nil
 	}
-	for index := range commit.Ballots {
-		l.indexBallot(&commit.Ballots[index])
+	for index := len(l.ballots) - len(commit.Ballots); index < len(l.ballots); index++ {
+		l.indexBallot(&l.ballots[index])
 	}
 }
 
-// ApplyPolls returns a lesson's polls and ballots after the commit. It may modify the slices.
-func (c *Commit) ApplyPolls(polls []*Poll, ballots []Ballot) ([]*Poll, []Ballot) {
+// ApplyPolls returns a lesson's polls and ballots after the commit has applied with version. It may modify the slices.
+func (c *Commit) ApplyPolls(polls []*Poll, ballots []Ballot, version uint64) ([]*Poll, []Ballot) {
 	if c.DeletesPolls {
 		return nil, nil
 	}
 	for _, written := range c.Polls {
 		polls = append(slices.DeleteFunc(polls, func(poll *Poll) bool { return poll.ID == written.ID }), written)
 	}
-	return polls, append(ballots, c.Ballots...)
+	for _, ballot := range c.Ballots {
+		ballot.Version = cmp.Or(ballot.Version, version)
+		ballots = append(ballots, ballot)
+	}
+	return polls, ballots
 }
 
 // FindLatestPoll returns the record of the lesson's last poll, or nil. Each change replaces the record.

@@ -172,7 +172,12 @@ func (d *draft) getInitialState(participant *Participant, sessionID string, join
 	if join.LessonID == 0 && (latest == nil || !signaling.IsRenewalOf(sessionID, latest.ID)) {
 		return join.Member.MemberState
 	}
-	return d.head.getStops(participant, join.Member.Role).restrictState(join.Member.MemberState, join.getSeenVersion(latest))
+	state := d.head.getStops(participant, join.Member.Role).restrictState(join.Member.MemberState, join.getSeenVersion(latest))
+	if join.Room != signaling.MainRoom && join.Room != participant.Room {
+		// The end of an empty lesson and a restore of the store close the rooms without a stop.
+		state.Microphone, state.Screen = false, false
+	}
+	return state
 }
 
 // restrictsRejoin reports whether participant's session has expired with a stop that its client may not have seen.

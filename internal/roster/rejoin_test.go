@@ -156,3 +156,31 @@ func TestRejoinAfterRestoreReplacesOnlyEarlierSession(t *testing.T) {
 		w.requireCode(expectedCode, w.makeAutomaticRejoin("laptop", seenVersion))
 	}
 }
+
+func TestRejoinTakesNoSourceOutOfForgottenRoom(t *testing.T) {
+	w := startPublishingPair(t)
+	w.expireStudent()
+	rejoin := w.makeAutomaticRejoin("second", w.GetVersion())
+	rejoin.Join.Room, rejoin.Join.Member.Screen = 1, true
+	w.requireCode("", rejoin)
+	require.Equal(t, signaling.MemberState{Camera: true}, w.FindParticipant("student").MemberState)
+}
+
+func TestRetryOfChatVoteAndCaptionGetsOriginalVersion(t *testing.T) {
+	w := startPublishingPair(t)
+	poll := &signaling.PollDefinition{Question: "Was it clear?", Options: []string{"yes", "no"}}
+	w.requireCode("", w.makeRequest("teacher", roster.Request{Moderate: &signaling.Moderate{Action: signaling.ActionOpenPoll, Poll: poll}}))
+	for _, request := range []*roster.Request{
+		w.makeRequest("student", roster.Request{Chat: &signaling.Chat{Text: "text"}}),
+		w.makeRequest("student", roster.Request{Vote: &signaling.Vote{PollID: w.FindLatestPoll().ID}}),
+		w.makeRequest("teacher", roster.Request{Caption: &signaling.Caption{Text: "text"}}),
+	} {
+		first := w.runRequest(request)
+		require.Nil(t, first.Err)
+		for range 2 {
+			w.applyTeacherActions(signaling.ActionLowerHand)
+			require.Equal(t, first, w.runRequest(request))
+			w.takeOver()
+		}
+	}
+}

@@ -76,7 +76,8 @@ type Join struct {
 	ExpiresAt time.Time
 	// IsLobbyOnly stores the LobbyEntry of a join that must wait, and adds no member otherwise. Member needs no index.
 	IsLobbyOnly bool
-	// LessonID and RosterVersion are those of signaling.Join.
+	// LessonID, RosterVersion and Room are those of signaling.Join.
+	Room          uint8
 	LessonID      int64
 	RosterVersion uint64
 	// PredatesRestore is set if RosterVersion is of an earlier cluster generation.

@@ -88,7 +88,7 @@ func New(state State, options Options, now time.Duration) *Roster {
 	}
 	r.isRevived = state.MayLackChat && r.head.Lesson.ID != 0
 	r.chat = newChatLog(state.Chat, r.isRevived)
-	r.polls.applyCommit(&Commit{Polls: state.Polls, Ballots: state.Ballots})
+	r.polls.applyCommit(&Commit{Polls: state.Polls, Ballots: state.Ballots}, state.Version)
 	byVersion := slices.SortedStableFunc(slices.Values(state.Participants), func(a, b *Participant) int { return cmp.Compare(a.Version, b.Version) })
 	for _, participant := range byVersion {
 		r.putRecord(now, participant)

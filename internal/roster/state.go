@@ -111,6 +111,8 @@ type Session struct {
 	// of a message that the lesson's history no longer has.
 	RefusedChatRequestID, DeletedChatRequestID uint64
 	ChatRefusal                                ChatRefusal
+	// DeletedChatVersion and LastCaptionVersion are the commits of DeletedChatRequestID and LastCaptionRequestID.
+	DeletedChatVersion, LastCaptionVersion uint64
 	// LastCaptionRequestID is that of the last applied or refused Caption.
 	LastCaptionRequestID uint64
 	CaptionOutcome       CaptionOutcome
@@ -207,6 +209,9 @@ func (s *Session) setVersion(version uint64) {
 	}
 	if s.LastRequestVersion == 0 {
 		s.LastRequestVersion = version
+	}
+	if s.LastCaptionVersion == 0 && s.LastCaptionRequestID != 0 {
+		s.LastCaptionVersion = version
 	}
 }
 

@@ -10,6 +10,6 @@
 
 **Rejected.** A limit of 16 MiB: one such entry occupies the store for every other meeting, and may never meet the request timeout.
 
-**Cost.** If the owner fails within an `admit_all` of thousands, the rest of them still wait. Teachers beyond one commit, at least about 900, get `session_ended` at the next lesson and join again.
+**Cost.** At first, the rest of an `admit_all` of thousands kept waiting if the owner failed within it. The head now stores that continuation too. Teachers beyond one commit, at least about 900, get `session_ended` at the next lesson and join again.
 
 **Test.** `TestEveryActionOnLargestLessonCommits`, `TestNewOwnerFinishesEndOfLargestLesson`, `TestScheduleReplacesLargestLesson`.

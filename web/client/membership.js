@@ -7,7 +7,7 @@ import {
   ANSWER_TIMEOUT_MS, INITIAL_RETRANSMISSION_TIMEOUT_MS, JOIN_ANSWER_TIMEOUT_MS, JOIN_REPEAT_DELAY_MS,
   MAX_CLIENT_MESSAGE_BYTES, TRANSCRIPTION_ANSWER_TIMEOUT_MS, UNAVAILABLE_GATEWAY_TIMEOUT_MS, UNCERTAIN_JOIN_LIFETIME_MS,
 } from './protocol.js';
-import { Request, RequestQueues } from './requests.js';
+import { continuesInNextSession, Request, RequestQueues } from './requests.js';
 import { createEndedError, SignalingError } from './signaling_error.js';
 
 /**
@@ -141,7 +141,7 @@ export class Membership {
     const request = new Request(++this.#counters.lastRequestID, body, listener);
     const byteCount = new TextEncoder().encode(JSON.stringify({ request_id: request.id, ...body })).length;
     // Between two sessions, the next one may be in another lesson.
-    if (this.#isClosed || (this.#hasJoined && !this.#isMember && !body.change && !body.offer)) {
+    if (this.#isClosed || (this.#hasJoined && !this.#isMember && !continuesInNextSession(body) && !body.offer)) {
       listener.reject(createEndedError());
     } else if (byteCount > MAX_CLIENT_MESSAGE_BYTES) {
       // The gateway would close each connection that repeats it.
@@ -527,7 +527,7 @@ export class Membership {
     this.#failAttempt(nowMs, request, refusal);
     if (refusal.retryAfterMs > 0) return;
     // The end of the session says nothing about an earlier attempt, and a change may continue in the next session.
-    if (!endsSession(refusal) || !(request.isUncertain || (request.body.change && refusal.code === 'session_ended'))) {
+    if (!endsSession(refusal) || !(request.isUncertain || (continuesInNextSession(request.body) && refusal.code === 'session_ended'))) {
       this.#requests.removeRequest(request);
       request.listener?.reject(refusal);
     }

@@ -210,6 +210,7 @@
  * @property {ChatPosition} [chat_position] ChatPosition asks for the lesson's chat messages after it. The zero position precedes all, and nil replays none.
  * @property {number} [lesson_id] LessonID is Joined.LessonID, for a client that resumes, or replaces an expired session on its own. Such a rejoin is refused with CodeMeetingEnded if that lesson was ended for all or is gone, and with CodeRemoved or CodeSessionReplaced if the participant was removed or joined after RosterVersion. A source that a teacher has stopped since stays off.
  * @property {number} [requested_lesson_id] RequestedLessonID selects a scheduled lesson, unless the token names one. It is Timetable.Lesson.ID for a repeated join, and the ID of another lesson of the Timetable to change to that one in a new session. Without either, the join enters the open lesson.
+ * @property {number} [room] Room is the last Member.Room of the expired session, in an automatic rejoin. If the participant is no longer in that breakout room, the microphone and the screen stay off.
  * @property {number} [age_ms] AgeMs is the time from the person's request to join until the opening of this WebSocket, in a join without LessonID. The join is refused like a rejoin if a removal, an end or the participant's request on another device came later.
  */
 

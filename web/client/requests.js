@@ -5,6 +5,12 @@ import { createEndedError, SignalingError } from './signaling_error.js';
 /** @typedef {Pick<ClientMessage, 'change' | 'leave' | 'moderate' | 'chat' | 'vote' | 'caption' | 'offer' | 'lobby_version'>} RequestBody */
 /** @typedef {{resolve: (answer: ServerMessage) => void, reject: (error: Error) => void}} OutcomeListener */
 
+/**
+ * A change of room does not, because it has no roster version and would undo a teacher's later move.
+ * @param {RequestBody} body
+ */
+export const continuesInNextSession = ({ change }) => change !== undefined && change.room === undefined;
+
 /** A message that is repeated under one ID until its answer is final. */
 export class Request {
   isInFlight = false;
@@ -96,7 +102,7 @@ export class RequestQueues {
         const error = new SignalingError({ code: 'outcome_unknown', message: 'The session ended before the answer arrived. The request may have been applied.' });
         if (request.body.chat) error.chatID = chatID;
         request.listener?.reject(error);
-      } else if (request.body.change) {
+      } else if (continuesInNextSession(request.body)) {
         unappliedChanges.push(request);
       } else {
         request.listener?.reject(createEndedError());

@@ -122,6 +122,8 @@ export class MeetingSession extends SessionEventTarget {
   #requestUnixMs = 0;
   /** The time from then until the current connection opened. It is constant, so that a gateway parses a repeated join once. */
   #joinAgeMs = 0;
+  /** The room for which the participant has turned the sources on. */
+  #lastRoom = 0;
   /** Whether a replacement session raises the hand. */
   #isHandRaised = false;
   /** Counts the calls of setHand(false) that have no outcome yet, and that the roster may lag behind. */
@@ -534,7 +536,7 @@ export class MeetingSession extends SessionEventTarget {
       const kinds = this.#lessonID ? this.#publications.listSettledKinds() : this.#publications.listActiveKinds();
       const state = Object.fromEntries(kinds.map((kind) => [kind, true]));
       const requestedLessonID = this.timetable.lesson?.id ?? this.#options.lessonID;
-      return { ...join, state, requested_lesson_id: requestedLessonID, roster_version: this.#seenVersion, age_ms: this.#lessonID ? undefined : this.#joinAgeMs };
+      return { ...join, state, requested_lesson_id: requestedLessonID, roster_version: this.#seenVersion, room: this.#lastRoom, age_ms: this.#lessonID ? undefined : this.#joinAgeMs };
     }
     return {
       ...join,
@@ -569,6 +571,7 @@ export class MeetingSession extends SessionEventTarget {
     }
     this.#seenVersion = Math.max(this.#seenVersion, this.#roster.version, message.joined?.roster_version ?? 0);
     if (this.self) this.#isHandRaised = Boolean(this.self.hand_order) && this.#pendingLoweringCount === 0;
+    if (this.self) this.#lastRoom = this.room;
     this.#chat.handleMessage(message);
     this.#captions.handleMessage(message);
     if (message.joined) {

@@ -200,3 +200,41 @@ test('a replacement session restores a raised hand unless the member is lowering
   const states = await Promise.all(pages.map(getSettledState));
   assert.deepEqual(states.map((state) => state.includes('hand_order')), [false, true]);
 });
+
+test('an unattended page enters neither after a later request nor after a long sleep, and takes no source out of its room', async (context) => {
+  const { cluster, browser, joinAs, teacher } = await startClass(context);
+  const grouped = await joinAs('grouped');
+  await teacher.evaluate(() => session.moderate('open_rooms', { rooms: { count: 1, groups: [['grouped']] } }));
+  await grouped.waitForFunction(() => session.room === 1);
+  await sendModeration(teacher, 'enable_lobby');
+  const [laptop, sleeping] = await Promise.all(['mobile', 'sleeping'].map((id) => joinAs(id, 'student', 'waiting')));
+  for (const page of [laptop, sleeping]) await setFaults(page, { isCut: true });
+  const phone = await joinMeeting(browser, cluster.createLink({ id: 'mobile', role: 'student' }), preparePage);
+  await waitForState(phone, 'waiting');
+  await sleeping.evaluate(() => {
+    const { now } = Date;
+    Date.now = () => now() + 11 * 60_000;
+  });
+  await sendModeration(teacher, 'admit', 'mobile');
+  await waitForState(phone, 'joined');
+  const errorCodes = [];
+  for (const page of [laptop, sleeping]) {
+    await setFaults(page, {});
+    await waitForState(page, 'ended');
+    errorCodes.push(await page.evaluate(() => session.error.code));
+  }
+  assert.deepEqual([...errorCodes, await phone.evaluate(() => session.state)], ['session_replaced', 'session_ended', 'joined']);
+
+  await grouped.evaluate(() => {
+    const { send } = WebSocket.prototype;
+    WebSocket.prototype.send = function (data) {
+      const { join } = JSON.parse(data);
+      if (join && !join.resume) globalThis.rejoinRoom = join.room;
+      send.call(this, data);
+    };
+    signaling.isCut = true;
+  });
+  await teacher.waitForFunction(() => !session.members.some(({ id }) => id === 'grouped'));
+  await setFaults(grouped, {});
+  assert.deepEqual([await getSettledState(grouped), await grouped.evaluate(() => globalThis.rejoinRoom)], [['microphone', 'camera'], 1]);
+});

@@ -39,3 +39,14 @@ test('changes that were not applied continue in the next session, ahead of later
   assert.deepEqual(requests.map(({ change }) => change), [{ camera: true }, { hand: true }, { camera: false }]);
   assert.deepEqual(await Promise.all(outcomes), ['applied', 'session_ended', 'applied', 'applied']);
 });
+
+test('a change of room does not continue in the next session', async (context) => {
+  const { connection, sockets } = openConnection(context);
+  sockets[0].answerJoin({ joined: {} });
+  const enterRoom = () => getOutcome(connection.sendRequest({ change: { room: 1 } }));
+  const outcomes = [enterRoom()];
+  expireSession(connection);
+  outcomes.push(enterRoom());
+  runNextSession(connection, sockets);
+  assert.deepEqual(await Promise.all(outcomes), ['session_ended', 'session_ended']);
+});

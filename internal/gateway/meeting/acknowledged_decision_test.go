@@ -136,3 +136,22 @@ func TestDeposedOwnerDescribesNoRoster(t *testing.T) {
 		require.Nil(t, c.startOwner().RunCall(call).Meeting)
 	})
 }
+
+func TestDecisionsOfPreparedLessonSurviveDeletionAndImport(t *testing.T) {
+	runScheduledLesson(t, func(t *testing.T, c *fakeCluster) {
+		own := makeLesson(ownLessonID, time.Hour)
+		own.Policy = &clusterpb.LessonPolicy{Lobby: true}
+		c.setLessons(own)
+		teacher := c.addTeacher()
+		teacher.moderate(signaling.ActionDisableLobby, "")
+		teacher.moderate(signaling.ActionDisableChat, "")
+		teacher.leave()
+		c.advance(2 * restrictedTimeout)
+		c.setLessons()
+		c.advance(cancellationTimeout / 2)
+		c.setLessons(own)
+		require.Zero(t, c.endCount)
+		teacher.rejoin()
+		require.Equal(t, signaling.Settings{ChatDisabled: true}, teacher.replica.Settings)
+	})
+}

@@ -121,6 +121,10 @@ func (m *Meeting) endSession(change roster.RecordChange, expelled map[*Client]*s
 		reason, err = ended.EndReason, ended.ToError()
 	}
 	s := m.sessions.byKey[getSessionKey(change.Previous)]
+	if s.lastClient == nil && reason == roster.ReasonExpired && change.Previous.IsListed() {
+		// The previous owner may have failed between the join's commit and its answer.
+		m.ending.hasUnconfirmedJoin = true
+	}
 	if client := s.client; client != nil && (reason != roster.ReasonLeft || client.join != nil) {
 		expelled[client] = err
 	}

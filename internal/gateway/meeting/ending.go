@@ -53,7 +53,7 @@ func (m *Meeting) checkEmptiness() {
 	}
 	lessonTimeout, timeout := emptyTimeout, emptyTimeout
 	switch {
-	case m.now < m.ending.earliestEndTime || m.isPreparedEarly():
+	case m.now < m.ending.earliestEndTime || m.isPreparedEarly() || m.mayBeRestored():
 		return
 	case m.roster.GetVersion() == 0:
 		timeout = unusedTimeout
@@ -83,6 +83,11 @@ func (m *Meeting) checkEmptiness() {
 func (m *Meeting) isPreparedEarly() bool {
 	startTime := time.UnixMilli(m.timetable.announced.Lesson.StartUnixMs)
 	return m.services.System.ReadWallClock().Before(startTime.Add(restrictedTimeout)) && m.getScheduledID() != 0 && m.roster.HasDecisions()
+}
+
+// mayBeRestored reports whether the lesson has decisions, and an import may yet undo the removal of its schedule.
+func (m *Meeting) mayBeRestored() bool {
+	return m.lessons.Load().findOwnLesson().Status.IsRemoved && m.now-m.timetable.storedTime < cancellationTimeout && m.roster.HasDecisions()
 }
 
 func (m *Meeting) cancelEnding() {

@@ -189,6 +189,7 @@ func (m *Meeting) describeJoin(s *session) *roster.Join {
 		ExpiresAt:       claims.ExpiresAt,
 		LessonID:        join.LessonID,
 		RosterVersion:   join.RosterVersion,
+		Room:            join.Room,
 		PredatesRestore: join.RosterVersion != 0 && store.GetGeneration(join.RosterVersion) < store.GetGeneration(m.ownerEpoch),
 		RequestUnixMs:   unixMs - (m.services.ReadClock() - s.client.source.OpenTime).Milliseconds() - join.AgeMs,
 		HasAge:          join.AgeMs != 0,

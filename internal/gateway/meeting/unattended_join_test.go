@@ -103,15 +103,20 @@ func TestAutomaticRejoinEntersNoLaterLesson(t *testing.T) {
 }
 
 func TestUnacknowledgedJoinEntersNoLaterLesson(t *testing.T) {
-	runMeeting(t, func(t *testing.T, c *fakeCluster) {
-		student := c.addStudent("a")
-		student.expireSession(time.Minute)
-		c.advance(restrictedTimeout / 2)
-		require.Zero(t, c.endCount, "only the roster knows that join")
-		c.addTeacher()
-		student.renewJoin()
-		require.Equal(t, signaling.CodeMeetingEnded, student.findErrorCode())
-	})
+	for _, changesOwner := range []bool{false, true} {
+		runMeeting(t, func(t *testing.T, c *fakeCluster) {
+			student := c.addStudent("a")
+			if changesOwner {
+				c.replaceOwner()
+			}
+			student.expireSession(time.Minute)
+			c.advance(restrictedTimeout / 2)
+			require.Zero(t, c.endCount, "only the roster knows that join")
+			c.addTeacher()
+			student.renewJoin()
+			require.Equal(t, signaling.CodeMeetingEnded, student.findErrorCode())
+		})
+	}
 }
 
 func TestJoinOfEarlierScheduledLessonIsRefused(t *testing.T) {

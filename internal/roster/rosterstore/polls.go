@@ -41,7 +41,7 @@ func (b *putBatch) addPolls(prefix string, commit *roster.Commit) {
 }
 
 // decodeVotingRecord adds a record below votingPrefix to state.
-func decodeVotingRecord(state *roster.State, suffix string, value []byte) error {
+func decodeVotingRecord(state *roster.State, suffix string, value []byte, version uint64) error {
 	if strings.HasPrefix(suffix, pollPrefix) {
 		record := &clusterpb.PollRecord{}
 		err := store.DecodeRecord(value, record)
@@ -55,7 +55,7 @@ func decodeVotingRecord(state *roster.State, suffix string, value []byte) error 
 	err := store.DecodeRecord(value, record)
 	for _, ballot := range record.Ballots {
 		state.Ballots = append(state.Ballots, roster.Ballot{
-			PollID: ballot.PollId, RequestKey: ballot.RequestKey,
+			PollID: ballot.PollId, RequestKey: ballot.RequestKey, Version: version,
 			NamedVote: signaling.NamedVote{ParticipantID: ballot.ParticipantId, Name: ballot.Name, Option: int(ballot.Option)},
 		})
 	}

@@ -263,6 +263,8 @@ func convertSession(session *roster.Session) *clusterpb.ParticipantRecord_Sessio
 		DeletedChatRequestId: session.DeletedChatRequestID,
 		ChatRefusal:          uint32(session.ChatRefusal),
 		LastCaptionRequestId: session.LastCaptionRequestID,
+		LastCaptionVersion:   session.LastCaptionVersion,
+		DeletedChatVersion:   session.DeletedChatVersion,
 		CaptionOutcome:       uint32(session.CaptionOutcome),
 	}
 }
@@ -286,6 +288,8 @@ func restoreSession(record *clusterpb.ParticipantRecord_Session) roster.Session 
 		DeletedChatRequestID: record.GetDeletedChatRequestId(),
 		ChatRefusal:          roster.ChatRefusal(record.GetChatRefusal()),
 		LastCaptionRequestID: record.GetLastCaptionRequestId(),
+		LastCaptionVersion:   record.GetLastCaptionVersion(),
+		DeletedChatVersion:   record.GetDeletedChatVersion(),
 		CaptionOutcome:       roster.CaptionOutcome(record.GetCaptionOutcome()),
 	}
 }

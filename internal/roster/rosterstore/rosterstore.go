@@ -114,7 +114,7 @@ func (s *Store) readRecords(ctx context.Context, meetingID string, result store.
 			batch, err = decodeChat(encodedID, entry.Value, version)
 			state.Chat = append(state.Chat, batch)
 		} else if strings.HasPrefix(suffix, votingPrefix) {
-			err = decodeVotingRecord(&state, suffix, entry.Value)
+			err = decodeVotingRecord(&state, suffix, entry.Value, version)
 		} else if strings.HasPrefix(suffix, captionsPrefix) {
 			state.Captions, err = appendDecodedCaptions(state.Captions, entry.Value)
 		} else if suffix == headSuffix {

@@ -112,7 +112,7 @@ func (s *Store) Apply(ownerEpoch uint64, commit *roster.Commit) (roster.CommitSt
 		delete(s.participants, participantID)
 	}
 	s.chat = commit.ApplyChat(s.chat, s.version)
-	s.polls, s.ballots = commit.ApplyPolls(s.polls, s.ballots)
+	s.polls, s.ballots = commit.ApplyPolls(s.polls, s.ballots, s.version)
 	s.captions = commit.ApplyCaptions(s.captions)
 	s.events = append(s.events, commit.Events...)
 	return roster.StatusApplied, s.version
