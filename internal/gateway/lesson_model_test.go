@@ -23,7 +23,10 @@ import (
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
-var modelSeedCount = flag.Int("model.seeds", 100, "number of seeds of TestLessonsMatchModelUnderFaults")
+var (
+	modelSeedCount = flag.Int("model.seeds", 100, "number of seeds of TestLessonsMatchModelUnderFaults")
+	modelFirstSeed = flag.Int("model.first", 0, "first seed of TestLessonsMatchModelUnderFaults")
+)
 
 // A step has operations in its first 10 s. With this duration, no timeout or boundary of the rules falls
 // on an operation or a comparison, so the model is exact without knowing the product's latencies.
@@ -35,7 +38,7 @@ const (
 
 // TestLessonsMatchModelUnderFaults compares what each client sees, and the attendance events, with lessonModel.
 func TestLessonsMatchModelUnderFaults(t *testing.T) {
-	for seed := range *modelSeedCount {
+	for seed := *modelFirstSeed; seed < *modelFirstSeed+*modelSeedCount; seed++ {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			t.Parallel()
 			runWithModel(t, uint64(seed), func(r *modelRun) {
