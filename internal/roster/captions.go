@@ -52,14 +52,18 @@ type Caption struct {
 	IsRecorded bool
 }
 
+// LoggedCaption is the Event.Detail of an EventCaption.
+type LoggedCaption struct {
+	signaling.CaptionMessage
+	// IsRecorded is that of Caption.
+	IsRecorded bool `json:"recorded,omitempty"`
+}
+
 // CanReadCaption reports whether the session of reader was in the room of caption from the start of its speech until its commit.
-// A recorder gets the captions of its recording, also those that an earlier recorder may have lost.
+// A recorder also needs Caption.IsRecorded. Its recording gets the other recorded captions from the history.
 func (r *Roster) CanReadCaption(reader *Participant, caption *Caption) bool {
-	if !reader.IsMember() {
+	if !reader.IsMember() || reader.Role == signaling.RoleRecorder && !caption.IsRecorded {
 		return false
-	}
-	if reader.Role == signaling.RoleRecorder {
-		return caption.IsRecorded && caption.StartUnixMs >= r.head.Settings.Recording.StartUnixMs
 	}
 	move := reader.findMoveAt(caption.Version)
 	return caption.Version >= reader.Session.JoinVersion && caption.Room == move.Room &&
@@ -185,7 +189,7 @@ func (d *draft) addCaption(captionID, authorID string, caption *signaling.Captio
 	}
 	added.IsRecorded = d.head.getRecordedPeriod(role).includesSpeech(&added.CaptionMessage, caption.RosterVersion)
 	// The message type has no field that JSON cannot represent.
-	encoded, _ := json.Marshal(added.CaptionMessage)
+	encoded, _ := json.Marshal(LoggedCaption{added.CaptionMessage, added.IsRecorded})
 	d.events = append(d.events, Event{Kind: EventCaption, UnixMs: d.unixMs, LessonID: d.head.Lesson.ID, ParticipantID: added.SpeakerID, ActorID: authorID, Detail: string(encoded)})
 	d.captions = append(d.captions, added)
 	d.byteCount += eventOverheadBytes + len(encoded) + added.estimateBytes()

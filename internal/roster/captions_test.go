@@ -120,7 +120,7 @@ func TestRecorderReadsOnlyCaptionsWithinConsent(t *testing.T) {
 	w.requireCode("", w.makeOpening(signaling.RoomPlan{Count: 1}))
 	w.requireCode("", w.makeRoomChange("teacher", 1))
 	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "breakout room"}))
-	require.Equal(t, []string{"teacher", "included student"}, w.listCaptionTexts(signaling.RecorderID))
+	require.Equal(t, []string{"included student"}, w.listCaptionTexts(signaling.RecorderID))
 }
 
 func TestCaptionNeedsAReaderWhoWasPresentAtTheStartOfItsSpeech(t *testing.T) {
@@ -157,7 +157,7 @@ func TestSpeechIsNotTranscribedIfItsSenderHadNotSeenAMute(t *testing.T) {
 	w.requireCode("", makeUtterance(w.GetVersion()))
 }
 
-func TestNextRecorderReadsTheCaptionsOfRecordedSpeech(t *testing.T) {
+func TestCaptionIsRecordedIfAllOfItsSpeechWas(t *testing.T) {
 	w := startRecordedLesson(t)
 	w.addMembers(signaling.RoleStudent, "a")
 	w.moderate(signaling.ActionEnableAutomaticCaptions, "")
@@ -175,12 +175,11 @@ func TestNextRecorderReadsTheCaptionsOfRecordedSpeech(t *testing.T) {
 	w.wallTime = w.wallTime.Add(time.Second)
 	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "before the pause", StartUnixMs: startUnixMs, DurationMs: 2000}))
 	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "into the pause", StartUnixMs: startUnixMs, DurationMs: 2001}))
-	w.requireCode("", w.makeRecordingStart(""))
-	w.requireCode("", w.makeRecorderJoin())
-	require.Equal(t, []string{"without a recorder", "across the change", "before the pause"}, w.listCaptionTexts(signaling.RecorderID))
-
-	w.moderate(signaling.ActionStopRecording, "")
-	w.requireCode("", w.makeRecordingStart(""))
-	w.requireCode("", w.makeRecorderJoin())
-	require.Empty(t, w.listCaptionTexts(signaling.RecorderID))
+	var recordedTexts []string
+	for _, caption := range w.ListRecentCaptions(w.wallTime) {
+		if caption.IsRecorded {
+			recordedTexts = append(recordedTexts, caption.Text)
+		}
+	}
+	require.Equal(t, []string{"without a recorder", "across the change", "before the pause"}, recordedTexts)
 }

@@ -131,7 +131,11 @@ func (f *Finisher) finishRecording(ctx context.Context, due *eventdb.DueRecordin
 	if isUploading, err := listUploads(); err != nil || isUploading[due.ID] {
 		return false, err
 	}
-	index, err := recording.WriteIndex(ctx, f.Objects, due.ID, changes)
+	captions, isComplete, err := f.readCaptions(ctx, due, changes)
+	if err != nil || !isComplete {
+		return false, err
+	}
+	index, err := recording.WriteIndex(ctx, f.Objects, due.ID, changes, captions...)
 	if err != nil {
 		return false, err
 	}

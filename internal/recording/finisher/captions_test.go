@@ -1,0 +1,46 @@
+package finisher
+
+import (
+	"context"
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/captions"
+	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/recording"
+	"github.com/galewood-learning/galemeet/internal/roster"
+)
+
+func TestRecordingGetsTheCaptionsThatItsRecorderLacks(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		startTime := time.Now().Add(-time.Minute)
+		target := f.addRecording(startTime, "teacher")
+		addCaption := func(text string, startMs int64, isRecorded bool) {
+			message := signaling.CaptionMessage{ID: text, SpeakerID: "teacher", Text: text, Automatic: true, StartUnixMs: startTime.UnixMilli() + startMs}
+			detail, err := json.Marshal(roster.LoggedCaption{CaptionMessage: message, IsRecorded: isRecorded})
+			require.NoError(t, err)
+			event := roster.Event{Kind: roster.EventCaption, UnixMs: message.StartUnixMs, LessonID: testLessonID, ParticipantID: "teacher", Detail: string(detail)}
+			f.insertEvents(f.setVersion(events.StoredEvent{RosterKey: testMeetingID, Event: event}))
+		}
+		addCaption("previous recording", -1000, true)
+		addCaption("first", 1000, true)
+		addCaption("outside the scope", 2000, false)
+		addCaption("next recording", 7000, true)
+		clusterTime := startTime.Add(7 * time.Second)
+		f.ReadClusterTime = func(context.Context) (time.Time, error) { return clusterTime, nil }
+		require.NoError(t, f.finishRecordings())
+
+		addCaption("transcribed after the stop", 5000, true)
+		clusterTime = time.Now()
+		require.NoError(t, f.finishRecordings())
+		index, err := recording.ReadIndex(t.Context(), f.Objects, target.ID, f.findRecording(target).IndexName)
+		require.NoError(t, err)
+		require.Equal(t, []captions.Cue{
+			{ID: "first", StartMs: 1000, Speaker: "teacher", Text: "first"}, {ID: "transcribed after the stop", StartMs: 5000, Speaker: "teacher", Text: "transcribed after the stop"},
+		}, index.Captions)
+	})
+}
