@@ -1912,8 +1912,10 @@ type ListSchedulesRequest struct {
 	// If set, only this meeting is listed.
 	MeetingId string `protobuf:"bytes,4,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
 	// The start is at or after from_unix_ms, and before until_unix_ms unless that is zero.
-	FromUnixMs    int64 `protobuf:"varint,5,opt,name=from_unix_ms,json=fromUnixMs,proto3" json:"from_unix_ms,omitempty"`
-	UntilUnixMs   int64 `protobuf:"varint,6,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	FromUnixMs  int64 `protobuf:"varint,5,opt,name=from_unix_ms,json=fromUnixMs,proto3" json:"from_unix_ms,omitempty"`
+	UntilUnixMs int64 `protobuf:"varint,6,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	// The prefix of the caller's token, which must match too.
+	CallerPrefix  string `protobuf:"bytes,7,opt,name=caller_prefix,json=callerPrefix,proto3" json:"caller_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1988,6 +1990,13 @@ func (x *ListSchedulesRequest) GetUntilUnixMs() int64 {
 		return x.UntilUnixMs
 	}
 	return 0
+}
+
+func (x *ListSchedulesRequest) GetCallerPrefix() string {
+	if x != nil {
+		return x.CallerPrefix
+	}
+	return ""
 }
 
 type ListSchedulesResponse struct {
@@ -3089,7 +3098,7 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x11shard_unavailable\x18\x02 \x01(\bR\x10shardUnavailable\x12?\n" +
 	"\n" +
 	"assignment\x18\x03 \x01(\v2\x1f.galemeet.cluster.v1.AssignmentR\n" +
-	"assignment\"\xf2\x01\n" +
+	"assignment\"\x97\x02\n" +
 	"\x14ListSchedulesRequest\x12*\n" +
 	"\x11meeting_id_prefix\x18\x01 \x01(\tR\x0fmeetingIdPrefix\x123\n" +
 	"\x05after\x18\x02 \x01(\v2\x1d.galemeet.cluster.v1.ScheduleR\x05after\x12\x14\n" +
@@ -3098,7 +3107,8 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"meeting_id\x18\x04 \x01(\tR\tmeetingId\x12 \n" +
 	"\ffrom_unix_ms\x18\x05 \x01(\x03R\n" +
 	"fromUnixMs\x12\"\n" +
-	"\runtil_unix_ms\x18\x06 \x01(\x03R\vuntilUnixMs\"T\n" +
+	"\runtil_unix_ms\x18\x06 \x01(\x03R\vuntilUnixMs\x12#\n" +
+	"\rcaller_prefix\x18\a \x01(\tR\fcallerPrefix\"T\n" +
 	"\x15ListSchedulesResponse\x12;\n" +
 	"\tschedules\x18\x01 \x03(\v2\x1d.galemeet.cluster.v1.ScheduleR\tschedules\"\x81\x01\n" +
 	"\x13ListMeetingsRequest\x12*\n" +

@@ -51,11 +51,13 @@ type bigBlueButtonResponse struct {
 	UserIDs           []string `xml:"attendees>attendee>userID"`
 	MeetingIDs        []string `xml:"meetings>meeting>meetingID"`
 	Recordings        []struct {
-		RecordID  string   `xml:"recordID"`
-		MeetingID string   `xml:"meetingID"`
-		State     string   `xml:"state"`
-		Name      string   `xml:"metadata>bbb-recording-name"`
-		Links     []string `xml:"playback>format>url"`
+		RecordID         string   `xml:"recordID"`
+		MeetingID        string   `xml:"meetingID"`
+		State            string   `xml:"state"`
+		Title            string   `xml:"name"`
+		ParticipantCount *int     `xml:"participants"`
+		Name             string   `xml:"metadata>bbb-recording-name"`
+		Links            []string `xml:"playback>format>url"`
 	} `xml:"recordings>recording"`
 }
 
@@ -240,14 +242,22 @@ func (s testSchool) testManageRecordings(t *testing.T, otherSchool testSchool) {
 			return err
 		}))
 	}
+	require.Equal(t, "validationError", s.callAPI(t, 0, "create", "meetingID=art%2C7b").MessageKey)
+	require.Equal(t, "unsupportedParameter", s.callAPI(t, 0, "create", "meetingID=late&endWhenNoModerator=true&endWhenNoModeratorDelayInMinutes=5").MessageKey)
 	selector := "recordID=" + created.InternalMeetingID
-	for _, query := range []string{"", selector + ",other-1&state=any", "meetingID=art,music%5B0%5D"} {
+	for _, query := range []string{"", selector + ",other-1&state=any", "meetingID=art,music%5B0%5D," + strings.Repeat("x", 200)} {
 		recordings := s.requireSuccess(t, "getRecordings", query).Recordings
 		require.Len(t, recordings, 1, query)
 		require.Equal(t, []string{created.InternalMeetingID, "music[0]", "published"}, []string{recordings[0].RecordID, recordings[0].MeetingID, recordings[0].State})
 		require.Len(t, recordings[0].Links, 2)
+		require.Equal(t, new(0), recordings[0].ParticipantCount)
 		require.Empty(t, otherSchool.requireSuccess(t, "getRecordings", query).Recordings)
 	}
+	s.requireSuccess(t, "create", "meetingID=music%5B0%5D&record=true&name=Scales&meta_bbb-recording-name=Scales+1")
+	require.Eventually(t, func() bool {
+		listed := s.requireSuccess(t, "getRecordings", selector).Recordings[0]
+		return listed.Title == "Scales" && listed.Name == "Scales 1"
+	}, stepTimeout, pollInterval)
 	require.Equal(t, "notFound", otherSchool.callAPI(t, 0, "deleteRecordings", selector).MessageKey)
 	require.Equal(t, "missingParamRecordID", s.callAPI(t, 0, "deleteRecordings", "recordID=,").MessageKey)
 	require.Equal(t, "unsupportedParameter", s.callAPI(t, 0, "updateRecordings", selector+"&protect=true").MessageKey)

@@ -95,6 +95,7 @@ func TestServeLTIOnRealCluster(t *testing.T) {
 	p, otherPlatform := c.startPlatform(t, "school-1"), c.startPlatform(t, "school-2")
 	t.Run("CacheAndRotateKeys", p.testCacheAndRotateKeys)
 	t.Run("AcceptNonceOnce", p.testAcceptNonceOnce)
+	t.Run("SeparateDeployments", p.testSeparateDeployments)
 	t.Run("RefuseInvalidLaunches", func(t *testing.T) { p.testRefuseInvalidLaunches(t, otherPlatform) })
 }
 
@@ -110,6 +111,34 @@ func (p *testPlatform) testCacheAndRotateKeys(t *testing.T) {
 		}
 		require.EqualValues(t, keyIndex+1, p.fetchCount.Load())
 	}
+}
+
+func (p *testPlatform) testSeparateDeployments(t *testing.T) {
+	keyring, err := auth.LoadClusterKeyring(p.cluster.SecretsDirectory)
+	require.NoError(t, err)
+	requireMeeting := func(deploymentID, courseID, expectedID string) {
+		changes := jwt.MapClaims{ltiClaimPrefix + "deployment_id": deploymentID, ltiClaimPrefix + "context": map[string]string{"id": courseID}}
+		var page string
+		require.Eventually(t, func() bool {
+			page = p.fetchLaunchPage(t, p.key.Load(), changes)
+			return !strings.Contains(page, "is not registered")
+		}, stepTimeout, pollInterval)
+		claims, err := keyring.VerifyToken(extractPageToken(t, page), time.Now())
+		require.NoError(t, err)
+		require.Equal(t, expectedID, claims.MeetingID)
+	}
+	for range 2 {
+		requireMeeting("1", "12", "school-1.lti:12")
+		requireMeeting("0", "12", "school-1.lti:0:12")
+		requireMeeting("0", "13", "school-1.lti:13")
+	}
+	// The platform's administrator adds the tool again, as deployment 5 instead of 1.
+	p.cluster.runCommand(t, "school", "register", p.Name, "--lti-deployment-ids", "5,0")
+	requireMeeting("5", "13", "school-1.lti:5:13")
+	requireMeeting("0", "12", "school-1.lti:0:12")
+	requireMeeting("5", "12", "school-1.lti:12")
+	p.cluster.runCommand(t, "school", "register", p.Name, "--lti-deployment-ids", "0,1,5")
+	requireMeeting("1", "12", "school-1.lti:1:12")
 }
 
 func (p *testPlatform) testAcceptNonceOnce(t *testing.T) {

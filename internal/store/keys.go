@@ -46,6 +46,8 @@ const (
 	RevocationPrefix = "k/"
 	// SchoolPrefix holds one clusterpb.SchoolRecord per school, by name.
 	SchoolPrefix = "schools/"
+	// CoursePrefix holds the LTI deployment ID that owns each course's meeting, by meeting ID.
+	CoursePrefix = "courses/"
 	// NoncePrefix, in every group, holds the used nonces of LTI launches. They never move.
 	NoncePrefix = "n/"
 

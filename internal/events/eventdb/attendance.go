@@ -95,6 +95,13 @@ type Lesson struct {
 	ParticipantCount int
 }
 
+// These SQL fragments refer to a row of lessons with the alias lesson.
+const (
+	sameLessonClause       = "WHERE meeting_id = lesson.meeting_id AND lesson_id = lesson.lesson_id"
+	participantCountColumn = "(SELECT count(*) FROM (SELECT participant_id FROM open_sessions " + sameLessonClause +
+		" UNION SELECT participant_id FROM ended_sessions " + sameLessonClause + " AND joined_ms BETWEEN first_ms AND last_ms) AS participants)"
+)
+
 // ListLessons returns up to limit lessons that follow after, which is nil for the first, in order of their first join.
 func (t *Tables) ListLessons(ctx context.Context, filter Filter, after *LessonPosition, limit int) ([]Lesson, error) {
 	var arguments queryArguments
@@ -108,8 +115,7 @@ func (t *Tables) ListLessons(ctx context.Context, filter Filter, after *LessonPo
 	}
 	return database.QueryRows(ctx, t.database, func(l *Lesson) []any {
 		return []any{&l.FirstUnixMs, &l.MeetingID, &l.LessonID, &l.LastUnixMs, &l.IsRunning, &l.ParticipantCount}
-	}, fmt.Sprintf(`SELECT %[1]s, last_ms, EXISTS (SELECT 1 FROM open_sessions %[2]s), (SELECT count(*) FROM (
-			SELECT participant_id FROM open_sessions %[2]s UNION SELECT participant_id FROM ended_sessions %[2]s AND joined_ms BETWEEN first_ms AND last_ms) AS participants)
+	}, fmt.Sprintf(`SELECT %[1]s, last_ms, EXISTS (SELECT 1 FROM open_sessions %[2]s), `+participantCountColumn+`
 		FROM (SELECT * FROM lessons WHERE %[3]s ORDER BY %[1]s LIMIT %[4]d) AS lesson ORDER BY %[1]s`,
-		"first_ms, meeting_id, lesson_id", "WHERE meeting_id = lesson.meeting_id AND lesson_id = lesson.lesson_id", condition, limit), arguments...)
+		"first_ms, meeting_id, lesson_id", sameLessonClause, condition, limit), arguments...)
 }

@@ -12,10 +12,10 @@ import (
 // Filter selects sessions or lessons. A field with the zero value selects all.
 type Filter struct {
 	MeetingID string
-	// MeetingIDPrefix matches like that of an API token.
-	MeetingIDPrefix string
-	LessonID        int64
-	ParticipantID   string
+	// MeetingIDPrefix matches like that of an API token. If that is narrower than CallerPrefix, both must match.
+	MeetingIDPrefix, CallerPrefix string
+	LessonID                      int64
+	ParticipantID                 string
 	// From is inclusive and To exclusive. They apply to a session's join, and to a lesson's first join.
 	From, To time.Time
 }
@@ -39,6 +39,10 @@ func (f *Filter) formatCondition(arguments *queryArguments, timeColumn string) s
 	if f.MeetingID != "" {
 		conditions = append(conditions, arguments.bindValues("meeting_id = %s", f.MeetingID))
 	}
+	if f.CallerPrefix != "" && f.CallerPrefix != f.MeetingIDPrefix {
+		callerFilter := Filter{MeetingIDPrefix: f.CallerPrefix}
+		conditions = append(conditions, "("+strings.Join(callerFilter.listPrefixConditions(arguments, ""), " OR ")+")")
+	}
 	if f.LessonID != 0 {
 		conditions = append(conditions, arguments.bindValues("lesson_id = %s", f.LessonID))
 	}
@@ -58,17 +62,26 @@ func (f *Filter) listPrefixConditions(arguments *queryArguments, minMeetingID st
 		return []string{"true"}
 	}
 	var conditions []string
-	rangeStart := f.MeetingIDPrefix
+	// rangeRestriction is empty if the range from rangeStart on does not match.
+	rangeStart, rangeRestriction := f.MeetingIDPrefix, "true"
 	for character := '!'; character <= unicode.MaxASCII; character++ {
-		meetingID, isLast := f.MeetingIDPrefix+string(character), character == unicode.MaxASCII
-		if !isLast && auth.ValidateID("", "a"+string(character)) != nil {
+		meetingID, isLast, restriction := f.MeetingIDPrefix+string(character), character == unicode.MaxASCII, ""
+		switch {
+		case isLast:
+		case auth.ValidateID("", "a"+string(character)) != nil:
+			continue
+		case auth.MatchesMeetingPrefix(meetingID+".", f.MeetingIDPrefix):
+			restriction = "true"
+		case auth.MatchesMeetingPrefix(meetingID, f.MeetingIDPrefix):
+			restriction = "meeting_id NOT LIKE '%.%'"
+		}
+		if restriction == rangeRestriction {
 			continue
 		}
-		if isMatch := !isLast && auth.MatchesMeetingPrefix(meetingID, f.MeetingIDPrefix); isMatch && rangeStart == "" {
-			rangeStart = meetingID
-		} else if !isMatch && rangeStart != "" {
-			conditions, rangeStart = append(conditions, arguments.bindValues("meeting_id >= %s AND meeting_id < %s", max(rangeStart, minMeetingID), meetingID)), ""
+		if rangeRestriction != "" {
+			conditions = append(conditions, arguments.bindValues("meeting_id >= %s AND meeting_id < %s AND ", max(rangeStart, minMeetingID), meetingID)+rangeRestriction)
 		}
+		rangeStart, rangeRestriction = meetingID, restriction
 	}
 	return conditions
 }

@@ -63,7 +63,7 @@ type recordingBatch struct {
 // addRecording returns the ID of the recording with startUnixMs in the lesson of event.
 func (b *recordingBatch) addRecording(event *events.StoredEvent, startUnixMs int64) string {
 	if b.keysByID == nil {
-		b.keysByID, b.firstUpdateVersions = map[string][]any{}, map[lessonKey]int64{}
+		b.keysByID = map[string][]any{}
 	}
 	recordingID := recording.MakeID(event.GetMeetingID(), event.LessonID, startUnixMs)
 	b.keysByID[recordingID] = []any{recordingID, event.GetMeetingID(), event.LessonID, startUnixMs}
@@ -88,13 +88,16 @@ func (b *recordingBatch) addCommand(event *events.StoredEvent) error {
 		b.erasureRows = append(b.erasureRows, []any{command.ErasedParticipantID, event.UnixMs})
 		return nil
 	}
-	recordingID := b.addRecording(event, command.StartUnixMs)
+	var recordingID string
+	if !command.CoversLesson {
+		recordingID = b.addRecording(event, command.StartUnixMs)
+	}
 	if command.IsDeletion {
 		b.deletedIDs = append(b.deletedIDs, recordingID)
 		return nil
 	}
-	if command.CoversLesson {
-		recordingID = ""
+	if b.firstUpdateVersions == nil {
+		b.firstUpdateVersions = map[lessonKey]int64{}
 	}
 	lesson, version := lessonKey{event.GetMeetingID(), event.LessonID}, int64(event.RosterVersion)
 	b.firstUpdateVersions[lesson] = min(version, cmp.Or(b.firstUpdateVersions[lesson], version))
@@ -171,10 +174,13 @@ func deleteErasedRecordings(ctx context.Context, transaction *database.Transacti
 	return len(recordingIDs) > 0, err
 }
 
-// DeleteRecordingErasures forgets the erasures before horizon, which precedes every unexpired recording.
+// DeleteRecordingErasures forgets the erasures before horizon, which precedes every unexpired recording, and the updates
+// of earlier lessons that have no recording left.
 func (t *Tables) DeleteRecordingErasures(ctx context.Context, horizon time.Time) error {
 	_, err := t.database.ExecuteStatement(ctx, "DELETE FROM recording_erasures WHERE erased_ms < $1", horizon.UnixMilli())
-	return err
+	_, updatesErr := t.database.ExecuteStatement(ctx, `DELETE FROM recording_updates WHERE lesson_id < $1 AND NOT EXISTS (SELECT 1 FROM recordings
+		WHERE meeting_id = recording_updates.meeting_id AND lesson_id = recording_updates.lesson_id AND state <> 'deleted')`, horizon.UnixMilli())
+	return cmp.Or(err, updatesErr)
 }
 
 // ListRecordingChanges returns what the lesson's roster has committed about a recording.

@@ -145,8 +145,7 @@ func (t *Tables) FinishDeletion(ctx context.Context, due *DueRecording) error {
 	return t.runExclusively(ctx, func(transaction *database.Transaction) error {
 		_, participantsErr := transaction.ExecContext(ctx, "DELETE FROM recording_participants WHERE recording_id = $1", due.ID)
 		_, changesErr := transaction.ExecContext(ctx, "DELETE FROM recording_changes WHERE recording_id = $1", due.ID)
-		_, updatesErr := transaction.ExecContext(ctx, `DELETE FROM recording_updates WHERE meeting_id = $1 AND lesson_id = $2
-			AND (recording_id = $3 OR NOT EXISTS (SELECT 1 FROM recordings WHERE meeting_id = $1 AND lesson_id = $2 AND state <> 'deleted'))`, due.MeetingID, due.LessonID, due.ID)
+		_, updatesErr := transaction.ExecContext(ctx, "DELETE FROM recording_updates WHERE meeting_id = $1 AND lesson_id = $2 AND recording_id = $3", due.MeetingID, due.LessonID, due.ID)
 		return cmp.Or(participantsErr, changesErr, updatesErr, deleteExpiredLeases(ctx, transaction, due))
 	})
 }

@@ -40,6 +40,8 @@ type Recording struct {
 	IsPublished bool              `json:"published"`
 	Metadata    map[string]string `json:"metadata"`
 	IndexName   string            `json:"-"`
+	// AttendeeCount counts the participants in the attendance of the recording's lesson.
+	AttendeeCount int `json:"-"`
 }
 
 // RecordingPosition orders recordings.
@@ -99,10 +101,11 @@ func queryRecordings(ctx context.Context, querier timedQuerier, condition string
 		isCapturing  bool
 	}
 	rows, err := database.QueryRows(ctx, querier, func(r *row) []any {
-		return []any{&r.ID, &r.MeetingID, &r.LessonID, &r.startUnixMs, &r.State, &r.DurationMs, &r.ByteCount, &r.GapCount, &r.IndexName, &r.IsPublished, &r.metadataJSON, &r.isCapturing}
+		return []any{&r.ID, &r.MeetingID, &r.LessonID, &r.startUnixMs, &r.State, &r.DurationMs, &r.ByteCount, &r.GapCount, &r.IndexName, &r.IsPublished, &r.metadataJSON, &r.isCapturing, &r.AttendeeCount}
 	}, `SELECT recording_id, meeting_id, lesson_id, start_ms, state, duration_ms, byte_count, gap_count, index_name, is_published = 1, metadata_json,
 		EXISTS (SELECT 1 FROM recording_uploads WHERE recording_id = recordings.recording_id AND is_capturing = 1 AND expiry_ms > `+querier.FormatUnixMs()+`)
-			AND NOT EXISTS (SELECT 1 FROM recording_changes WHERE recording_id = recordings.recording_id AND status = '')
+			AND NOT EXISTS (SELECT 1 FROM recording_changes WHERE recording_id = recordings.recording_id AND status = ''),
+		coalesce((SELECT `+participantCountColumn+` FROM lessons AS lesson WHERE meeting_id = recordings.meeting_id AND lesson_id = recordings.lesson_id), 0)
 		FROM recordings WHERE state <> 'deleted' AND `+condition, arguments...)
 	recordings := make([]Recording, len(rows))
 	for index, r := range rows {

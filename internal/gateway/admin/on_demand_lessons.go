@@ -3,11 +3,14 @@ package admin
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 )
 
@@ -47,18 +50,28 @@ func (c *Client) DescribeActiveLesson(ctx context.Context, callerID string, acti
 	return reply.Meeting, err
 }
 
-// EnsureOnDemandLesson returns the meeting's active on-demand lesson without a write, or else adds schedule, which has OnDemand.
-func (c *Client) EnsureOnDemandLesson(ctx context.Context, caller *auth.Caller, schedule Schedule) (Schedule, error) {
+// EnsureOnDemandLesson returns the meeting's active on-demand lesson or else adds schedule, which has OnDemand.
+// The lesson's recordings get metadata. A repetition writes that until the first join, because the first call may have failed.
+func (c *Client) EnsureOnDemandLesson(ctx context.Context, caller *auth.Caller, schedule Schedule, metadata map[string]string) (Schedule, error) {
 	if err := cmp.Or(schedule.validate(true), c.checkRecordPolicy(schedule.Policy)); err != nil {
 		return Schedule{}, RejectInput(err)
 	}
-	if active, err := c.GetOnDemandLesson(ctx, schedule.MeetingID); !HasErrorCode(err, CodeNotFound) {
-		return active.Schedule, err
-	}
-	request := &clusterpb.SetScheduleRequest{Schedule: convertSchedule(caller, schedule), EnsureOnDemand: true}
-	stored, err := c.sendSchedules(ctx, caller, request, describeChange("set_schedule", schedule))
-	if err != nil {
+	update := eventdb.RecordingUpdate{Metadata: metadata}
+	if err := checkMetadataSize(eventdb.Recording{Metadata: map[string]string{}}, update); err != nil {
 		return Schedule{}, err
 	}
-	return stored[0], nil
+	active, err := c.GetOnDemandLesson(ctx, schedule.MeetingID)
+	if HasErrorCode(err, CodeNotFound) {
+		var stored []Schedule
+		request := &clusterpb.SetScheduleRequest{Schedule: convertSchedule(caller, schedule), EnsureOnDemand: true}
+		if stored, err = c.sendSchedules(ctx, caller, request, describeChange("set_schedule", schedule)); err == nil {
+			active.Schedule = stored[0]
+		}
+	}
+	if err == nil && active.assignment == nil && len(update.Metadata) > 0 {
+		command := eventdb.RecordingCommand{Update: &update, CoversLesson: true}
+		event := command.BuildEvent(&eventdb.Recording{MeetingID: active.MeetingID, LessonID: active.LessonID}, time.Now())
+		err = callStore(ctx, func(ctx context.Context) error { return c.outbox.AddChanges(ctx, []events.StoredEvent{event}) })
+	}
+	return active.Schedule, err
 }

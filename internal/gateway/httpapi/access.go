@@ -59,7 +59,7 @@ func (r *apiRequest) authorizePersonalData() error {
 
 func (r *apiRequest) authorizeMeeting(meetingID string) error {
 	if !auth.MatchesMeetingPrefix(meetingID, r.caller.MeetingIDPrefix) {
-		return forbid("the token permits only meeting IDs whose prefix %q ends at one of %s", r.caller.MeetingIDPrefix, auth.IDSeparators)
+		return forbid("the token permits only meeting IDs whose prefix %q ends at one of %s, and not within the name of a school before a period", r.caller.MeetingIDPrefix, auth.IDSeparators)
 	}
 	return nil
 }

@@ -40,3 +40,22 @@ func TestSchoolReadsOnlyItsOwnAttendance(t *testing.T) {
 		"ada+1,Name ada+1,student,2030-09-02T22:30:00Z,2030-09-02T23:30:00Z,3600,left,7,school-1.math\r\n", lastPage.Body.String())
 	require.Empty(t, lastPage.Header().Get(nextPageHeader))
 }
+
+func TestPrefixOmitsSchoolWhoseNameContinuesIt(t *testing.T) {
+	server := startTestServer(t)
+	for _, meetingID := range []string{"school-1.art", "school-1-b-art", "school-1:b.art", "school-1-b.secret", "school-1_b.secret", "school-1-.secret"} {
+		eventstest.CommitEvents(t, server.store, meetingID, eventstest.NewSession(7, "ada", time.Now(), time.Second)...)
+	}
+	for _, c := range []struct {
+		tokenPrefix, query string
+		expectedCount      int
+	}{{"school-1", "", 3}, {"school-1", "meeting_prefix=school-1-b", 1}, {"school-1-", "meeting_prefix=school-1-b", 1}} {
+		token := server.issueAPIToken(t, auth.Caller{ID: "office", Scopes: []auth.Scope{auth.ScopeRead}, MeetingIDPrefix: c.tokenPrefix})
+		for _, path := range []string{"GET /v1/attendance?", "GET /v1/attendance/lessons?"} {
+			body := sendRequest(server, path+c.query, token, "").Body.String()
+			require.NotContains(t, body, "secret", "%+v", c)
+			require.Equal(t, c.expectedCount, strings.Count(body, "school-1"), "%+v", c)
+		}
+		require.Equal(t, http.StatusForbidden, sendRequest(server, "GET /v1/attendance?meeting_id=school-1-b.secret", token, "").Code)
+	}
+}

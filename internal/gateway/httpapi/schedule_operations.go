@@ -50,6 +50,7 @@ func (h *handler) listSchedules(request *apiRequest) (any, error) {
 	}
 	page, err := h.Admin.ListSchedules(request.Context(), selection, admin.ScheduleFilter{
 		MeetingID: request.meetingID, From: query.Get("from"), To: query.Get("to"), TimeZone: query.Get("time_zone"), MaxCount: maxUnpagedScheduleCount,
+		CallerPrefix: request.caller.MeetingIDPrefix,
 	})
 	return describePage("schedules", page), err
 }

@@ -172,7 +172,7 @@ func (l *Leader) buildSchedule(wallTime time.Time, requested *clusterpb.Schedule
 	if (stored == nil || schedule.StartUnixMs != stored.StartUnixMs) && schedule.StartUnixMs < wallTime.Add(-lesson.RetentionAfterStart).UnixMilli() {
 		return nil, fmt.Errorf("start_time is more than %v in the past", lesson.RetentionAfterStart)
 	}
-	return schedule, l.validateSchedule(schedule)
+	return schedule, l.validateSchedule(schedule, stored)
 }
 
 // mergeSchedule returns stored with the fields of requested that the valid paths name. A move keeps the duration, unless paths has the end.
@@ -199,11 +199,13 @@ func copyField(target, source protoreflect.Message, path string) {
 	}
 }
 
-func (l *Leader) validateSchedule(schedule *clusterpb.Schedule) error {
+// validateSchedule takes the schedule that it replaces, or nil. The zone of that one, or of a registered school, may have been removed.
+func (l *Leader) validateSchedule(schedule, stored *clusterpb.Schedule) error {
+	isZoneRequested := schedule.OnDemand == nil && schedule.OriginZone != stored.GetOriginZone()
 	switch zone := l.cluster.FindZone(schedule.OriginZone); {
 	case schedule.OriginZone == "":
 		return errors.New("zone is missing")
-	case zone == nil || zone.Role != config.ZoneRoleHome:
+	case isZoneRequested && (zone == nil || zone.Role != config.ZoneRoleHome):
 		return fmt.Errorf("zone %.70q is not a home zone", schedule.OriginZone)
 	case schedule.DeclaredSize == 0 || schedule.DeclaredSize > signaling.MaxMeetingSize:
 		return fmt.Errorf("declared_size is %d; expected 1 to %d", schedule.DeclaredSize, signaling.MaxMeetingSize)

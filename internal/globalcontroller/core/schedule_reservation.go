@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/config"
 )
 
 // maxScheduleCount is two weeks of a network with 1.2 million lessons a week, so that one week fits a restricted caller's quota.
@@ -61,6 +62,14 @@ func (l *Leader) countAwaitedMembers(schedule *clusterpb.Schedule) int {
 	}
 }
 
+// selectReservationZone replaces a zone that has been removed by the first home zone.
+func (l *Leader) selectReservationZone(name string) string {
+	if l.cluster.FindZone(name) != nil {
+		return name
+	}
+	return l.cluster.Zones[slices.IndexFunc(l.cluster.Zones, func(zone config.Zone) bool { return zone.Role == config.ZoneRoleHome })].Name
+}
+
 // reserveDueSchedules sets each zone's scheduled members, and the part of them that exceeds their callers' quotas.
 func (l *Leader) reserveDueSchedules() {
 	type reservationKey struct{ zone, callerPrefix string }
@@ -70,7 +79,7 @@ func (l *Leader) reserveDueSchedules() {
 	for schedule := range l.schedules.ScanListed(&clusterpb.ListSchedulesRequest{FromUnixMs: l.schedules.firstDueUnixMs, UntilUnixMs: l.schedules.lastDueUnixMs + 1}) {
 		if count := l.countAwaitedMembers(schedule); count > 0 && !countedMeetingIDs[schedule.MeetingId] {
 			countedMeetingIDs[schedule.MeetingId] = true
-			memberCounts[reservationKey{schedule.OriginZone, schedule.CallerPrefix}] += count
+			memberCounts[reservationKey{l.selectReservationZone(schedule.OriginZone), schedule.CallerPrefix}] += count
 			callerTotals[schedule.CallerPrefix] += count
 		}
 	}

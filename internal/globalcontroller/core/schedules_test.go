@@ -118,3 +118,22 @@ func BenchmarkWeekOfSchedules(b *testing.B) {
 		}
 	})
 }
+
+func TestScheduleOutlivesItsRemovedZone(t *testing.T) {
+	leader, schedule := newScheduleLeader(t), newSchedule("math", monday, 9)
+	_, err := commitSchedules(t, leader, &clusterpb.SetScheduleRequest{Schedule: schedule})
+	require.NoError(t, err)
+	leader.cluster.FindZone(schedule.OriginZone).Name = "replacement"
+	onDemand := newSchedule("art", monday, 20)
+	onDemand.OnDemand = &clusterpb.OnDemandLesson{}
+	_, err = commitSchedules(t, leader, &clusterpb.SetScheduleRequest{Schedules: []*clusterpb.Schedule{newSchedule("math", monday, 10), onDemand}})
+	require.NoError(t, err)
+	require.Equal(t, "replacement", leader.selectReservationZone(schedule.OriginZone))
+	_, err = commitSchedules(t, leader, &clusterpb.SetScheduleRequest{Schedule: newSchedule("new", monday, 10)})
+	require.ErrorContains(t, err, "is not a home zone")
+}
+
+func TestListOfSchedulesStaysWithinItsCallersPrefix(t *testing.T) {
+	leader := newScheduleLeader(t, newSchedule("school-1-b.math", monday, 10), newSchedule("school-1-b-math", monday, 20))
+	require.Equal(t, []uint32{20}, listDeclaredSizes(leader, &clusterpb.ListSchedulesRequest{MeetingIdPrefix: "school-1-b", CallerPrefix: "school-1"}))
+}

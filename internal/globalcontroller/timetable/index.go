@@ -225,7 +225,7 @@ func (x *Index) ScanListed(request *clusterpb.ListSchedulesRequest) iter.Seq[*cl
 		}
 		count := uint32(0)
 		for schedule := range candidates {
-			if !IsListed(schedule) || !auth.MatchesMeetingPrefix(schedule.MeetingId, request.GetMeetingIdPrefix()) {
+			if !IsListed(schedule) || !auth.MatchesMeetingPrefix(schedule.MeetingId, request.GetMeetingIdPrefix()) || !auth.MatchesMeetingPrefix(schedule.MeetingId, request.GetCallerPrefix()) {
 				continue
 			}
 			if count++; schedule.StartUnixMs >= untilUnixMs || !yield(schedule) || count == request.GetLimit() {

@@ -62,6 +62,14 @@ func (h *handler) createMeeting(request *apiRequest) (any, error) {
 	if err = cmp.Or(idErr, err); err != nil {
 		return nil, err
 	}
+	if strings.Contains(parameters.Get("meetingID"), ",") {
+		return nil, rejectRequest("validationError", "meetingID has a comma, which separates the IDs of getRecordings")
+	}
+	var metadata map[string]string
+	if !policy.RecordingDisabled && h.GetCluster().Recording.IsEnabled() {
+		metadata = request.parseMetadata()
+		metadata["title"] = cmp.Or(metadata["title"], parameters.Get("name"))
+	}
 	// An invalid hint is zero.
 	sizeHint, _ := strconv.ParseUint(parameters.Get("meta_bbb-meeting-size-hint"), 10, 32)
 	studentPassword, teacherPassword := parameters.Get("attendeePW"), parameters.Get("moderatorPW")
@@ -74,7 +82,7 @@ func (h *handler) createMeeting(request *apiRequest) (any, error) {
 		MeetingID: meetingID, Title: platform.NormalizeText(parameters.Get("name"), lesson.MaxTitleBytes), StartTime: time.Now(),
 		DeclaredSize: uint32(min(cmp.Or(sizeHint, defaultDeclaredSize), signaling.MaxMeetingSize)), Zone: request.school.Zone, Policy: policy,
 		OnDemand: &clusterpb.OnDemandLesson{StudentPassword: cmp.Or(studentPassword, rand.Text()), TeacherPassword: cmp.Or(teacherPassword, rand.Text())},
-	})
+	}, metadata)
 	if err != nil {
 		return nil, err
 	}

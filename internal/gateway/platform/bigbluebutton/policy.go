@@ -61,6 +61,10 @@ func parsePolicy(parameters url.Values) (policy signaling.LessonPolicy, err erro
 	policy.ChatDisabled = getFlag("lockSettingsDisablePublicChat", false) || slices.Contains(disabledFeatures, "chat")
 	policy.ScreensDisabled = slices.Contains(disabledFeatures, "screenshare")
 	if getFlag("endWhenNoModerator", false) {
+		const delayName = "endWhenNoModeratorDelayInMinutes"
+		if delay := cmp.Or(parameters.Get(delayName), "0"); delay != "0" {
+			return policy, rejectRestriction(delayName, delay)
+		}
 		policy.TeacherAbsence = signaling.AbsenceEnd
 	}
 	if canRecord := getFlag("record", false); canRecord && getFlag("autoStartRecording", false) {

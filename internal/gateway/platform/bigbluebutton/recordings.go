@@ -35,6 +35,7 @@ type recordingInfo struct {
 	StartUnixMs       int64  `xml:"startTime"`
 	EndUnixMs         int64  `xml:"endTime"`
 	ByteCount         int64  `xml:"size"`
+	ParticipantCount  int    `xml:"participants"`
 	Metadata          struct {
 		Entries []element
 	} `xml:"metadata"`
@@ -66,7 +67,7 @@ func (r *apiRequest) parseMetadata() map[string]string {
 }
 
 // buildFilters returns disjoint filters for recordIDs, or else for the parameter meetingID, or else for the whole school.
-func (r *apiRequest) buildFilters(recordIDs []string) (filters []eventdb.Filter, _ error) {
+func (r *apiRequest) buildFilters(recordIDs []string) (filters []eventdb.Filter) {
 	prefix, externalIDs := r.school.GetIDPrefix(), splitList(r.parameters.Get("meetingID"))
 	for _, recordID := range recordIDs {
 		_, suffix, _ := strings.Cut(recordID, "-")
@@ -76,24 +77,22 @@ func (r *apiRequest) buildFilters(recordIDs []string) (filters []eventdb.Filter,
 		}
 	}
 	if len(recordIDs) > 0 {
-		return filters, nil
+		return filters
 	} else if len(externalIDs) == 0 {
-		return []eventdb.Filter{{MeetingIDPrefix: prefix}}, nil
+		return []eventdb.Filter{{MeetingIDPrefix: prefix}}
 	}
 	for _, externalID := range externalIDs {
-		meetingID, err := r.mapMeetingID(externalID)
-		if err != nil {
-			return nil, err
+		// An ID that create refuses has no recordings.
+		if meetingID, err := r.mapMeetingID(externalID); err == nil {
+			filters = append(filters, eventdb.Filter{MeetingID: meetingID})
 		}
-		filters = append(filters, eventdb.Filter{MeetingID: meetingID})
 	}
-	return filters, nil
+	return filters
 }
 
 func (h *handler) findRecordings(request *apiRequest) (recordings []lessonRecording, _ error) {
 	recordIDs, indexesByID := splitList(request.parameters.Get("recordID")), map[string]int{}
-	filters, err := request.buildFilters(recordIDs)
-	for _, filter := range filters {
+	for _, filter := range request.buildFilters(recordIDs) {
 		page, err := h.Client.ListRecordings(request.Context(), filter, admin.PageRequest{})
 		if err != nil {
 			return nil, err
@@ -110,14 +109,14 @@ func (h *handler) findRecordings(request *apiRequest) (recordings []lessonRecord
 			}
 		}
 	}
-	return recordings, err
+	return recordings, nil
 }
 
 func (h *handler) describeRecording(request *apiRequest, recording lessonRecording) (recordingInfo, error) {
 	first := recording[0]
 	recordID := formatInternalID(first.MeetingID, first.LessonID)
 	info := recordingInfo{
-		RecordID: recordID, InternalMeetingID: recordID, State: recording.getState(), StartUnixMs: first.StartTime.UnixMilli(),
+		RecordID: recordID, InternalMeetingID: recordID, State: recording.getState(), StartUnixMs: first.StartTime.UnixMilli(), ParticipantCount: first.AttendeeCount,
 		Name: cmp.Or(first.Metadata["name"], first.Metadata["title"], first.StartTime.Format("2006-01-02 15:04 MST")),
 	}
 	info.MeetingID, _ = request.unmapID(first.MeetingID)

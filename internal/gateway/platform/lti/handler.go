@@ -25,12 +25,13 @@ const maxFormBytes = 64 << 10
 type handler struct {
 	*platform.Services
 	nonces  *NonceStore
+	courses *courseStore
 	keySets keySetCache
 }
 
 // NewHandler returns the handler for Pattern.
 func NewHandler(services *platform.Services, nonces *NonceStore) http.Handler {
-	h, mux := &handler{Services: services, nonces: nonces}, http.NewServeMux()
+	h, mux := &handler{Services: services, nonces: nonces, courses: newCourseStore(nonces.Client)}, http.NewServeMux()
 	for pattern, serveRequest := range map[string]func(http.ResponseWriter, *http.Request, *admin.School) error{
 		LoginPattern: h.serveLogin, LaunchPattern: h.serveLaunch, KeySetPattern: serveKeySet,
 	} {

@@ -1,12 +1,17 @@
 package lti
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
+	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/go-jose/go-jose/v4"
 	"golang.org/x/time/rate"
 )
 
@@ -55,8 +60,41 @@ func (t limitedTransport) RoundTrip(request *http.Request) (*http.Response, erro
 		return nil, err
 	}
 	response, err := http.DefaultTransport.RoundTrip(request)
-	if err == nil {
-		response.Body = http.MaxBytesReader(nil, response.Body, maxKeySetBytes)
+	if err != nil {
+		return nil, err
 	}
-	return response, err
+	defer response.Body.Close()
+	content, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxKeySetBytes))
+	if err != nil {
+		return nil, err
+	}
+	response.Body = io.NopCloser(bytes.NewReader(selectValidKeys(content)))
+	return response, nil
+}
+
+// base64Replacer converts Base64, in which some platforms publish RSA keys, to the Base64url of RFC 7518.
+var base64Replacer = strings.NewReplacer("+", "-", "/", "_", "=", "")
+
+// selectValidKeys returns a key set without its malformed keys, as RFC 7517 asks: go-oidc would refuse the whole set.
+// Other content is unchanged, so that go-oidc's error shows it.
+func selectValidKeys(content []byte) []byte {
+	var published struct{ Keys []any }
+	if json.Unmarshal(content, &published) != nil || len(published.Keys) == 0 {
+		return content
+	}
+	var validKeys []json.RawMessage
+	for _, key := range published.Keys {
+		members, _ := key.(map[string]any)
+		for _, name := range []string{"n", "e"} {
+			if value, isText := members[name].(string); isText {
+				members[name] = base64Replacer.Replace(value)
+			}
+		}
+		// Decoded JSON can always be encoded.
+		if encoded, _ := json.Marshal(members); new(jose.JSONWebKey).UnmarshalJSON(encoded) == nil {
+			validKeys = append(validKeys, encoded)
+		}
+	}
+	content, _ = json.Marshal(map[string]any{"keys": validKeys})
+	return content
 }

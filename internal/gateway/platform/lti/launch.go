@@ -10,9 +10,6 @@ import (
 	"github.com/galewood-learning/galemeet/internal/gateway/platform"
 )
 
-// courseIDPrefix has a colon, so no meeting of the BigBlueButton API has a course's ID.
-const courseIDPrefix = "lti:"
-
 func (h *handler) serveLaunch(writer http.ResponseWriter, request *http.Request, school *admin.School) error {
 	if err := parsePlatformForm(request, school); err != nil {
 		return err
@@ -58,8 +55,11 @@ func (h *handler) launchCourse(writer http.ResponseWriter, request *http.Request
 	case role == "":
 		return platform.NewForbiddenError("the user has no role in this course")
 	}
-	prefix := school.GetIDPrefix()
-	participant := admin.Participant{ID: platform.MapID(prefix, verified.Subject), Role: role, Name: cmp.Or(verified.Name, verified.GivenName+" "+verified.FamilyName)}
-	meetingID, options := platform.MapID(prefix+courseIDPrefix, verified.Course.ID), admin.TokenOptions{Lobby: role != signaling.RoleTeacher}
+	meetingID, err := h.courses.resolveMeetingID(request.Context(), school, verified.DeploymentID, verified.Course.ID)
+	if err != nil {
+		return err
+	}
+	participant := admin.Participant{ID: platform.MapID(school.GetIDPrefix(), verified.Subject), Role: role, Name: cmp.Or(verified.Name, verified.GivenName+" "+verified.FamilyName)}
+	options := admin.TokenOptions{Lobby: role != signaling.RoleTeacher}
 	return h.LaunchMeeting(request.Context(), writer, school.NewCaller(school.GetNewestSecret()), meetingID, options, participant)
 }

@@ -1,10 +1,16 @@
 package lti
 
 import (
+	"crypto/rand"
+	"crypto/rsa"
+	"encoding/base64"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
+	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -70,4 +76,17 @@ func TestUsedNonceSurvivesAddedShardUntilItsRetentionEnds(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, snapshot.Entries, expectedCount)
 	}
+}
+
+func TestKeySetAcceptsBase64BesideMalformedKey(t *testing.T) {
+	key, err := rsa.GenerateKey(rand.Reader, 2048)
+	require.NoError(t, err)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(writer, `{"keys": [7, {"kty": "RSA", "n": "?"}, {"kty": "RSA", "e": "AQAB", "n": %q}]}`, base64.StdEncoding.EncodeToString(key.N.Bytes()))
+	}))
+	defer server.Close()
+	token, err := jwt.New(jwt.SigningMethodRS256).SignedString(key)
+	require.NoError(t, err)
+	_, err = new(keySetCache).getKeySet(server.URL, time.Now()).VerifySignature(t.Context(), token)
+	require.NoError(t, err)
 }

@@ -1,0 +1,15 @@
+# prefix-covers-hyphenated-school
+
+**Found by** a model review of the journal.
+
+**How it showed.** The API token of `school-1` read and changed the meetings of the registered school `school-1-b`.
+
+**Cause.** A prefix ended at any separator, and a school's name may contain two of them.
+
+**Fix.** A prefix does not cover an ID with a period if it ends within what may be a school's name. A list's own `meeting_prefix` used to replace the token's; now both apply, since `school-1-b` is still a valid narrower prefix for `school-1-b-math`.
+
+**Rejected.** Refusing such names at `school register`: tokens are not stored, so it cannot know them. Accepting only the period as a separator: it breaks every portal with IDs such as `school-1-math`. Two prefixes such as `a` and `a-b` still nest for IDs without a period, as documented.
+
+**Cost.** One token no longer covers several schools by the start of their names.
+
+**Test.** `TestPrefixOmitsSchoolWhoseNameContinuesIt`, `TestListOfSchedulesStaysWithinItsCallersPrefix`.
