@@ -59,6 +59,7 @@ func TestParseNamesCauseOfError(t *testing.T) {
 		{"member_timeout: ", "member_timeout:\u00a0", "has a no-break space"},
 		{"role: home", "role: home\u00a0", "has a no-break space"},
 		{"role: home", "role: [home]", "zones[0].role: expected a string, got a list of length 1"},
+		{"lease:", "history: {database_url_file: 'postgres://user:secret@host/galemeet'}\nlease:", "database_url_file is a URL"},
 		{"lease:", "---\nlease:", "expected one YAML document, found a second"},
 		{"lease:", "gateway: {}\nlease:", `mapping key "gateway" already defined`},
 	} {

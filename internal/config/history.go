@@ -3,6 +3,7 @@ package config
 import (
 	"errors"
 	"path/filepath"
+	"strings"
 )
 
 // The directories of the systemd unit, which cannot write to the first.
@@ -22,6 +23,10 @@ type History struct {
 func (h History) validate() error {
 	if h.DatabaseURLFile != "" && h.EmbeddedFile != "" {
 		return errors.New("history.database_url_file and history.embedded_file are both set; expected at most one")
+	}
+	// Any later error would print the password.
+	if strings.Contains(h.DatabaseURLFile, "://") {
+		return errors.New("history.database_url_file is a URL; expected the path of a file that has the URL")
 	}
 	return nil
 }

@@ -12,3 +12,6 @@ func (m *Member) DefragmentExclusively(ctx context.Context) error {
 func (m *Member) ExpireForeignLock() {
 	m.foreignLock.Store(&observedLock{revision: m.foreignLock.Load().revision})
 }
+
+// ReadInPages is Read with pageKeyCount keys per request.
+var ReadInPages = (*Client).readInPages

@@ -42,12 +42,16 @@ type Snapshot struct {
 // Read returns all keys that start with prefix, linearizably. It retries until
 // ctx ends.
 func (c *Client) Read(ctx context.Context, prefix string) (Snapshot, error) {
-	for {
-		snapshot, err := c.ReadAtVersion(ctx, prefix, 0, readPageKeyCount)
-		if !errors.Is(err, errHistoryUnavailable) {
-			return snapshot, err
-		}
+	return c.readInPages(ctx, prefix, readPageKeyCount)
+}
+
+func (c *Client) readInPages(ctx context.Context, prefix string, pageKeyCount int64) (Snapshot, error) {
+	snapshot, err := c.ReadAtVersion(ctx, prefix, 0, pageKeyCount)
+	// A repetition at one version would outlast the next compaction too.
+	for errors.Is(err, errHistoryUnavailable) {
+		snapshot, err = c.readBesideWatch(ctx, prefix, pageKeyCount)
 	}
+	return snapshot, err
 }
 
 // ReadAtVersion is Read with pageKeyCount keys per request. Version zero selects the newest.
@@ -142,6 +146,8 @@ type prefixWatch struct {
 	// version is the last version up to which all changes were delivered.
 	version      uint64
 	handleUpdate func(Update) error
+	// reportsProgress also delivers updates without entries.
+	reportsProgress bool
 }
 
 func (w *prefixWatch) run(ctx context.Context) error {
@@ -204,15 +210,15 @@ func (w *prefixWatch) deliverChanges(ctx context.Context, responses clientv3.Wat
 		if response.IsProgressNotify() {
 			w.version = max(w.version, NewVersion(generation, response.Header.Revision))
 		}
-		if len(response.Events) == 0 {
+		if len(response.Events) == 0 && !w.reportsProgress {
 			continue
 		}
 		entries := make([]Entry, len(response.Events))
 		for index, event := range response.Events {
 			entries[index] = newEntry(generation, event.Kv)
 			entries[index].IsDeleted = event.Type == clientv3.EventTypeDelete
+			w.version = entries[index].Version
 		}
-		w.version = entries[len(entries)-1].Version
 		if err := w.handleUpdate(Update{Entries: entries, Version: w.version}); err != nil {
 			return err
 		}

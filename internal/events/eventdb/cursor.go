@@ -20,6 +20,8 @@ type Cursor struct {
 	Scan *Scan `json:"scan,omitempty"`
 	// ReconciledGeneration is the last generation whose rosters have corrected the open sessions.
 	ReconciledGeneration uint64 `json:"reconciled_generation"`
+	// CompleteUnixMs precedes every event that the database lacks. During a catch-up it is long before Inserted.UnixMs.
+	CompleteUnixMs int64 `json:"complete_unix_ms,omitempty"`
 	// GenerationID is the store.Generation.ID of the last insertion.
 	GenerationID string `json:"generation_id,omitempty"`
 	// UncountedGapCount is the number of gaps that no process with metrics has counted yet.

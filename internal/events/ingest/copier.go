@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/events"
@@ -22,12 +23,30 @@ type copier struct {
 	limit      batchLimit
 	// clockReadTime is when cursor.Inserted.UnixMs was read from the store.
 	clockReadTime time.Time
+	// lastBarrier is the result of the last writeBarrier.
+	lastBarrier atomic.Pointer[timedBarrier]
+}
+
+// timedBarrier has a version above that of every commit before unixMs.
+type timedBarrier struct {
+	version uint64
+	unixMs  int64
+}
+
+// writeBarrier is events.Outbox.WriteBarrier that advances the cursor's CompleteUnixMs once it is inserted. Any goroutine may call it.
+func (c *copier) writeBarrier(ctx context.Context) (uint64, error) {
+	startTime := time.Now()
+	version, err := c.outbox.WriteBarrier(ctx)
+	if err == nil {
+		c.lastBarrier.Store(&timedBarrier{version, startTime.UnixMilli()})
+	}
+	return version, err
 }
 
 // copyRecords follows the outbox's changes. Whenever the store lacks those after the cursor, it scans the outbox.
 func (c *copier) copyRecords(ctx context.Context) error {
 	for hasChanges := true; ; hasChanges = false {
-		version, err := c.outbox.WriteBarrier(ctx)
+		version, err := c.writeBarrier(ctx)
 		if err != nil {
 			return err
 		}
@@ -77,7 +96,7 @@ func (c *copier) reportGap(ctx context.Context, version uint64) error {
 	if err != nil || c.cursor.Inserted.Position.ContainsAll(deleted.Position) || c.cursor.Scan != nil && c.cursor.Scan.Lost.ContainsAll(deleted.Position) {
 		return err
 	}
-	startTime, endTime := formatTime(c.cursor.Inserted.UnixMs), formatTime(deleted.UnixMs)
+	startTime, endTime := formatTime(cmp.Or(c.cursor.CompleteUnixMs, c.cursor.Inserted.UnixMs)), formatTime(deleted.UnixMs)
 	c.cursor.UncountedGapCount++
 	c.logger.Error("the history database has gone back in time, and lacks events that the store has deleted", "start_time", startTime, "end_time", endTime)
 	gap := roster.Event{Kind: events.KindChanged, UnixMs: time.Now().UnixMilli(), ActorID: "policy/history", Detail: fmt.Sprintf("%s:%s/%s", ActionGap, startTime, endTime)}
@@ -155,6 +174,9 @@ func (c *copier) insertBatch(ctx context.Context, batch *eventdb.Batch) error {
 			return err
 		}
 		c.cursor.Inserted.UnixMs, c.clockReadTime = clusterTime.UnixMilli(), time.Now()
+	}
+	if barrier := c.lastBarrier.Load(); barrier != nil && c.cursor.Inserted.Position.Contains(barrier.version) {
+		c.cursor.CompleteUnixMs = min(barrier.unixMs, c.cursor.Inserted.UnixMs)
 	}
 	// A command's process may have found the gap, and no alert reads its counter.
 	if c.hasMetrics {

@@ -102,8 +102,9 @@ func (i *Ingester) runTerm(ctx context.Context) error {
 		return err
 	}
 	workers, ctx := errgroup.WithContext(ctx)
-	workers.Go(func() error { return (&copier{Ingester: i, generation: generation, cursor: cursor}).copyRecords(ctx) })
-	workers.Go(func() error { return i.runMaintenance(ctx, databaseID) })
+	c := &copier{Ingester: i, generation: generation, cursor: cursor}
+	workers.Go(func() error { return c.copyRecords(ctx) })
+	workers.Go(func() error { return i.runMaintenance(ctx, databaseID, c.writeBarrier) })
 	if i.shardNumber == sharding.GlobalGroup {
 		workers.Go(func() error { return i.runHeartbeat(ctx) })
 		workers.Go(func() error { return i.runErasures(ctx) })

@@ -22,11 +22,11 @@ const (
 	erasurePollInterval = time.Second
 )
 
-func (i *Ingester) runMaintenance(ctx context.Context, databaseID string) error {
+func (i *Ingester) runMaintenance(ctx context.Context, databaseID string, writeBarrier func(context.Context) (uint64, error)) error {
 	var deleted events.Position
 	for clock.Sleep(ctx, i.MaintenanceInterval) {
 		// The barrier causes an insertion, which detects an idle database that has gone back in time.
-		if _, err := i.outbox.WriteBarrier(ctx); err != nil {
+		if _, err := writeBarrier(ctx); err != nil {
 			return err
 		}
 		inserted, err := i.selectDeletable(ctx)

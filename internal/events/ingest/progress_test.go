@@ -2,7 +2,9 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,6 +40,34 @@ func TestCatchUpCompletesOnDatabaseThatFailsLargeBatches(t *testing.T) {
 	}
 	eventstest.StartWorker(t, f.Run)
 	f.requireHistory(2*len(expectedSessions), expectedSessions...)
+}
+
+func TestGapAfterPartialCatchUpCoversTimeOfLostEvents(t *testing.T) {
+	t.Parallel()
+	cluster := &config.Cluster{Directory: t.TempDir()}
+	f, opened := newFixture(t, cluster), databasetest.Open(t, cluster)
+	stopWorker := eventstest.StartWorker(t, f.Run)
+	f.waitUntilCurrent()
+	stopWorker()
+	f.commitSession("lost")
+	commitTime := time.Now()
+	// The database inserts earlier events long after that commit, and is then replaced by a standby at that point.
+	_, err := opened.ExecuteStatement(t.Context(), "UPDATE outbox_cursors SET cursor_json = json_set(cursor_json, '$.inserted.unix_ms', $1)", commitTime.Add(time.Hour).UnixMilli())
+	require.NoError(t, err)
+	databaseID, _, err := f.readCursor(t.Context())
+	require.NoError(t, err)
+	records, err := f.outbox.ReadPage(t.Context(), "")
+	require.NoError(t, errors.Join(err, f.outbox.DeleteRecords(t.Context(), databaseID, records, commitTime.Add(2*time.Hour).UnixMilli())))
+	eventstest.StartWorker(t, f.Run)
+	f.waitUntilCurrent()
+	f.waitUntilCurrent()
+	gaps, err := f.tables.ListFleetActions(t.Context(), ActionGap)
+	require.NoError(t, err)
+	require.Len(t, gaps, 1)
+	startText, _, _ := strings.Cut(strings.TrimPrefix(gaps[0], ActionGap+":"), "/")
+	startTime, err := time.Parse(time.RFC3339, startText)
+	require.NoError(t, err)
+	require.WithinRange(t, startTime, commitTime.Add(-testTimeout), commitTime)
 }
 
 func TestBatchLimitFollowsLinkAndIgnoresRoundTrips(t *testing.T) {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/base64"
@@ -84,7 +85,8 @@ func (c *Client) waitForEvents(ctx context.Context, tables *eventdb.Tables, meet
 func readHistoryPage[Position, Row, Item any](request PageRequest, listRows func(after *Position, limit int) ([]Row, error), describeRow func(*Row) (Item, Position)) (page Page[Item], _ error) {
 	var after *Position
 	if request.Token != "" {
-		if encoded, err := base64.RawURLEncoding.DecodeString(request.Token); err != nil || json.Unmarshal(encoded, &after) != nil || after == nil {
+		// No position has a NUL, which PostgreSQL would refuse like an outage.
+		if encoded, err := base64.RawURLEncoding.DecodeString(request.Token); err != nil || bytes.Contains(encoded, []byte(`\u0000`)) || json.Unmarshal(encoded, &after) != nil || after == nil {
 			return page, errInvalidPageToken
 		}
 	}

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"encoding/base64"
 	"fmt"
 	"log/slog"
 	"testing"
@@ -54,6 +55,11 @@ func TestAttendanceHasBothSessionsOfOneCommit(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, page.Items, 2)
 	require.Equal(t, []string{"replaced", ""}, []string{page.Items[0].EndReason, page.Items[1].EndReason})
+}
+
+func TestPageTokenWithNULIsInvalid(t *testing.T) {
+	_, err := startTestClient(t).ListRejected(t.Context(), PageRequest{Token: base64.RawURLEncoding.EncodeToString([]byte(`"\u0000"`))})
+	require.Equal(t, errInvalidPageToken, err)
 }
 
 func TestBacklogHasEventsThatNoGatewayHasQueued(t *testing.T) {
