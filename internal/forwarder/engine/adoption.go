@@ -52,6 +52,7 @@ func (a *association) installKeys(localKey, remoteKey srtp.MasterKey) {
 		a.keys = remoteKey.AppendTo(localKey.AppendTo(nil))
 	}
 	s.bandwidth.startBandwidthEstimation()
+	s.viewing.newcomer.observeConnection(s.loop.now)
 	if adopted := s.config.Adopted; adopted != nil {
 		s.receiveContext.AdoptStreams()
 		s.bandwidth.controller.StartSequenceAt(uint16(adopted.TransportSequence + adoptedSequenceStep))

@@ -83,6 +83,7 @@ func (m *meeting) addSession(config SessionConfig) {
 	s.initializeComponents()
 	s.bandwidth.claim.Rank = m.computeSheddingRank(config.Key.MemberIndex)
 	s.viewing.enterRoom(m.ensureRoom(config.Key.MemberIndex))
+	s.viewing.newcomer.creationTime = m.loop.now
 	s.succession.startSuccession()
 	s.viewing.createSlots(int(parameters.VideoSlotCount), int(parameters.AudioSlotCount))
 	s.createUplinks(parameters.UplinkStreams)
@@ -112,9 +113,11 @@ func (s *session) isWatching() bool {
 	return s.isCommitted && !s.isSilent && !s.isClosed && !s.succession.isHandedOver
 }
 
+func (s *session) isFirstTransport() bool { return s.config.IsJoin || s.config.Key.TransportID == 1 }
+
 func (s *session) commit() {
 	s.isCommitted = true
-	if s.config.IsJoin || s.config.Key.TransportID == 1 {
+	if s.isFirstTransport() {
 		s.viewing.admissionTime = s.loop.now
 	}
 	for _, uplink := range s.getUplinks() {

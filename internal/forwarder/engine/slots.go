@@ -47,6 +47,7 @@ type viewing struct {
 	// replayed, except a screen's current picture. It starts as zero on later transports, whose successionTime or whose publishers' transports are newer.
 	admissionTime time.Duration
 	room          *room
+	newcomer      newcomerWait
 }
 
 type sourcePosition struct {
@@ -224,7 +225,7 @@ func (v *viewing) requestKeyframes() {
 			continue
 		}
 		if stream := slot.source.findActiveStream(); stream != nil && !slot.isStartDeferred() {
-			stream.requestKeyframe(slot.cursor.GetKeyframePriority(stream.log, layerCount))
+			stream.requestKeyframe(min(slot.cursor.GetKeyframePriority(stream.log, layerCount), slot.getMaxKeyframePriority()))
 			if slot.source.isScreen {
 				stream.keyframeRecoveryTime = max(stream.keyframeRecoveryTime, slot.cursor.GetKeyframeRecoveryTime())
 			}
