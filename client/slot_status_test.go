@@ -10,7 +10,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
-func TestSlotStatusAppliesOnlyWithoutAGateway(t *testing.T) {
+func TestSlotStatusAppliesInFullOnlyWithoutAGateway(t *testing.T) {
 	h, forwarder := startConnected(t)
 	require.Equal(t, signaling.LayerCount, h.engine.GetEncoderTarget(h.now, signaling.SourceCamera).DemandedLayerCount)
 	sendStatus := func() {
@@ -18,6 +18,8 @@ func TestSlotStatusAppliesOnlyWithoutAGateway(t *testing.T) {
 		forwarder.sendRTCP(&rtcp.SenderReport{SSRC: signaling.GetVideoSlotSSRC(1), OctetCount: status.Encode()})
 		h.advanceTime(statisticsDelay)
 	}
+	h.receive(&signaling.ServerMessage{ViewerStatus: &signaling.ViewerStatus{TransportID: 1}})
+	h.events = nil
 	sendStatus()
 	require.Empty(t, h.events)
 
@@ -37,4 +39,16 @@ func TestUnreportedSourceKeepsItsSlotUnlessAnotherIsReportedThere(t *testing.T) 
 	slots := slotMap{tiles: []signaling.Tile{{Slot: 3, SourceID: 5}, {Slot: 2, SourceID: 9}, {Slot: 1, SourceID: 13}}, reportedSlots: map[signaling.SourceID]uint8{5: 2}}
 	slots.assignSlots([]Subscription{{SourceID: 5}, {SourceID: 9}, {SourceID: 13}})
 	require.Equal(t, []signaling.Tile{{Slot: 2, SourceID: 5}, {Slot: 0, SourceID: 9}, {Slot: 1, SourceID: 13}}, slots.tiles)
+}
+
+func TestJoinedClientLearnsOfASuspensionThatItsGatewayDoesNotReport(t *testing.T) {
+	h, forwarder := startConnected(t)
+	for range 2 {
+		status := signaling.SlotStatus{SourceID: teacherCamera, IsSuspended: true, CameraLayerCount: 2}
+		forwarder.sendRTCP(&rtcp.SenderReport{SSRC: signaling.GetVideoSlotSSRC(1), OctetCount: status.Encode()})
+		h.advanceTime(statisticsDelay)
+	}
+	require.Equal(t, []ViewerStatusEvent{{&signaling.ViewerStatus{TransportID: 1, Suspended: []signaling.SourceID{teacherCamera}}}}, filterEvents[ViewerStatusEvent](h.events))
+	require.Equal(t, signaling.LayerCount, h.engine.GetEncoderTarget(h.now, signaling.SourceCamera).DemandedLayerCount)
+	require.Zero(t, h.engine.GetTiles()[0].Slot)
 }

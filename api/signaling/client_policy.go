@@ -76,6 +76,8 @@ const (
 	PathFailureTimeout = 5 * time.Second
 	// ResumedPathTimeout extends it after a resume, which shows that the client's own link has only just returned.
 	ResumedPathTimeout = time.Second
+	// ViewerStatusPrecedence is the time after a ViewerStatus in which a joined client ignores SlotStatus, which may be older.
+	ViewerStatusPrecedence = time.Second
 	// TransportConnectTimeout replaces a transport that does not connect. It leaves time for UDP to fail
 	// and for TCP to connect, and for a forwarder that paces the handshakes of a failover.
 	TransportConnectTimeout = 10 * time.Second

@@ -30,7 +30,8 @@ const (
 )
 
 // SlotStatus stands for ViewerStatus and LayerDemand while the forwarder has no gateway. It replaces the octet count in each
-// slot's sender report, which a browser reads from bytesSent of remote-outbound-rtp. A client that is joined ignores it.
+// slot's sender report, which a browser reads from bytesSent of remote-outbound-rtp. With a gateway, only a slot whose suspension or frame
+// rate has just changed reports it. A client that is joined applies only those two, and only if no ViewerStatus has arrived for ViewerStatusPrecedence.
 type SlotStatus struct {
 	SourceID    SourceID `json:"-"`
 	IsSuspended bool     `json:"-"`

@@ -6,7 +6,7 @@ import { LAYERS } from './camera_modes.js';
 import { CPUMonitor } from './cpu_monitor.js';
 import { NetworkFrame } from './network_frame.js';
 import { PATH_POLL_INTERVAL_MS, PathMonitor } from './path_monitor.js';
-import { PLANNED_MOVE_TIMEOUT_MS, REHOME_TIMEOUT_MS, RESUMED_PATH_TIMEOUT_MS, TRANSPORT_CONNECT_TIMEOUT_MS } from './protocol.js';
+import { PLANNED_MOVE_TIMEOUT_MS, REHOME_TIMEOUT_MS, RESUMED_PATH_TIMEOUT_MS, TRANSPORT_CONNECT_TIMEOUT_MS, VIEWER_STATUS_PRECEDENCE_MS } from './protocol.js';
 import { QualityMonitor } from './quality.js';
 import { QualityReporter } from './quality_reporter.js';
 import { SlotHistory } from './slot_history.js';
@@ -74,6 +74,7 @@ export class MediaConnection {
   #selectedSlot;
   /** The transport whose forwarder reported suspendedSourceIDs. */
   #statusTransportID = 0;
+  #statusPrecedenceEnd = 0;
   #transportStartTime = 0;
   #pollTimer;
   #pathTimer;
@@ -198,6 +199,7 @@ export class MediaConnection {
     if (uplinkTimeout) this.#applyUplinkTimeout(uplinkTimeout);
     if (status && status.transport_id === this.transport?.id) {
       this.#statusTransportID = status.transport_id;
+      this.#statusPrecedenceEnd = performance.now() + VIEWER_STATUS_PRECEDENCE_MS;
       this.estimateKbps = status.estimate_kbps;
       this.isLayoutRefused = status.layout_refused ?? false;
       this.isServerOverloaded = status.overloaded ?? false;
@@ -354,7 +356,8 @@ export class MediaConnection {
       queueMicrotask(this.#listener.onChange);
     }
     if (monitor.observeAddressChange(statistics)) this.#handleAddressChange();
-    if (this.#slotStatus.observeStatistics(statistics, this.#listener.getJoinedDurationMs() > 0)) this.#applySlotStatus(transport);
+    const isJoined = this.#listener.getJoinedDurationMs() > 0;
+    if (this.#slotStatus.observeStatistics(statistics, isJoined && performance.now() < this.#statusPrecedenceEnd)) this.#applySlotStatus(transport, isJoined);
     const canReplace = this.#listener.getJoinedDurationMs() > RESUMED_PATH_TIMEOUT_MS;
     const previousQuality = JSON.stringify(this.getQuality());
     const action = monitor.observe(statistics, canReplace);
@@ -379,14 +382,21 @@ export class MediaConnection {
     }, delayMs);
   }
 
-  /** @param {Transport} transport */
-  #applySlotStatus(transport) {
+  /**
+   * @param {Transport} transport
+   * @param {boolean} isJoined The gateway may then still hold subscriptions for the forwarder, so only suspensions and frame rates apply.
+   */
+  #applySlotStatus(transport, isJoined) {
     for (const { source_id: sourceID, isSuspended, isReduced } of this.#slotStatus.slots.values()) {
       this.suspendedSourceIDs[isSuspended ? 'add' : 'delete'](sourceID);
       this.reducedSourceIDs[isReduced ? 'add' : 'delete'](sourceID);
     }
-    transport.setCameraLayerCount(this.#slotStatus.cameraLayerCount);
-    this.setTiles(this.#requests);
+    if (isJoined) {
+      this.#slotStatus.reset();
+    } else {
+      transport.setCameraLayerCount(this.#slotStatus.cameraLayerCount);
+      this.setTiles(this.#requests);
+    }
     queueMicrotask(this.#listener.onChange);
   }
 

@@ -8,7 +8,7 @@ import { FIRST_VIDEO_SLOT_SSRC, SLOT_STATUS_BIT, SLOT_STATUS_LAYER_COUNT_SHIFT, 
  * @property {boolean} isReduced
  */
 
-/** Reads what a forwarder without a gateway puts into the octet counts of its sender reports. See SlotStatus in api/signaling. */
+/** Reads what a forwarder puts into the octet counts of its sender reports. See SlotStatus in api/signaling. */
 export class SlotStatusReader {
   /** @type {Map<number, ReportedSlot>} The video slots that were reported since the gateway was lost. */
   slots = new Map();
@@ -17,7 +17,7 @@ export class SlotStatusReader {
   /** @type {Map<number, string>} Identifies each SSRC's last report, which an idle slot keeps. */
   #reports = new Map();
 
-  /** Follows a join or resume. */
+  /** Follows a join, a resume, and each status that a joined session has applied. */
   reset() {
     this.slots.clear();
     this.cameraLayerCount = -1;
@@ -25,16 +25,16 @@ export class SlotStatusReader {
 
   /**
    * @param {any[]} statistics The entries of an RTCStatsReport.
-   * @param {boolean} isJoined The gateway's messages then apply instead.
+   * @param {boolean} hasCurrentStatus The gateway's last viewer_status may be newer than the reports, and applies instead.
    * @returns {boolean} True if a new report has changed the status.
    */
-  observeStatistics(statistics, isJoined) {
+  observeStatistics(statistics, hasCurrentStatus) {
     const encodeStatus = () => JSON.stringify([this.cameraLayerCount, ...this.slots.values()]);
     const previousStatus = encodeStatus();
     for (const { ssrc, bytesSent: octetCount, reportsSent: reportCount } of statistics.filter((entry) => entry.type === 'remote-outbound-rtp')) {
       const isNew = this.#reports.get(ssrc) !== `${reportCount} ${octetCount}`;
       this.#reports.set(ssrc, `${reportCount} ${octetCount}`);
-      if (isJoined || !isNew || !(octetCount & SLOT_STATUS_BIT)) continue;
+      if (hasCurrentStatus || !isNew || !(octetCount & SLOT_STATUS_BIT)) continue;
       this.cameraLayerCount = (octetCount & ~SLOT_STATUS_BIT) >>> SLOT_STATUS_LAYER_COUNT_SHIFT;
       // Each video slot also has an SSRC for retransmissions.
       const slot = ((ssrc & 0xffff) - FIRST_VIDEO_SLOT_SSRC) / 2;

@@ -200,24 +200,26 @@ func (r *rtcpChannel) appendRTCP(compound []byte) []byte {
 		s.connection.repeatAnnouncement()
 		s.slotStatus.repeatAnnouncement()
 		for index := 0; index < len(s.slots) && len(compound) < maxCompoundBytes; index++ {
-			compound = s.slots[index].appendSenderReport(compound)
+			compound = s.slots[index].appendSenderReport(compound, s.slotStatus.isActive || s.slotStatus.changedSlots&(1<<index) != 0)
 		}
+	} else if now >= s.nextSlotStatusTime {
+		compound = s.slotStatus.appendChangedSlots(compound)
 	}
 	return compound
 }
 
 // appendSenderReport passes on the publisher's clock mapping, in the slot's timestamps.
-func (s *slot) appendSenderReport(compound []byte) []byte {
+func (s *slot) appendSenderReport(compound []byte, hasStatus bool) []byte {
 	if s.source == nil {
 		return compound
 	}
 	// A suspended tile has no log, and needs a report only for its status.
-	acceptsAnyStream := s.session.slotStatus.isActive && s.cursor.GetLog() == nil
+	acceptsAnyStream := hasStatus && s.cursor.GetLog() == nil
 	for _, stream := range s.source.streams {
 		if mapping := stream.clockMapping; (stream.log == s.cursor.GetLog() || acceptsAnyStream) && mapping.NTPTime != 0 {
 			mapping.Timestamp += s.cursor.GetTimestampOffset()
 			packetCount := signaling.EncodePacketCount(s.cursor.GetSentCount(), s.session.connection.addressChangeCount)
-			return rtcppacket.AppendSenderReport(compound, s.ssrc, mapping, packetCount, s.session.slotStatus.encodeOctetCount(s))
+			return rtcppacket.AppendSenderReport(compound, s.ssrc, mapping, packetCount, s.session.slotStatus.encodeOctetCount(s, hasStatus))
 		}
 	}
 	return compound

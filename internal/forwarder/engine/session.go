@@ -32,6 +32,7 @@ type session struct {
 	meeting            *meeting
 	nextAllocationTime time.Duration
 	nextReportTime     time.Duration
+	nextSlotStatusTime time.Duration
 	// feedbackTime is when RTCP for the publisher is due, or zero if there is none.
 	feedbackTime time.Duration
 

@@ -70,6 +70,11 @@ func (r *statusReporter) reportStatus(estimateKbps, allocatedKbps int) {
 	if !isUrgent && (!hasChanged || s.loop.now-r.reportTime < statusInterval) {
 		return
 	}
+	for _, slot := range s.viewing.tileSlots {
+		if id := slot.source.id; slices.Contains(suspended, id) != slices.Contains(r.suspendedSourceIDs, id) || slices.Contains(reduced, id) != slices.Contains(r.reducedSourceIDs, id) {
+			s.slotStatus.noteSlotChange(slot)
+		}
+	}
 	*r = statusReporter{s, append([]uint32(nil), suspended...), append([]uint32(nil), reduced...), estimateKbps, layerSum, roundTripTime, s.loop.now, false, true, r.tiles, r.tileReportTime}
 	if isUrgent {
 		r.emitStatus()
