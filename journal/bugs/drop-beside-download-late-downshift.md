@@ -17,3 +17,5 @@
 **Test.** `TestLayersFitDifficultLinksInTime/drop-beside-download`, expected to fail on one of 200 seeds. `TestSlowDownshiftsBesideDownloadAreRare` bounds the rate, and is expected to fail since [the emulator keeps its backlog](emulator-drops-backlog.md).
 
 **State at 3360fe69.** If a fast link collapses beside a running download, downshifts can be late. Below 450 kbps the only tile can stay late or suspended for over 4 s. Simulated on 24 seeds from 8840001, `TestLayersFitDifficultLinksInTime` has 41 of 1,117 downshifts.
+
+**Bounding the fair share by the loss rate** gained nothing. On 30 paired unused seeds of a collapse beside a download, and of a download's start, late downshifts were 458 and 38 before. They were 542 and 56 with the share times the delivered part of the last 500 ms, 466 and 43 with only added tiles limited so, and 490 and 42 with the pacing rate divided by it. In the two traced runs, the download's backlog held the queue for up to 1.1 s, and its window then caused about a third of loss for 2 s, at a round trip that leaves time for one repair.

@@ -59,3 +59,5 @@ The link is then only 51 to 84% used, and in the last row thumbnails that fit ar
 That left the real browsers frozen: their group found no common queue, so each took the others for a download and claimed half of the link. Loss beyond repair beside a supposed download now starts the same limit. With provider groups disabled, the simulator's frozen share falls from 45-66% to 3-51%. In one real run of 24 s, drops fell from about 260 to 20 per second and the audio became clean, but one browser got five tiles and two got none. Untested guess: `oneTileKbps` is below one tile with two speakers, and the first browser's queue postpones the others' trials. Why the group missed the queue is open.
 
 **State at 3360fe69.** Five viewers whose base layers and audio need 77% of a shared link with a 100 ms queue are frozen or suspended at times. If their base layers exceed a link with a 30 ms queue, main tiles freeze for about a fifth of the time. If no provider group recognizes such a link, they freeze for 3 to 50% at 200 ms too, and of three real browsers only one regained video. Simulated on 24 seeds from 8840001, `TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers` has 5 of 24 runs, frozen for 0.6% of the time.
+
+**Later.** Groups of 4 to 11 viewers [now get a fair share](ordinary-situations-break-promises.md#a-small-school-line-fills-or-falls-back), and `short-queue` passes. The queue of 30 ms and links without a group remain.

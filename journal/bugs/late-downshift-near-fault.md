@@ -25,3 +25,5 @@
 **Test.** `TestLayersFitDifficultLinksInTime/collapse-near-kill-and-address-change`, expected to fail on one of 200 seeds. No test bounds the rate, so CI would not notice a rise.
 
 **State at 3360fe69.** A failover adds its time to an unfinished downshift, and a transport that starts from a stale estimate repeats the collapse. That can take 4 s, and longer if the address changes too or the dead forwarder has left a queue of 1 s on a very narrow link. An address change or a gateway's loss alone can also make it late. Simulated on 24 seeds from 8840001, `TestLayersFitDifficultLinksInTime` has 31 of 960 downshifts.
+
+**The predecessor's round trip** was then tried: a new transport took the excess of its first sample for a queue. On 40 paired unused seeds with a kill, address changes and a queue of 60 kB, that left 110 of 112 late downshifts. With a queue of 500 ms it changed no run, because that drains during the failover. It was not kept.

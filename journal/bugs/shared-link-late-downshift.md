@@ -24,3 +24,17 @@ A collapse to 1.3 times the base layers of one class is late in [2 to 11 of 24 r
 **Test.** `TestRFC8867/variable-capacity-two-flows`, `TestProviderGroupFollowsDifficultSharedLinks/steep-decline-below-base-layers`, `TestSharesAreProjectedOnlyAfterTwoFalls`. The open part: `TestShareFollowsDeclineWithFewViewersPerForwarder/far-below-base-layers` and `TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers/fifteen-viewers-fit-in-time`.
 
 **State at 3360fe69.** If a shared link falls by over 20% per second and below its viewers' base layers, downshifts can take 3 s. If it collapses to 1.3 times the base layers of 3 to 15 viewers, 10 to 45% of the runs have a late one. Simulated on 24 seeds from 8840001, `TestShareFollowsDeclineWithFewViewersPerForwarder` has 605 of 4,769 downshifts.
+
+**Further attempts**, on paired unused seeds of a step below the base layers (step) and of a decline with a second fall (decline). Counts are late downshifts, of which one bad run has over 100. None was kept.
+
+| Attempt | Result |
+|---|---|
+| No probes for the cause of a delay under a congested fair share | Step 151 → 149, decline 129 → 133 |
+| Pacing at the new layers' rate as soon as they have switched | Step 151 → 153, decline 129 → 198 |
+| A first measurement of 100 ms | Step 301 → 3,321: the share is far too low |
+| The cut of base layers lasts up to 200 ms longer | Step 301 → 300 |
+| No rise of the base layers' share during an overload | Step 301 → 66, but a school line's violations of check 9 rose from 12 to 58 |
+| That rise without its gain of 10% | Step 301 → 89 and 220 → 128. On the decline, thumbnails froze 9% longer and check 9 had 4 violations instead of 2. The most promising one |
+| A gain of 5% throughout | Decline 269 → 111, step 220 → 242, and 18% more frozen main tiles on a steep decline |
+
+Groups of 4 to 11 viewers [now get a fair share](ordinary-situations-break-promises.md#a-small-school-line-fills-or-falls-back).

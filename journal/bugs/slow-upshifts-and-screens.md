@@ -22,3 +22,5 @@
 **State at 3360fe69.** 3.5% of upshifts on home links take over 2 s, and 76% at 25 ms of jitter and a round trip of 150 ms, and a moving screen is seconds late on a link below its rate.
 
 **Later.** [Larger probes](../smoothness-targets.md#upshifts-under-jitter) leave 37% of those upshifts late. A screen that Chromium shares as video has [a second layer](../moving-screens.md).
+
+**Keyframes for viewers at the base layer first** was tried as an urgent request from 950 ms after their last keyframe. On 40 paired unused seeds of falling wireless links, 2.0% of the upshifts were late instead of 4.0%. But main tiles froze for 52.4 instead of 50.6 s per hour, 57 instead of 53 downshifts were late, and keyframes rose by 4%, which already [exceed their limit](keyframe-limits-exceeded.md). It was not kept.

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// A newcomer may start at no earlier keyframe, and every viewer pays for a new one. So the newcomers of a
-	// class share deferred requests, for up to maxNewcomerWait from the creation of their transport.
+	// A newcomer may start at no earlier keyframe, and every viewer pays for a new one. So at a busy source,
+	// newcomers share deferred requests, for up to maxNewcomerWait from the creation of their transport.
 	maxNewcomerWait = time.Second
 	// The WebSocket's handshake and the delivery of the keyframe take about joinHandshakeRatio times as long as the
 	// transport's handshake. A distant newcomer waits that much less (journal/bugs/keyframe-limits-exceeded.md).
@@ -22,9 +22,11 @@ func (w *newcomerWait) observeConnection(now time.Duration) {
 	w.endTime = w.creationTime + maxNewcomerWait - joinHandshakeRatio*(now-w.creationTime)
 }
 
-// getMaxKeyframePriority limits the slot's requests. A screen has its own earlyKeyframeBudget.
-func (s *slot) getMaxKeyframePriority() keyframe.Priority {
-	if s.session.loop.now < s.session.viewing.newcomer.endTime && s.session.isFirstTransport() && s.cursor.GetSentCount() == 0 && !s.source.isScreen {
+// getMaxKeyframePriority limits the slot's requests to requested. A screen has its own earlyKeyframeBudget.
+func (s *slot) getMaxKeyframePriority(requested *stream) keyframe.Priority {
+	session, now := s.session, s.session.loop.now
+	isWaiting := now < session.viewing.newcomer.endTime && session.isFirstTransport() && s.cursor.GetSentCount() == 0
+	if isWaiting && !s.source.isScreen && requested.keyframes.IsBusy(now) {
 		return keyframe.PriorityDeferred
 	}
 	return keyframe.PriorityUrgent

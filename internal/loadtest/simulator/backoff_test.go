@@ -61,7 +61,7 @@ func TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers(t *testing.T) {
 			fmt.Sprintf("provider_groups: [{name: home, share: 1, shared_queue_ms: %d}]\n", queueMs)
 	}
 	const collapse = "[[10, 3000], [10.1, 300]]"
-	// Up to 11 viewers back off by themselves, and 15 get a fair share. These cases judge the time after the downshift.
+	// Three viewers back off by themselves, and more get a fair share. These cases judge the time after the downshift.
 	for _, viewerCount := range []int{3, 5, 15} {
 		t.Run(fmt.Sprint(viewerCount, "-viewers"), func(t *testing.T) {
 			t.Parallel()
@@ -103,11 +103,11 @@ func TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers(t *testing.T) {
 		},
 		{
 			name: "short-queue", scenario: buildSharedLink(5, 100, collapse),
-			seedCount: knownBugSeedCount, knownBug: "few-viewers-stay-frozen", failurePattern: `main_freeze_share .* FAIL|PROMISE 10 BROKEN|reference tile .* was suspended`,
+			seedCount: 8,
 		},
 		{
 			name: "fifteen-viewers-fit-in-time", scenario: buildSharedLink(15, 250, collapse),
-			seedCount: knownBugSeedCount, knownBug: "shared-link-late-downshift", failurePattern: "PROMISE 10 BROKEN",
+			seedCount: 8,
 		},
 	})
 }

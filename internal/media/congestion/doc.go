@@ -77,7 +77,7 @@
 //     loss on so distant an uplink, a Go client's viewers are frozen for 3 to 9% of the time with copies, and for half
 //     of it without. A browser sends no copies. Each late repair therefore costs such a publisher one layer for a
 //     minute, if it receives media, which shows its round trip.
-//   - Fewer than 12 viewers behind one bottleneck are usually not coordinated, and their rates can differ by a layer.
+//   - Fewer than 4 viewers behind one bottleneck are usually not coordinated, and their rates can differ by a layer.
 //     After a short download on a narrow link, that backoff delays the upshift by several seconds.
 //   - In a group of a few large meetings, layers reverse up to about 10 times a minute, and the link is about 78% used.
 //   - If a shared link falls by over 20% per second and below its viewers' base layers, some downshifts take up to 3 s.

@@ -72,6 +72,17 @@ func (c *Controller) getSharedPacingRate(now time.Duration) rate {
 	return max(layerRate/raiseShare, rateFromKbps(oneTileKbps)) + rateFromKbps(s.PaddingKbps)
 }
 
+// mustDrainSharedQueue reports whether tiles pause for a coordinator's cut. A pause is a freeze, so a transport
+// continues until its keyframes while its own pictures pass the queue whole and in time.
+func (c *Controller) mustDrainSharedQueue(now time.Duration) bool {
+	return c.IsDraining(now) && (c.delay.queueDelay > shortQueueDelay || now < c.loss.lastLossTime+stateDuration)
+}
+
+// CanBottleneckCarry reports whether the link that the bursts measure beside other traffic can have delivered totalKbps.
+func (c *Controller) CanBottleneckCarry(totalKbps int) bool {
+	return rateFromKbps(totalKbps) < reboundGain*c.contention.meanCapacity
+}
+
 // TakeObservation returns the observation since the previous call, or false if there is none.
 func (c *Controller) TakeObservation() (Observation, bool) {
 	observation := c.shared.observation
@@ -106,5 +117,6 @@ func (c *Controller) observeReport(r report) {
 	o.ReceivedBytes += r.receivedBytes
 	o.LostBytes += r.lostBytes
 	o.MaxQueueDelay, o.QueueDelay = c.delay.queueDelay, max(c.delay.queueDelay-c.delay.jitter, 0)
-	o.HasSpareCapacity = c.capacity.latest > (c.allocatedRate+rateFromKbps(c.shared.PaddingKbps))*spareCapacityRatio
+	// A link that carries no tile is a bottleneck also while all tiles are suspended.
+	o.HasSpareCapacity = c.capacity.latest > max(c.allocatedRate+rateFromKbps(c.shared.PaddingKbps), rateFromKbps(oneTileKbps))*spareCapacityRatio
 }

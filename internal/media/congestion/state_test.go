@@ -67,6 +67,11 @@ func TestCollapseLastsUntilOwnOrSharedQueueHasDrained(t *testing.T) {
 	for _, elapsed := range []time.Duration{0, shortQueueDelay / 2, shortQueueDelay} {
 		shared.SetSharedControl(time.Hour+elapsed, SharedControl{IsOverloaded: true})
 		require.Equal(t, elapsed < shortQueueDelay, shared.IsDraining(time.Hour+elapsed))
+		shared.loss.lastLossTime, shared.delay.queueDelay = 0, 0
+		require.Equal(t, TileContinues, shared.ObserveTile(time.Hour+elapsed, 0, true), "the transport's pictures pass the queue")
+		shared.delay.queueDelay = 2 * shortQueueDelay
+		require.Equal(t, elapsed < shortQueueDelay, shared.ObserveTile(time.Hour+elapsed, 0, true) == TilePauses)
+		shared.loss.lastLossTime, shared.delay.queueDelay = time.Hour, 0
 		require.Equal(t, elapsed < shortQueueDelay, shared.ObserveTile(time.Hour+elapsed, 0, true) == TilePauses)
 	}
 }

@@ -23,7 +23,7 @@ const (
 // A tile gives up its backlog only when its pictures are late anyway. A fall of the capacity that ends
 // before then costs no keyframe.
 func (c *Controller) ObserveTile(now, backlog time.Duration, isAboveTarget bool) TileAction {
-	if isAboveTarget && (now < c.shared.drainEnd || c.isMediaQueueDropping()) {
+	if isAboveTarget && (c.mustDrainSharedQueue(now) || c.isMediaQueueDropping()) {
 		return TilePauses
 	}
 	if backlog <= shortQueueDelay {

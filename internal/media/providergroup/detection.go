@@ -62,7 +62,7 @@ func (g *group) detectCommonQueue(fleet Summary) bool {
 }
 
 func (g *group) isLimitedElsewhere(now time.Duration, fleet Summary) bool {
-	return fleet.LimitedCount >= minCongestedCount && now >= g.foreignDelayEnd
+	return fleet.LimitedCount >= minFleetLimitedCount && now >= g.foreignDelayEnd
 }
 
 // isEntryConfirmed reports whether the signals that started the first episode have lasted through it.

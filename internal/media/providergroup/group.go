@@ -71,6 +71,8 @@ type group struct {
 	// overloadEnd is when the layer switches after a cut for overload have completed.
 	overloadEnd  time.Duration
 	isOverloaded bool
+	// overflowKbps is the total rate that the limited members received in the latest measurement with over pauseLossShare of loss, or 0.
+	overflowKbps float32
 	// Until baseCutEnd, base layers follow that cut too.
 	baseCutEnd time.Duration
 	// The delay has been about constantDelay since constantDelayStart.
@@ -124,7 +126,7 @@ func (g *group) tick(now time.Duration, fleet Summary) {
 		if g.shouldEnter(now, fleet) {
 			// Skipping episodes exempts every member until it sees this one.
 			g.episode += toleratedMissCount + 1
-			g.firstEpisode, g.evidence, g.rampStart, g.trend = g.episode+1, 0, 0, trend{}
+			g.firstEpisode, g.evidence, g.rampStart, g.trend, g.overflowKbps = g.episode+1, 0, 0, trend{}, 0
 			g.shareKbps, g.targetKbps, g.baseShareKbps = unlimitedKbps, unlimitedKbps, unlimitedKbps
 			g.startEpisode(now)
 		}

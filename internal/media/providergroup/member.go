@@ -76,8 +76,9 @@ func (m *Member) Allocate(
 		if m.IsLimited() {
 			limits.FairShareKbps, limits.Dither = int(g.shareKbps), m.computeDither()
 			limits.BaseShareKbps = int(g.getBaseShareKbps(now))
-			if controller.YieldsToDownload(now) {
+			if controller.YieldsToDownload(now) && (g.overflowKbps == 0 || !controller.CanBottleneckCarry(int(g.overflowKbps))) {
 				// Downloads that start together on narrow lines look like a shared queue, and limits already allows for them.
+				// But a few viewers on one narrow link also take each other for a download. Together they get no more than that link carries.
 				limits.BaseShareKbps = unlimitedKbps
 			}
 			limits.EnhancementRaiseKbps = min(limits.EnhancementRaiseKbps, int(max(g.shareKbps, ownLinkShare*float32(controller.EstimateKbps()))))

@@ -17,8 +17,11 @@ const (
 	entryDuration     = 800 * time.Millisecond
 	unanimousShare    = 0.8
 	entryShare        = 0.3
-	minCongestedCount = 12
+	minCongestedCount = 4
 	randomLossShare   = 0.05
+
+	// A loop whose own members show no congestion becomes limited once minFleetLimitedCount members of other loops are.
+	minFleetLimitedCount = 12
 
 	// A delay that has risen minRiseCount times is a growing queue. A longer route causes one rise, and jitter may add another.
 	minRiseCount = 3

@@ -18,6 +18,9 @@ func (g *group) applyMeasurement(now time.Duration) {
 		return
 	}
 	capacityKbps := m.receivedBytes * 8 / 1000 / memberSeconds
+	if isOverflowing && m.getLossShare() > pauseLossShare {
+		g.overflowKbps = capacityKbps * g.peakCount * g.getLimitedShare()
+	}
 	// The padding of a ramp and the keyframes of a new share also fill the queue, but only briefly.
 	isSwitching := !isFirst && now < g.restEnd
 	isFillingFast := !m.hasPadding && !isSwitching && m.getGrowth() > overloadGrowth && m.getQueueDelay() > overloadQueueDelay && m.getAllocatedKbps() > capacityKbps

@@ -1,0 +1,49 @@
+# ordinary-situations-break-promises
+
+**Partly fixed.** Found by a model that ran its own scenarios on real processes. The figures below are from the simulator, on paired unused seeds. None of the fixes was run on real processes.
+
+## A downshift during a pause took 6 s
+
+**Cause.** The layers fitted in time, but the viewer was not told of its suspended tiles. That message passes the owner. The forwarder took 4 s to notice a paused gateway, and a joined client ignored its sender reports even then.
+
+**Fix.** A slot whose suspension or frame rate has changed reports that in sender reports, also with an owner. A joined client applies it unless the gateway has sent a status within 1 s. With a paused gateway and a paused forwarder, 12 seeds had 5 late downshifts of 432 instead of 27, and the mean of the runs' longest fell from 4.8 to 2.0 s.
+
+**Cost.** Three small RTCP packets per change. Earlier clients ignore them.
+
+**Test.** `TestViewersLearnOfSuspensionsWhileTheirOwnerIsPaused`, `TestJoinedClientLearnsOfASuspensionThatItsGatewayDoesNotReport`.
+
+## A small school line fills or falls back
+
+| Cause | Fix |
+|---|---|
+| A group's cut paused every tile that awaited a downshift, also of viewers who had lost nothing | Only a viewer with loss, or with a queue of over 120 ms, pauses |
+| Fewer than 12 viewers got no fair share. Each backed off alone, and some waited over 10 s for tiles that fitted | A group forms from 4 viewers |
+| With that alone, five viewers on a narrow link were frozen for 44% of the time. Each took the others for a download, which exempts its base layers from the share | After an overflow, the exemption needs a total rate that the viewer's own bottleneck cannot have carried |
+| Suspended viewers on separate links of 100 kbps formed a group, which delayed their return by 6 s | A link that carries no tile has no spare capacity |
+
+| Case | Seeds | Failed runs | Late downshifts | Violations of check 9 |
+|---|---|---|---|---|
+| The joins of 66 pupils fill a line; first fix only | 40 | 10 → 1 | 2 → 2 | 17 → 0 |
+| The line of one class of 4 to 20 falls to 800 kbps each | 100 | 66 → 9 | 506 → 28 | 246 → 0 |
+| The line of five viewers falls to 400 kbps each | 100 | 42 → 19 | 156 → 35 | 0 |
+| One class starts downloads together on separate lines | 100 | 8 → 14 | 13 → 20 | 0 |
+
+**Cost.** The last row, although its main tiles freeze for 4% less time. In the first row, thumbnails freeze for 22 instead of 17 s per hour, and main tiles for 44 instead of 46.
+
+**Failed attempts.** A group from 3 viewers froze main tiles for 194 instead of 122 s per hour on a line of three. Ending the exemption at any overflow gave 55 instead of 6 late downshifts on separate lines, and ending it at the second overflow made every downshift of the five viewers late.
+
+**Test.** `TestSmallSchoolLineKeepsTheTilesThatFit`, and two cases of `TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers` that were expected to fail. On unused seeds, those two still fail in 2 of 6 sets of 8 runs each, against 6 and 3.
+
+## A provider declines, recovers and falls again
+
+**Open**, as [shared-link-late-downshift](shared-link-late-downshift.md), which has the attempts. 16 of 40 seeds fail, mostly by up to 0.2 s after the second fall. Suspensions of 6 s did not appear.
+
+## Not reproduced
+
+These passed in the simulator without a fix, so their causes on real processes are unknown.
+
+| Situation | Simulated as | Seeds |
+|---|---|---|
+| A household's link halves beside a download | 1,100 to 1,400 kbps fall to 560 to 720, with one or two tiles | 12 |
+| An undeclared assembly over several forwarders | 750 viewers at four times the CPU cost | 4 |
+| A large keyframe from a narrow uplink | Keyframes of 12 pictures, viewers at 620 to 700 kbps. [downshift-discards-keyframe](downshift-discards-keyframe.md) has a case that fails | 12 |
