@@ -1152,10 +1152,12 @@ type GatewayLoad struct {
 	OwnedMeetingCount uint32                 `protobuf:"varint,3,opt,name=owned_meeting_count,json=ownedMeetingCount,proto3" json:"owned_meeting_count,omitempty"`
 	OwnedMemberCount  uint32                 `protobuf:"varint,4,opt,name=owned_member_count,json=ownedMemberCount,proto3" json:"owned_member_count,omitempty"`
 	// Acknowledged joins since registration.
-	JoinCount     uint64 `protobuf:"varint,5,opt,name=join_count,json=joinCount,proto3" json:"join_count,omitempty"`
-	Draining      bool   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	JoinCount uint64 `protobuf:"varint,5,opt,name=join_count,json=joinCount,proto3" json:"join_count,omitempty"`
+	Draining  bool   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The gateway has recently refused a connection that may have been a resume.
+	IsRefusingConnections bool `protobuf:"varint,7,opt,name=is_refusing_connections,json=isRefusingConnections,proto3" json:"is_refusing_connections,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GatewayLoad) Reset() {
@@ -1226,6 +1228,13 @@ func (x *GatewayLoad) GetJoinCount() uint64 {
 func (x *GatewayLoad) GetDraining() bool {
 	if x != nil {
 		return x.Draining
+	}
+	return false
+}
+
+func (x *GatewayLoad) GetIsRefusingConnections() bool {
+	if x != nil {
+		return x.IsRefusingConnections
 	}
 	return false
 }
@@ -1343,7 +1352,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\x14signaling_only_count\x18+ \x01(\rR\x12signalingOnlyCount\x128\n" +
 	"\x18has_unconnected_majority\x18, \x01(\bR\x16hasUnconnectedMajority\x12<\n" +
 	"\x1aunconnected_member_indexes\x18- \x03(\rR\x18unconnectedMemberIndexes\x122\n" +
-	"\x15has_recent_connection\x18/ \x01(\bR\x13hasRecentConnection\"\xf3\x01\n" +
+	"\x15has_recent_connection\x18/ \x01(\bR\x13hasRecentConnection\"\xab\x02\n" +
 	"\vGatewayLoad\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10connection_count\x18\x02 \x01(\rR\x0fconnectionCount\x12.\n" +
@@ -1351,7 +1360,8 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\x12owned_member_count\x18\x04 \x01(\rR\x10ownedMemberCount\x12\x1d\n" +
 	"\n" +
 	"join_count\x18\x05 \x01(\x04R\tjoinCount\x12\x1a\n" +
-	"\bdraining\x18\x06 \x01(\bR\bdraining*U\n" +
+	"\bdraining\x18\x06 \x01(\bR\bdraining\x126\n" +
+	"\x17is_refusing_connections\x18\a \x01(\bR\x15isRefusingConnections*U\n" +
 	"\bNodeRole\x12\x19\n" +
 	"\x15NODE_ROLE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13NODE_ROLE_FORWARDER\x10\x01\x12\x15\n" +

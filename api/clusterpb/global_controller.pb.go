@@ -897,8 +897,10 @@ type AssignmentUpdate struct {
 	ProbeTargets []*Node `protobuf:"bytes,10,rep,name=probe_targets,json=probeTargets,proto3" json:"probe_targets,omitempty"`
 	// Whether the leader can write to each shard from number 1 on. Each message has the complete list.
 	ShardAvailability []bool `protobuf:"varint,30,rep,packed,name=shard_availability,json=shardAvailability,proto3" json:"shard_availability,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Whether a recent GatewayLoad of any gateway has is_refusing_connections.
+	HasRefusingGateway bool `protobuf:"varint,40,opt,name=has_refusing_gateway,json=hasRefusingGateway,proto3" json:"has_refusing_gateway,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AssignmentUpdate) Reset() {
@@ -964,6 +966,13 @@ func (x *AssignmentUpdate) GetShardAvailability() []bool {
 		return x.ShardAvailability
 	}
 	return nil
+}
+
+func (x *AssignmentUpdate) GetHasRefusingGateway() bool {
+	if x != nil {
+		return x.HasRefusingGateway
+	}
+	return false
 }
 
 type DrainIncarnationRequest struct {
@@ -2000,8 +2009,10 @@ func (x *ListSchedulesRequest) GetCallerPrefix() string {
 }
 
 type ListSchedulesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Schedules     []*Schedule            `protobuf:"bytes,1,rep,name=schedules,proto3" json:"schedules,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Schedules []*Schedule            `protobuf:"bytes,1,rep,name=schedules,proto3" json:"schedules,omitempty"`
+	// The response has reached its size limit before the request's limit, and further schedules match.
+	IsTruncated   bool `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2041,6 +2052,13 @@ func (x *ListSchedulesResponse) GetSchedules() []*Schedule {
 		return x.Schedules
 	}
 	return nil
+}
+
+func (x *ListSchedulesResponse) GetIsTruncated() bool {
+	if x != nil {
+		return x.IsTruncated
+	}
+	return false
 }
 
 type ListMeetingsRequest struct {
@@ -3028,14 +3046,15 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x14\n" +
 	"\x12EndMeetingResponse\"J\n" +
 	"\x17WatchAssignmentsRequest\x12/\n" +
-	"\x13gateway_incarnation\x18\x01 \x01(\x04R\x12gatewayIncarnation\"\x97\x02\n" +
+	"\x13gateway_incarnation\x18\x01 \x01(\x04R\x12gatewayIncarnation\"\xc9\x02\n" +
 	"\x10AssignmentUpdate\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\bR\bsnapshot\x12A\n" +
 	"\vassignments\x18\x02 \x03(\v2\x1f.galemeet.cluster.v1.AssignmentR\vassignments\x125\n" +
 	"\bgateways\x18\x03 \x03(\v2\x19.galemeet.cluster.v1.NodeR\bgateways\x12>\n" +
 	"\rprobe_targets\x18\n" +
 	" \x03(\v2\x19.galemeet.cluster.v1.NodeR\fprobeTargets\x12-\n" +
-	"\x12shard_availability\x18\x1e \x03(\bR\x11shardAvailability\";\n" +
+	"\x12shard_availability\x18\x1e \x03(\bR\x11shardAvailability\x120\n" +
+	"\x14has_refusing_gateway\x18( \x01(\bR\x12hasRefusingGateway\";\n" +
 	"\x17DrainIncarnationRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\x1a\n" +
 	"\x18DrainIncarnationResponse\"N\n" +
@@ -3108,9 +3127,10 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\ffrom_unix_ms\x18\x05 \x01(\x03R\n" +
 	"fromUnixMs\x12\"\n" +
 	"\runtil_unix_ms\x18\x06 \x01(\x03R\vuntilUnixMs\x12#\n" +
-	"\rcaller_prefix\x18\a \x01(\tR\fcallerPrefix\"T\n" +
+	"\rcaller_prefix\x18\a \x01(\tR\fcallerPrefix\"w\n" +
 	"\x15ListSchedulesResponse\x12;\n" +
-	"\tschedules\x18\x01 \x03(\v2\x1d.galemeet.cluster.v1.ScheduleR\tschedules\"\x81\x01\n" +
+	"\tschedules\x18\x01 \x03(\v2\x1d.galemeet.cluster.v1.ScheduleR\tschedules\x12!\n" +
+	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\"\x81\x01\n" +
 	"\x13ListMeetingsRequest\x12*\n" +
 	"\x11meeting_id_prefix\x18\x01 \x01(\tR\x0fmeetingIdPrefix\x12(\n" +
 	"\x10after_meeting_id\x18\x02 \x01(\tR\x0eafterMeetingId\x12\x14\n" +

@@ -33,6 +33,9 @@ type clusterView struct {
 	forwarders *forwarderlink.Pool
 	refusals   *refusalPeriod
 	shards     *store.Shards
+	// fleetRefusals has those of all gateways, because a client can spend its whole member timeout at others than its owner.
+	// It is separate, so that another gateway's lasting overload does not use up the maxExpiryDeferral of refusals.
+	fleetRefusals refusalPeriod
 
 	mutex sync.Mutex
 	// lastContactTime is that of the leader's last message. availableSince starts the
@@ -59,7 +62,11 @@ func (v *clusterView) GetAvailableSince(now time.Duration, lessonKey string) tim
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.recordOutages(now)
-	return max(v.availableSince, v.refusals.getAvailableSince(), v.shardOutageTimes[sharding.SelectShard(lessonKey, len(v.shardAvailability))])
+	return max(v.availableSince, v.refusals.getAvailableSince(), v.fleetRefusals.getAvailableSince(), v.shardOutageTimes[sharding.SelectShard(lessonKey, len(v.shardAvailability))])
+}
+
+func (v *clusterView) SelectShard(lessonKey string) int {
+	return sharding.SelectShard(lessonKey, v.shards.GetCount())
 }
 
 // recordOutages requires v.mutex.
@@ -132,7 +139,7 @@ func (v *clusterView) setGateways(gateways []*clusterpb.Node) {
 	}
 	isOwnNode := func(gateway *clusterpb.Node) bool { return gateway.Zone == v.zone && gateway.PublicUrl == v.publicURL }
 	if slices.ContainsFunc(gateways, isOwnNode) && !slices.Contains(zoneURLs, v.publicURL) {
-		// Only the owner's refusals defer a member's expiry, so a member whom the others refuse must reach it.
+		// The owner serves its members also without the global leader and the other gateways.
 		zoneURLs[len(zoneURLs)-1] = v.publicURL
 	}
 	v.mutex.Lock()

@@ -26,7 +26,8 @@ var errEvictedDuringJoin = &signaling.Error{Code: signaling.CodeOutcomeUnknown, 
 
 // connectionSlots enforces the connection limit, and prefers members to newcomers. A connection beyond the limit
 // may send its join. If that is a resume and the owner acknowledges it, it gets the slot of a connection that has not
-// joined. It is safe for concurrent use.
+// joined. If there is none, it is closed after the acknowledgement, which has restarted its member timeout and names the
+// owner and further gateways. It is safe for concurrent use.
 type connectionSlots struct {
 	limits connectionLimits
 
@@ -70,7 +71,7 @@ func (h *slotHolder) acquireSlot(isResume bool) (isAllowed bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	defer func() { h.hasPassedJoin.CompareAndSwap(false, isAllowed) }()
-	if h.hasSlot || h.queue == nil || h.takeFreeSlot() || !isResume || s.unjoined.Len() == 0 {
+	if h.hasSlot || h.queue == nil || h.takeFreeSlot() || !isResume {
 		return h.hasSlot
 	}
 	// Refused resumes must leave room for the connections whose join has not been read.
@@ -81,8 +82,8 @@ func (h *slotHolder) acquireSlot(isResume bool) (isAllowed bool) {
 	return true
 }
 
-// completeJoin gives a connection without a slot one of another, or closes it if members have taken all meanwhile.
-func (h *slotHolder) completeJoin() {
+// completeJoin gives a connection without a slot one of another, and returns false if members have all.
+func (h *slotHolder) completeJoin() (hasSlot bool) {
 	s := h.slots
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -90,11 +91,10 @@ func (h *slotHolder) completeJoin() {
 		if s.unjoined.Len() > 0 {
 			evictFirstHolder(&s.unjoined)
 		}
-		if !h.takeFreeSlot() {
-			h.evict()
-		}
+		h.takeFreeSlot()
 	}
 	h.moveToQueue(nil)
+	return h.hasSlot
 }
 
 func (h *slotHolder) evict() {
@@ -118,7 +118,9 @@ func (h *slotHolder) Send(payload []byte) {
 	case bytes.Contains(payload, joinedField):
 		h.isJoined.Store(true)
 		h.SetWaiting(false)
-		h.completeJoin()
+		if !h.completeJoin() {
+			defer h.closeWithError(errTooManyConnections)
+		}
 	case bytes.Contains(payload, overloadedField):
 		h.SetWaiting(true)
 	}

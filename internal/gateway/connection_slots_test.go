@@ -59,7 +59,12 @@ func TestOnlyAnAcknowledgedResumeEvictsAConnection(t *testing.T) {
 	second.Send(joinedField)
 	require.Equal(t, []string{"lobby", "second"}, f.evictedNames)
 	require.Equal(t, 1, f.usedCount)
-	require.False(t, f.openConnection("third").acquireSlot(true), "a member holds the only slot")
+	third := f.openConnection("third")
+	require.False(t, third.acquireSlot(false), "a member holds the only slot")
+	require.True(t, third.acquireSlot(true))
+	third.Send(joinedField)
+	require.Equal(t, []string{"lobby", "second", "third"}, f.evictedNames)
+	require.Equal(t, 1, f.usedCount)
 }
 
 func TestRefusedResumePermitsNoJoinBeyondTheLimit(t *testing.T) {

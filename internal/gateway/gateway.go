@@ -168,6 +168,7 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		endpoint:    endpoint,
 	}
 	g.cluster = &clusterView{zone: environment.Zone, publicURL: options.PublicURL, refusals: endpoint.refusals}
+	g.cluster.fleetRefusals.memberTimeout = environment.Config.Gateway.MemberTimeout
 	g.forwarders = forwarderlink.NewPool(newDialer(environment, pki.RoleForwarder), g.cluster.ReportFailedPath, environment.Logger)
 	g.cluster.forwarders = g.forwarders
 	onPanic := panics.NewHandler(environment.Logger, environment.Metrics)
@@ -184,6 +185,7 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		OnPanic:              onPanic,
 		PromptMessages:       meeting.NewPromptMessageLimiter(),
 		ChatBudget:           meeting.NewChatBudget(),
+		InputLimiter:         &meeting.InputLimiter{},
 		GetHeartbeatInterval: endpoint.hub.GetHeartbeatInterval,
 		CheckRevocation:      g.revocations.CheckMeetingToken,
 		ReadClock:            clock.ReadBootTime,
@@ -196,7 +198,7 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		onPanic:     onPanic,
 		cluster:     g.cluster,
 		registry:    g.registry,
-		resolver:    newResolver(g.leader),
+		resolver:    newResolver(g.leader, g.cluster.SelectShard),
 		proxies:     proxy.NewPool(environment.Name, newDialer(environment, pki.RoleGateway), g.cluster.ReportFailedPath, environment.Logger),
 	}
 	endpoint.router = g.router

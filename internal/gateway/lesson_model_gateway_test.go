@@ -37,9 +37,9 @@ type virtualGateway struct {
 func (c *virtualCluster) startGateway(index int) {
 	name := fmt.Sprint("gateway-", index)
 	g := &virtualGateway{cluster: c, incarnation: c.registerNode(clusterpb.NodeRole_NODE_ROLE_GATEWAY, name)}
-	g.router = &router{gatewayName: name, keyring: c.keyring, cluster: g, resolver: newResolver(g), proxies: g, registry: newRegistry(&meeting.Services{
+	g.router = &router{gatewayName: name, keyring: c.keyring, cluster: g, resolver: newResolver(g, g.SelectShard), proxies: g, registry: newRegistry(&meeting.Services{
 		System: system.Real{}, GatewayName: name, Rosters: c, Forwarders: g, Leader: g, Cluster: g, Observer: g, ReadClock: c.readClock,
-		Logger: slog.New(slog.DiscardHandler), PromptMessages: meeting.NewPromptMessageLimiter(), ChatBudget: meeting.NewChatBudget(),
+		Logger: slog.New(slog.DiscardHandler), PromptMessages: meeting.NewPromptMessageLimiter(), ChatBudget: meeting.NewChatBudget(), InputLimiter: &meeting.InputLimiter{},
 		GetHeartbeatInterval: func() time.Duration { return signaling.HeartbeatInterval },
 		CheckRevocation:      func(*auth.Claims) *signaling.Error { return nil },
 	})}
@@ -164,8 +164,9 @@ func (*virtualGateway) RetainLinks([]*clusterpb.Node)                         {}
 func (*virtualGateway) GetAvailableSince(time.Duration, string) time.Duration { return 0 }
 func (*virtualGateway) GetGatewayURLs() (urls, zones []string)                { return nil, nil }
 func (*virtualGateway) ReportFailedPath(lease.Path)                           {}
-func (*virtualGateway) BeginJoin(bool) bool                                   { return true }
-func (*virtualGateway) EndJoin()                                              {}
+func (*virtualGateway) BeginJoin(int, bool) bool                              { return true }
+func (*virtualGateway) SelectShard(string) int                                { return 0 }
+func (*virtualGateway) EndJoin(int)                                           {}
 func (*virtualGateway) ObserveJoin(time.Duration, bool)                       {}
 func (*virtualGateway) ObserveRefusal(signaling.ErrorCode)                    {}
 func (*virtualGateway) ObserveCommit(time.Duration, roster.CommitStatus)      {}

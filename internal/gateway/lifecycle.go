@@ -54,6 +54,8 @@ func (g *gateway) collectLoad() *clusterpb.LoadReport {
 		OwnedMemberCount:  uint32(g.metrics.memberCount.Load()),
 		JoinCount:         g.metrics.joinCount.Load(),
 		Draining:          g.endpoint.isDraining.Load(),
+
+		IsRefusingConnections: g.endpoint.refusals.isRefusing(clock.ReadBootTime()),
 	}}
 }
 
@@ -81,6 +83,9 @@ func (g *gateway) receiveAssignments(ctx context.Context, incarnation uint64) er
 func (g *gateway) applyUpdate(update *clusterpb.AssignmentUpdate) {
 	g.cluster.noteLeaderContact(update.ShardAvailability)
 	g.forwarders.SetProbeTargets(update.ProbeTargets)
+	if update.HasRefusingGateway {
+		g.cluster.fleetRefusals.recordRefusal(clock.ReadBootTime())
+	}
 	if update.Snapshot {
 		g.registry.verifyUnlisted(update.Assignments)
 	}

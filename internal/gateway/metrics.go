@@ -10,10 +10,11 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 )
 
 const (
-	// maxPendingJoinCount bounds the joins between their arrival at the owner and their commit.
+	// maxPendingJoinCount bounds the joins to one shard between their arrival at the owner and their commit.
 	// It is 400 ms of work at 10,000 joins per second. Joins beyond it would only time out.
 	maxPendingJoinCount = 4096
 	// maxPendingFirstJoinCount is lower, so that new meetings are refused before members of running ones.
@@ -29,9 +30,11 @@ var commitStatusNames = map[roster.CommitStatus]string{
 
 // metrics implements meeting.Observer.
 type metrics struct {
-	factory                       promauto.Factory
-	memberCount, pendingJoinCount atomic.Int64
-	joinCount                     atomic.Uint64
+	factory     promauto.Factory
+	memberCount atomic.Int64
+	// pendingJoinCounts is indexed by shard number, so that the joins to an unavailable shard displace no others.
+	pendingJoinCounts [sharding.MaxShardCount + 1]atomic.Int64
+	joinCount         atomic.Uint64
 
 	joinSeconds, commitSeconds  *prometheus.HistogramVec
 	refusals, rehomes           *prometheus.CounterVec
@@ -54,7 +57,7 @@ func newMetrics(registry *prometheus.Registry) *metrics {
 			Name: "shed_connections_total", Help: "Connections refused before their handshake or not accepted for lack of processor time or descriptors."}),
 	}
 	m.addGauge("members", "Members of the owned meetings.", func() int { return int(m.memberCount.Load()) })
-	m.addGauge("pending_joins", "Joins that are being admitted or committed.", func() int { return int(m.pendingJoinCount.Load()) })
+	m.addGauge("pending_joins", "Joins that are being admitted or committed.", m.countPendingJoins)
 	return m
 }
 
@@ -62,16 +65,23 @@ func (m *metrics) addGauge(name, help string, readValue func() int) {
 	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(readValue()) })
 }
 
-func (m *metrics) BeginJoin(isMeetingRunning bool) bool {
-	count := m.pendingJoinCount.Add(1)
+func (m *metrics) countPendingJoins() (count int) {
+	for shardNumber := range m.pendingJoinCounts {
+		count += int(m.pendingJoinCounts[shardNumber].Load())
+	}
+	return count
+}
+
+func (m *metrics) BeginJoin(shardNumber int, isMeetingRunning bool) bool {
+	count := m.pendingJoinCounts[shardNumber].Add(1)
 	if count <= maxPendingFirstJoinCount || (isMeetingRunning && count <= maxPendingJoinCount) {
 		return true
 	}
-	m.EndJoin()
+	m.EndJoin(shardNumber)
 	return false
 }
 
-func (m *metrics) EndJoin() { m.pendingJoinCount.Add(-1) }
+func (m *metrics) EndJoin(shardNumber int) { m.pendingJoinCounts[shardNumber].Add(-1) }
 
 func (m *metrics) ObserveJoin(duration time.Duration, isResume bool) {
 	if !isResume {

@@ -63,12 +63,21 @@ func TestServerErrorsAreLoggedWithoutClientAddresses(t *testing.T) {
 
 func TestNewMeetingsAreShedBeforeMembersOfRunningOnes(t *testing.T) {
 	m := newMetrics(prometheus.NewRegistry())
-	for m.BeginJoin(false) {
+	for m.BeginJoin(0, false) {
 	}
-	require.True(t, m.BeginJoin(true))
-	for m.BeginJoin(true) {
+	require.True(t, m.BeginJoin(0, true))
+	for m.BeginJoin(0, true) {
 	}
-	require.EqualValues(t, maxPendingJoinCount, m.pendingJoinCount.Load())
-	m.EndJoin()
-	require.True(t, m.BeginJoin(true))
+	require.EqualValues(t, maxPendingJoinCount, m.countPendingJoins())
+	m.EndJoin(0)
+	require.True(t, m.BeginJoin(0, true))
+}
+
+func TestPendingJoinsOfOneShardDisplaceNoOthers(t *testing.T) {
+	m := newMetrics(prometheus.NewRegistry())
+	for m.BeginJoin(1, true) {
+	}
+	require.True(t, m.BeginJoin(2, false))
+	m.EndJoin(2)
+	require.False(t, m.BeginJoin(1, true))
 }

@@ -52,7 +52,7 @@ type relay struct {
 func runRelay(endpoint *signalEndpoint, client *socket.Socket) {
 	r := &relay{endpoint: endpoint, client: client, openTime: clock.ReadBootTime()}
 	var hasSlot bool
-	if r.slot, hasSlot = endpoint.slots.addConnection(client, func(refusal *signaling.Error) { endpoint.closeSocket(client, refusal) }); hasSlot {
+	if r.slot, hasSlot = endpoint.slots.addConnection(client, r.closeExcessConnection); hasSlot {
 		r.idleTimer = time.AfterFunc(meeting.UnjoinedTimeout, func() { client.Close(nil) })
 	} else {
 		r.idleTimer = time.AfterFunc(excessConnectionTimeout, r.slot.evict)
@@ -79,6 +79,12 @@ func runRelay(endpoint *signalEndpoint, client *socket.Socket) {
 			r.upstream.Detach()
 		}
 	}
+}
+
+// closeExcessConnection closes the connection for lack of a slot.
+func (r *relay) closeExcessConnection(refusal *signaling.Error) {
+	r.endpoint.refusals.recordRefusal(clock.ReadBootTime())
+	r.endpoint.closeSocket(r.client, refusal)
 }
 
 // containPanic, when deferred, closes the connection whose message has caused a panic.
@@ -141,9 +147,6 @@ func (r *relay) routeJoin(ctx context.Context, payload []byte) {
 	var upstream proxy.Upstream
 	join, requestID, refusal := r.endpoint.router.parseCachedJoin(ctx, payload, &r.joins)
 	if refusal == nil && !r.slot.acquireSlot(join.message.Join.Resume) {
-		if join.message.Join.Resume {
-			r.endpoint.refusals.recordRefusal(clock.ReadBootTime())
-		}
 		join, requestID, refusal = nil, 0, errTooManyConnections
 	}
 	if refusal == nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -16,6 +17,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarding"
 	"github.com/galewood-learning/galemeet/internal/lesson"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 )
 
 const (
@@ -23,7 +25,7 @@ const (
 	resolveTimeout = 2 * time.Second
 	// routeLifetime covers a lesson, so that members can resume while no global controller is up.
 	routeLifetime = time.Hour
-	// maxCreationCount limits the concurrent calls that may create a meeting. At 20 ms per
+	// maxCreationCount limits the concurrent calls that may create a meeting on one shard. At 20 ms per
 	// call it allows ten times the rate of the hourly peak.
 	maxCreationCount = 512
 )
@@ -35,10 +37,12 @@ var (
 
 // resolver finds the owners of meetings. It is safe for concurrent use.
 type resolver struct {
-	leader    clusterpb.GlobalControllerClient
-	lookups   lookupBatcher
-	calls     singleflight.Group
-	creations chan struct{}
+	leader      clusterpb.GlobalControllerClient
+	lookups     lookupBatcher
+	calls       singleflight.Group
+	selectShard func(lessonKey string) int
+	// creationCounts is indexed by shard number.
+	creationCounts [sharding.MaxShardCount + 1]atomic.Int32
 
 	mutex sync.Mutex
 	// routes has the last known owners of assignments that other gateways own, by assignment key. A meeting ID
@@ -51,8 +55,8 @@ type route struct {
 	expiryTime time.Time
 }
 
-func newResolver(leader clusterpb.GlobalControllerClient) *resolver {
-	return &resolver{leader: leader, lookups: lookupBatcher{leader: leader}, creations: make(chan struct{}, maxCreationCount), routes: map[string]route{}}
+func newResolver(leader clusterpb.GlobalControllerClient, selectShard func(lessonKey string) int) *resolver {
+	return &resolver{leader: leader, lookups: lookupBatcher{leader: leader}, selectShard: selectShard, routes: map[string]route{}}
 }
 
 // resolveMeeting asks the global leader, once for concurrent requests about one meeting.
@@ -85,13 +89,12 @@ func (r *resolver) callLeader(request *clusterpb.ResolveMeetingRequest) (respons
 	if request.LookupOnly {
 		response, err = r.lookups.lookUpMeeting(ctx, request)
 	} else {
-		select {
-		case r.creations <- struct{}{}:
-			response, err = r.leader.ResolveMeeting(ctx, request)
-			<-r.creations
-		default:
+		creationCount := &r.creationCounts[r.selectShard(request.MeetingId)]
+		defer creationCount.Add(-1)
+		if creationCount.Add(1) > maxCreationCount {
 			return nil, errTooManyMeetings
 		}
+		response, err = r.leader.ResolveMeeting(ctx, request)
 	}
 	switch {
 	case status.Code(err) == codes.NotFound:

@@ -79,13 +79,14 @@ func (t *term) streamAssignments(gatewayIncarnation uint64, stream grpc.ServerSt
 	defer heartbeats.Stop()
 	for {
 		var message *clusterpb.AssignmentUpdate
-		t.update(func(time.Duration) {
+		t.update(func(now time.Duration) {
 			message, current.pending = current.pending, &clusterpb.AssignmentUpdate{}
 			if current.needsSnapshot && !t.leader.IsRestoring() {
 				message.Snapshot, message.Assignments = true, append(message.Assignments, t.leader.ListOwnedAssignments(gatewayIncarnation)...)
 				current.needsSnapshot = false
 			}
 			message.ProbeTargets, message.ShardAvailability = t.probeTargets, t.leader.ListShardAvailability()
+			message.HasRefusingGateway = t.leader.HasRefusingGateway(now)
 		})
 		if message == nil {
 			return errNotLeader

@@ -12,13 +12,16 @@ import (
 
 // chatRelay passes chat messages to the roster, and the committed ones to the clients.
 type chatRelay struct {
-	services *Services
-	roster   *roster.Roster
-	limiter  chatLimiter
+	services  *Services
+	lessonKey string
+	roster    *roster.Roster
+	limiter   chatLimiter
 	// sentVersion is the roster version up to which the chat was broadcast.
 	sentVersion uint64
 	// commitCount is the number of requests that wait for the store.
 	commitCount int
+	// countedBudget counts this meeting while commitCount is positive.
+	countedBudget *shardChatBudget
 	// committed waits for its acknowledgement, which follows the broadcast so that the sender has its own message.
 	committed []chatRequest
 	// replayPayloads, unless it is nil, is the last replay, which started after replayVersion and had replayMask.
@@ -35,8 +38,12 @@ type chatRequest struct {
 	version uint64
 }
 
-func newChatRelay(services *Services, stored *roster.Roster) *chatRelay {
-	return &chatRelay{services: services, roster: stored, sentVersion: stored.GetVersion(), limiter: newChatLimiter(services.ChatBudget)}
+func newChatRelay(services *Services, lessonKey string, stored *roster.Roster) *chatRelay {
+	return &chatRelay{services: services, lessonKey: lessonKey, roster: stored, sentVersion: stored.GetVersion(), limiter: newChatLimiter()}
+}
+
+func (c *chatRelay) selectBudget() *shardChatBudget {
+	return &c.services.ChatBudget.shards[c.services.Cluster.SelectShard(c.lessonKey)]
 }
 
 // submit returns an error, or else the request gets an outcome for finishRequest.
@@ -53,12 +60,12 @@ func (c *chatRelay) submit(now time.Duration, client *Client, message *Message) 
 
 // allowMessage charges a student's message to the budgets.
 func (c *chatRelay) allowMessage(sender *Client, chat *signaling.Chat) bool {
-	shared := c.services.ChatBudget
+	shared := c.selectBudget()
 	if c.commitCount == 0 && shared.commitCount.Load() >= maxChatCommitCount || c.commitCount+len(c.committed) >= maxPendingChatCount {
 		return false
 	}
 	message := signaling.ChatMessage{ParticipantID: sender.claims.ParticipantID, Name: sender.claims.Name, Text: chat.Text, To: chat.To}
-	return c.limiter.chargeMessage(c.services.System.ReadWallClock(), &message, c.roster.GetMemberCount())
+	return c.limiter.chargeMessage(c.services.System.ReadWallClock(), shared, &message, c.roster.GetMemberCount())
 }
 
 func (c *chatRelay) finishRequest(request chatRequest, outcome roster.Outcome) {
@@ -69,7 +76,10 @@ func (c *chatRelay) finishRequest(request chatRequest, outcome roster.Outcome) {
 }
 
 func (c *chatRelay) setCommitCount(count int) {
-	c.services.ChatBudget.commitCount.Add(int32(min(count, 1) - min(c.commitCount, 1)))
+	if c.commitCount == 0 {
+		c.countedBudget = c.selectBudget()
+	}
+	c.countedBudget.commitCount.Add(int32(min(count, 1) - min(c.commitCount, 1)))
 	c.commitCount = count
 }
 

@@ -8,17 +8,18 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 )
 
 const (
 	// maxPendingChatCount bounds one commit and one broadcast of students' messages.
 	maxPendingChatCount = 100
-	// maxChatCommitCount bounds a gateway's meetings whose chat waits for the store. It is far below
+	// maxChatCommitCount bounds a gateway's meetings whose chat waits for one shard. It is far below
 	// the limit of joins, so a saturated store slows the chat and not the joins.
 	maxChatCommitCount = 64
 
 	// The store keeps every write for up to 2 minutes, also of chat that a lesson's history has dropped, so students' chat
-	// has a byte budget. Each meeting has its own part, which no other one can use up. The gateway's meetings share the rest.
+	// has a byte budget. Each meeting has its own part, which no other one can use up. The gateway's meetings on one shard share the rest.
 	meetingChatBytesPerSecond, meetingChatBurstBytes = 100, 16 << 10
 	gatewayChatBytesPerSecond, gatewayChatBurstBytes = 128 << 10, 2 << 20
 	// chatWriteOverheadBytes is about what a message adds to the store besides its text.
@@ -36,39 +37,47 @@ var errChatBusy = &signaling.Error{Code: signaling.CodeRateLimited, Message: "th
 
 // ChatBudget limits the chat of all meetings of a gateway.
 type ChatBudget struct {
-	// commitCount is the number of meetings whose chat waits for the store.
+	// shards is indexed by shard number. The retries of an unavailable shard's meetings use up only its entry.
+	shards [sharding.MaxShardCount + 1]shardChatBudget
+}
+
+type shardChatBudget struct {
+	// commitCount is the number of meetings whose chat waits for the shard.
 	commitCount atomic.Int32
 	byteLimiter *rate.Limiter
 }
 
 // NewChatBudget returns the value of Services.ChatBudget.
 func NewChatBudget() *ChatBudget {
-	return &ChatBudget{byteLimiter: rate.NewLimiter(gatewayChatBytesPerSecond, gatewayChatBurstBytes)}
+	budget := &ChatBudget{}
+	for shardNumber := range budget.shards {
+		budget.shards[shardNumber].byteLimiter = rate.NewLimiter(gatewayChatBytesPerSecond, gatewayChatBurstBytes)
+	}
+	return budget
 }
 
 // chatLimiter has the byte budgets of one meeting's students.
 type chatLimiter struct {
-	gateway *ChatBudget
 	// stored is the meeting's own part of the store budget, and delivered bounds what each member receives.
 	stored, delivered *rate.Limiter
 	// shares has the part of delivered of each participant ID that has written recently.
 	shares map[string]*rate.Limiter
 }
 
-func newChatLimiter(gateway *ChatBudget) chatLimiter {
+func newChatLimiter() chatLimiter {
 	return chatLimiter{
-		gateway: gateway, stored: rate.NewLimiter(meetingChatBytesPerSecond, meetingChatBurstBytes),
+		stored:    rate.NewLimiter(meetingChatBytesPerSecond, meetingChatBurstBytes),
 		delivered: rate.NewLimiter(deliveredChatBytesPerSecond, deliveredChatBurstBytes), shares: map[string]*rate.Limiter{},
 	}
 }
 
 // chargeMessage charges message to all budgets, or to none if it returns false.
-func (l *chatLimiter) chargeMessage(now time.Time, message *signaling.ChatMessage, memberCount int) bool {
+func (l *chatLimiter) chargeMessage(now time.Time, shared *shardChatBudget, message *signaling.ChatMessage, memberCount int) bool {
 	message.UnixMs = now.UnixMilli()
 	// JSON has up to 6 bytes for one byte of text.
 	deliveredBytes := len(Encode(&signaling.ServerMessage{Chat: []signaling.ChatMessage{*message}}))
 	storedBytes, share := chatWriteOverheadBytes+len(message.Text), l.ensureShare(now, message.ParticipantID, memberCount)
-	reserveBytes, first, second := 0, l.stored, l.gateway.byteLimiter
+	reserveBytes, first, second := 0, l.stored, shared.byteLimiter
 	if share.TokensAt(now) < float64(deliveredBytes) {
 		reserveBytes, first, second = deliveryReserveBytes, second, first
 	}

@@ -137,7 +137,7 @@ func TestChatIsNeitherShownNorAcknowledgedBeforeItIsStored(t *testing.T) {
 		student.lastRequestID--
 		student.sendChat("question")
 		require.Equal(t, []string{"question"}, teacher.listChat())
-		require.Zero(t, c.owner.services.ChatBudget.commitCount.Load())
+		require.Zero(t, c.owner.services.ChatBudget.shards[0].commitCount.Load())
 	})
 }
 
@@ -163,10 +163,10 @@ func TestChatThatRestoreMayHaveLostIsMarkedOnce(t *testing.T) {
 func TestChatOfStudentsWaitsWhileManyMeetingsWaitForStore(t *testing.T) {
 	runMeeting(t, func(t *testing.T, c *fakeCluster) {
 		teacher, student := c.addTeacher(), c.addStudent("a")
-		c.owner.services.ChatBudget.commitCount.Store(maxChatCommitCount)
+		c.owner.services.ChatBudget.shards[0].commitCount.Store(maxChatCommitCount)
 		require.Equal(t, signaling.CodeRateLimited, student.request(signaling.ClientMessage{Chat: &signaling.Chat{Text: "question"}}).Error.Code)
 		teacher.sendChat("answer")
-		c.owner.services.ChatBudget.commitCount.Add(-1)
+		c.owner.services.ChatBudget.shards[0].commitCount.Add(-1)
 		student.sendChat("question")
 	})
 }
@@ -174,7 +174,7 @@ func TestChatOfStudentsWaitsWhileManyMeetingsWaitForStore(t *testing.T) {
 func TestMeetingKeepsItsOwnChatBudgetWhenOthersUseUpTheGateways(t *testing.T) {
 	runMeeting(t, func(t *testing.T, c *fakeCluster) {
 		teacher, student, text := c.addTeacher(), c.addStudent("a"), strings.Repeat("x", signaling.MaxChatBytes)
-		shared := c.owner.services.ChatBudget
+		shared := &c.owner.services.ChatBudget.shards[0]
 		shared.byteLimiter = rate.NewLimiter(0, 0)
 		startTime := time.Now()
 		for range 60 {
@@ -184,7 +184,7 @@ func TestMeetingKeepsItsOwnChatBudgetWhenOthersUseUpTheGateways(t *testing.T) {
 		require.InDelta(t, (meetingChatBurstBytes+meetingChatBytesPerSecond*time.Since(startTime).Seconds())/(chatWriteOverheadBytes+signaling.MaxChatBytes), len(teacher.listChat()), 1)
 		require.Equal(t, signaling.CodeRateLimited, student.request(signaling.ClientMessage{Chat: &signaling.Chat{Text: text}}).Error.Code)
 		teacher.sendChat(text)
-		shared.byteLimiter = NewChatBudget().byteLimiter
+		shared.byteLimiter = NewChatBudget().shards[0].byteLimiter
 		student.sendChat(text)
 	})
 }

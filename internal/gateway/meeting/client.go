@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,11 +22,15 @@ const UnjoinedTimeout = 15 * time.Second
 // error follows within tickInterval, before the client gives up the connection after 4 s.
 const firstJoinTimeout = 3 * time.Second
 
+// maxParticipantClientCount bounds one participant's connections to a lesson. A session has one, and its replacement another.
+const maxParticipantClientCount = 8
+
 var (
-	errNotJoined     = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the connection has no acknowledged join"}
-	errQueueFull     = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "the meeting has too many queued messages; reconnect and repeat any unanswered request", SameGateway: true}
-	errStoreSlow     = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "the store has not confirmed the join yet"}
-	errRosterMissing = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the store is unavailable, so the roster cannot be loaded"}
+	errTooManyClients = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "the participant has too many connections to the lesson; reconnect and repeat any unanswered request"}
+	errNotJoined      = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the connection has no acknowledged join"}
+	errQueueFull      = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "the meeting has too many queued messages; reconnect and repeat any unanswered request", SameGateway: true}
+	errStoreSlow      = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "the store has not confirmed the join yet"}
+	errRosterMissing  = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the store is unavailable, so the roster cannot be loaded"}
 )
 
 // Source says where and when a client connected.
@@ -115,18 +120,37 @@ func (m *Meeting) Attach(connection Connection, source Source, claims auth.Claim
 		if newest := m.newestClients[claims.ParticipantID]; newest == nil || newest.source.OpenTime <= source.OpenTime {
 			m.newestClients[claims.ParticipantID] = client
 		}
+		m.addParticipantClient(client)
 		m.handleMessage(client, join)
 	})
 	return client
 }
 
-// Deliver passes on a later message of the connection. It does not keep payload.
+// addParticipantClient closes the participant's oldest connection that has not joined, if added exceeds the limit.
+func (m *Meeting) addParticipantClient(added *Client) {
+	participantID := added.origin.ParticipantID
+	if clients := m.participantClients[participantID]; len(clients) >= maxParticipantClientCount {
+		m.closeClient(clients[max(slices.IndexFunc(clients, func(client *Client) bool { return !client.isJoined }), 0)], errTooManyClients)
+	}
+	m.participantClients[participantID] = append(m.participantClients[participantID], added)
+}
+
+// shedConnection closes the connection with cause, after the messages that are queued.
+func (c *Client) shedConnection(cause *signaling.Error) {
+	if !c.isShed.Swap(true) {
+		c.meeting.queueTask(func() { c.meeting.closeClient(c, cause) })
+	}
+}
+
+// Deliver passes on a later message of the connection. It does not keep payload, and may wait for a parse slot.
 func (c *Client) Deliver(payload []byte) {
 	m := c.meeting
 	if c.isShed.Load() || m.isQueueFull() {
-		if !c.isShed.Swap(true) {
-			m.queueTask(func() { m.closeClient(c, errQueueFull) })
-		}
+		c.shedConnection(errQueueFull)
+		return
+	}
+	if !m.services.InputLimiter.allowPayload(m.services.System.ReadWallClock(), &c.claims, len(payload)) {
+		c.shedConnection(errRateLimited)
 		return
 	}
 	message, err := &Message{}, ErrReconnect
@@ -262,6 +286,11 @@ func (m *Meeting) removeClient(client *Client) {
 	client.isClosed = true
 	delete(m.clients, client)
 	delete(m.unjoined, client)
+	participantID := client.origin.ParticipantID
+	m.participantClients[participantID] = slices.DeleteFunc(m.participantClients[participantID], func(other *Client) bool { return other == client })
+	if len(m.participantClients[participantID]) == 0 {
+		delete(m.participantClients, participantID)
+	}
 	if m.newestClients[client.origin.ParticipantID] == client {
 		delete(m.newestClients, client.origin.ParticipantID)
 	}

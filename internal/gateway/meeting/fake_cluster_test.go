@@ -34,6 +34,7 @@ const (
 
 // fakeCluster is the store, the global leader and the forwarders of one meeting, in virtual time.
 type fakeCluster struct {
+	shardNumber       atomic.Int32
 	promptMessages    *rate.Limiter
 	heartbeatInterval time.Duration
 	clusterpb.GlobalControllerClient
@@ -152,7 +153,7 @@ func (c *fakeCluster) replaceOwner() {
 func (c *fakeCluster) startOwner() (previous *Meeting) {
 	services := &Services{
 		System: system.Real{}, GatewayName: "owner", Rosters: c, Forwarders: c, Leader: c, Cluster: c, Observer: c,
-		Logger: slog.New(slog.DiscardHandler), PromptMessages: c.promptMessages, ChatBudget: NewChatBudget(), Transcriber: &c.transcriber,
+		Logger: slog.New(slog.DiscardHandler), PromptMessages: c.promptMessages, ChatBudget: NewChatBudget(), InputLimiter: &InputLimiter{}, Transcriber: &c.transcriber,
 		GetHeartbeatInterval: func() time.Duration { return c.heartbeatInterval },
 		ReadClock:            func() time.Duration { return time.Since(c.startTime) },
 	}
@@ -247,7 +248,7 @@ func (c *fakeCluster) GetAvailableSince(now time.Duration, _ string) time.Durati
 	return c.availableSince
 }
 
-func (c *fakeCluster) BeginJoin(bool) (isAllowed bool) {
+func (c *fakeCluster) BeginJoin(int, bool) (isAllowed bool) {
 	c.update(func() {
 		if isAllowed = c.pendingJoinCount < c.maxJoinCount; isAllowed {
 			c.pendingJoinCount++
@@ -256,7 +257,9 @@ func (c *fakeCluster) BeginJoin(bool) (isAllowed bool) {
 	return isAllowed
 }
 
-func (c *fakeCluster) EndJoin() { c.update(func() { c.pendingJoinCount-- }) }
+func (c *fakeCluster) SelectShard(string) int { return int(c.shardNumber.Load()) }
+
+func (c *fakeCluster) EndJoin(int) { c.update(func() { c.pendingJoinCount-- }) }
 func (c *fakeCluster) ReportFailedPath(path lease.Path) {
 	c.update(func() { c.failedPaths = append(c.failedPaths, path) })
 }

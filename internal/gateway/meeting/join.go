@@ -154,7 +154,8 @@ func (m *Meeting) prepareSession(s *session) bool {
 		err = m.findCapacityRefusal(s.client)
 	}
 	if err == nil && !s.isCounted {
-		if s.isCounted = m.services.Observer.BeginJoin(m.roster.GetMemberCount() > 0); !s.isCounted {
+		s.countedShardNumber = m.services.Cluster.SelectShard(m.id)
+		if s.isCounted = m.services.Observer.BeginJoin(s.countedShardNumber, m.roster.GetMemberCount() > 0); !s.isCounted {
 			err = ErrTooManyJoins
 		}
 	}

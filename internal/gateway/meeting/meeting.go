@@ -66,16 +66,18 @@ type Meeting struct {
 	// attachCount numbers the clients.
 	attachCount uint64
 	// newestClients has each participant's most recently opened connection.
-	newestClients   map[string]*Client
-	sessions        sessionTable
-	lobby           lobbyState
-	timetable       timetableState
-	ending          endingState
-	limiter         identityLimiter
-	recorder        recorderState
-	notices         noticeState
-	captions        captionState
-	capacityRefusal capacityRefusal
+	newestClients map[string]*Client
+	// participantClients has each participant's entries of clients, in order of their number.
+	participantClients map[string][]*Client
+	sessions           sessionTable
+	lobby              lobbyState
+	timetable          timetableState
+	ending             endingState
+	limiter            identityLimiter
+	recorder           recorderState
+	notices            noticeState
+	captions           captionState
+	capacityRefusal    capacityRefusal
 	// isEnforcing is what the teachers were last told.
 	isEnforcing bool
 }
@@ -94,8 +96,9 @@ func Start(services *Services, assignment *clusterpb.Assignment, isNew bool, onS
 		unjoined:   map[*Client]struct{}{},
 		sessions:   newSessionTable(),
 
-		newestClients: map[string]*Client{},
-		loaded:        make(chan struct{}),
+		newestClients:      map[string]*Client{},
+		participantClients: map[string][]*Client{},
+		loaded:             make(chan struct{}),
 	}
 	m.setAssignment(assignment)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
@@ -181,7 +184,7 @@ func (m *Meeting) restoreState(state roster.State) {
 	m.media = forwarding.New(m.now, m.assignment, members)
 	m.forwarders = &forwarderDriver{executor: m.executor, ctx: m.ctx, services: m.services, media: m.media, listener: m}
 	m.forwarders.updateChannels(m.assignment)
-	m.chat = newChatRelay(m.services, m.roster)
+	m.chat = newChatRelay(m.services, m.id, m.roster)
 	m.broadcast = &broadcaster{executor: m.executor, services: m.services, roster: m.roster, clients: m.clients, chat: m.chat, speakers: map[uint8]speakerHistory{}}
 	if len(members) > 0 {
 		// The previous owner may have committed a moderation that no forwarder has confirmed.

@@ -38,8 +38,11 @@ type Services struct {
 	// GetHeartbeatInterval returns the current heartbeat interval of this gateway's clients.
 	GetHeartbeatInterval func() time.Duration
 	// ReadClock returns monotonic time that includes pauses of the process.
-	ReadClock  func() time.Duration
+	ReadClock func() time.Duration
+	// ChatBudget has a part for each shard.
 	ChatBudget *ChatBudget
+	// InputLimiter limits each participant's large messages.
+	InputLimiter *InputLimiter
 	// CheckRevocation, unless nil, is admin.Revocations.CheckMeetingToken.
 	CheckRevocation func(*auth.Claims) *signaling.Error
 	// IsZonePartitioned, unless nil, is membership.Membership.IsZonePartitioned.
@@ -73,6 +76,8 @@ type Cluster interface {
 	// GetAvailableSince returns the time since which clients have been able to resume
 	// without interruption, which is now if they cannot.
 	GetAvailableSince(now time.Duration, lessonKey string) time.Duration
+	// SelectShard returns the number of the shard that stores lessonKey now.
+	SelectShard(lessonKey string) int
 	// GetGatewayURLs returns base URLs for reconnection, and the zone of each. The caller does not modify them.
 	GetGatewayURLs() (urls, zones []string)
 	ReportFailedPath(path lease.Path)
@@ -80,10 +85,10 @@ type Cluster interface {
 
 // Observer counts what the meetings do, and limits their joins.
 type Observer interface {
-	// BeginJoin reports whether the gateway has capacity for one more new session. Each
-	// true result is followed by one EndJoin.
-	BeginJoin(isMeetingRunning bool) bool
-	EndJoin()
+	// BeginJoin reports whether the gateway has capacity for one more new session on a shard. Each
+	// true result is followed by one EndJoin with the same shardNumber.
+	BeginJoin(shardNumber int, isMeetingRunning bool) bool
+	EndJoin(shardNumber int)
 	ObserveJoin(duration time.Duration, isResume bool)
 	ObserveRefusal(code signaling.ErrorCode)
 	ObserveCommit(duration time.Duration, status roster.CommitStatus)

@@ -22,6 +22,8 @@ type session struct {
 	isCommitted bool
 	// isSubmitted is set while the roster has a join request with this session as its tag.
 	isSubmitted bool
+	// countedShardNumber is the argument of Observer.BeginJoin.
+	countedShardNumber int
 	// isCounted is set between Observer.BeginJoin and EndJoin.
 	isCounted bool
 	// client is nil while the session has no connection.
@@ -137,6 +139,6 @@ func (m *Meeting) releaseIndex(s *session) {
 func (m *Meeting) endJoinCount(s *session) {
 	if s.isCounted {
 		s.isCounted = false
-		m.services.Observer.EndJoin()
+		m.services.Observer.EndJoin(s.countedShardNumber)
 	}
 }

@@ -84,7 +84,7 @@ func (s *server) openConnection(ctx context.Context, connectionID uint64, frame 
 		delete(s.upstreams, connectionID)
 		s.queueFrame(clusterpb.ProxyFrame_KIND_REJECT, connectionID, nil)
 	case isOpen:
-		s.upstreams[connectionID] = upstream
+		s.upstreams[connectionID] = newInbox(upstream, proxiedConnection{s, connectionID})
 		s.queueFrame(clusterpb.ProxyFrame_KIND_ACCEPT, connectionID, nil)
 	default:
 		upstream.Detach()

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidwall/btree"
+
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/failover"
@@ -20,6 +22,8 @@ const (
 	TickInterval = 250 * time.Millisecond
 	// rebalancingInterval separates the scans for hot and unbalanced forwarders.
 	rebalancingInterval = 500 * time.Millisecond
+	// refusalReportLifetime is how long a gateway's report of refused connections is passed on. It spans several messages to the gateways.
+	refusalReportLifetime = 2 * time.Second
 )
 
 // State is the content of the global group at the start of a term.
@@ -65,6 +69,8 @@ type Leader struct {
 	// meetings is indexed by lesson.FormatKey. meetingsByMeetingID has the same values.
 	meetings            map[string]*meeting
 	meetingsByMeetingID map[string][]*meeting
+	// occupiedMeetings has the entries of meetings that have members, in order of their key.
+	occupiedMeetings btree.Map[string, *meeting]
 	// meetingsByCommittedOwner is indexed by the incarnation of meeting.committed.Owner.
 	meetingsByCommittedOwner map[uint64]map[*meeting]bool
 	lastMeetingNumber        int
@@ -98,6 +104,8 @@ type Leader struct {
 	rebalancedAt    time.Duration
 
 	overloadStartedAt, overloadEndsAt time.Duration
+	// refusalReportEndTime ends HasRefusingGateway.
+	refusalReportEndTime time.Duration
 }
 
 // NewLeader starts a term. It takes ownership of state. See IsRestoring.

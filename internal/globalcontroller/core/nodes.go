@@ -222,11 +222,17 @@ func (l *Leader) ApplyLoad(now time.Duration, incarnation uint64, age time.Durat
 	}
 	if load := report.GetGateway(); load != nil {
 		l.countJoins(reporter, load.JoinCount)
+		if load.IsRefusingConnections {
+			l.refusalReportEndTime = max(l.refusalReportEndTime, now-age+refusalReportLifetime)
+		}
 	}
 	if report.GetForwarder().GetDraining() || report.GetGateway().GetDraining() {
 		l.DrainIncarnation(now, incarnation)
 	}
 }
+
+// HasRefusingGateway reports whether a recent load report has is_refusing_connections.
+func (l *Leader) HasRefusingGateway(now time.Duration) bool { return now < l.refusalReportEndTime }
 
 // RelieveForwarder records the current report of a shedding forwarder and starts its moves at once.
 func (l *Leader) RelieveForwarder(now time.Duration, load *clusterpb.ForwarderLoad) {

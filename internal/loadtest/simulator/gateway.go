@@ -49,7 +49,7 @@ func startGateway(n *node) {
 		heartbeatInterval = flowHeartbeatInterval
 	}
 	g.services = meeting.Services{
-		GatewayName: n.name, RosterOptions: roster.Options{MemberTimeout: c.config.Gateway.MemberTimeout}, ChatBudget: meeting.NewChatBudget(),
+		GatewayName: n.name, RosterOptions: roster.Options{MemberTimeout: c.config.Gateway.MemberTimeout}, ChatBudget: meeting.NewChatBudget(), InputLimiter: &meeting.InputLimiter{},
 		Rosters: c.store.newCommitter(n.Process, productionstore.DefaultGroupInterval, productionstore.DefaultRequestTimeout),
 		Leader:  leaderClient{caller: n}, Cluster: g, Observer: g, Logger: slog.New(slog.DiscardHandler),
 		PromptMessages: meeting.NewPromptMessageLimiter(), GetHeartbeatInterval: func() time.Duration { return heartbeatInterval },
@@ -108,8 +108,9 @@ func (g *gateway) GetAvailableSince(now time.Duration, _ string) time.Duration {
 }
 
 func (g *gateway) GetGatewayURLs() (urls, zones []string)           { return nil, nil }
-func (g *gateway) BeginJoin(bool) bool                              { return true }
-func (g *gateway) EndJoin()                                         {}
+func (g *gateway) BeginJoin(int, bool) bool                         { return true }
+func (g *gateway) SelectShard(string) int                           { return 0 }
+func (g *gateway) EndJoin(int)                                      {}
 func (g *gateway) ObserveRefusal(signaling.ErrorCode)               {}
 func (g *gateway) ObserveCommit(time.Duration, roster.CommitStatus) {}
 func (g *gateway) ObserveRehome(bool)                               {}
