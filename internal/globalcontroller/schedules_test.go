@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/fairslots"
 	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/node/nodetest"
 	"github.com/galewood-learning/galemeet/internal/pki"
@@ -22,9 +23,9 @@ func TestScheduleSearchEndsWithItsRequestOrTerm(t *testing.T) {
 	canceledContext, cancel := context.WithCancel(t.Context())
 	cancel()
 	request := &clusterpb.ListSchedulesRequest{MeetingIdPrefix: "north-"}
-	_, err := (&term{ctx: t.Context()}).searchSchedules(canceledContext, request)
+	_, err := (&term{ctx: t.Context(), scheduleSearchSlots: fairslots.New(1, 1)}).searchSchedules(canceledContext, request)
 	require.Equal(t, codes.Canceled, status.Code(err))
-	_, err = (&term{ctx: canceledContext}).searchSchedules(t.Context(), request)
+	_, err = (&term{ctx: canceledContext, scheduleSearchSlots: fairslots.New(1, 1)}).searchSchedules(t.Context(), request)
 	require.ErrorIs(t, err, errNotLeader)
 }
 

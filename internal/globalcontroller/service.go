@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clusternet"
@@ -18,7 +19,11 @@ import (
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
-const maxRequestIDBytes = 128
+const (
+	maxRequestIDBytes = 128
+	// maxScheduleListBytes ends a response. It exceeds a page of schedules with long titles and short policies.
+	maxScheduleListBytes = 1 << 20
+)
 
 var errNotLeader = clusternet.ErrNotLeader
 
@@ -61,7 +66,10 @@ func callTerm[Response any](ctx context.Context, current *term, call func(now ti
 	}
 	outcomes := make(chan outcome, 1)
 	current.update(func(now time.Duration) {
-		call(now, current.leader, func(response *Response, err error) { outcomes <- outcome{response, err} })
+		// A backlog of abandoned calls would keep the mutex busy until the next callers have timed out too.
+		if ctx.Err() == nil {
+			call(now, current.leader, func(response *Response, err error) { outcomes <- outcome{response, err} })
+		}
 	})
 	select {
 	case received := <-outcomes:
@@ -241,22 +249,25 @@ func (r *replica) ListSchedules(ctx context.Context, request *clusterpb.ListSche
 	if err != nil {
 		return nil, err
 	}
-	schedules, err := current.searchSchedules(ctx, request)
+	response, err := current.searchSchedules(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	if current.confirmLeadership(ctx) != nil {
 		return nil, errNotLeader
 	}
-	return &clusterpb.ListSchedulesResponse{Schedules: schedules}, nil
+	return response, nil
 }
 
 // searchSchedules reads a snapshot outside of t.mutex. A request with a prefix may read all schedules,
-// so such requests run one at a time, and use at most one core.
-func (t *term) searchSchedules(ctx context.Context, request *clusterpb.ListSchedulesRequest) ([]*clusterpb.Schedule, error) {
+// so such requests run one at a time, and use at most one core. The prefixes take turns.
+func (t *term) searchSchedules(ctx context.Context, request *clusterpb.ListSchedulesRequest) (*clusterpb.ListSchedulesResponse, error) {
 	if request.MeetingIdPrefix != "" {
-		t.scheduleSearchMutex.Lock()
-		defer t.scheduleSearchMutex.Unlock()
+		releaseSlot, err := t.scheduleSearchSlots.AcquireSlot(ctx, request.MeetingIdPrefix)
+		if err != nil {
+			return nil, status.FromContextError(err).Err()
+		}
+		defer releaseSlot()
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, status.FromContextError(err).Err()
@@ -269,7 +280,14 @@ func (t *term) searchSchedules(ctx context.Context, request *clusterpb.ListSched
 	if err != nil {
 		return nil, err
 	}
-	return slices.Collect(snapshot.ScanListed(request)), nil
+	response, byteCount := &clusterpb.ListSchedulesResponse{}, 0
+	for schedule := range snapshot.ScanListed(request) {
+		if response.IsTruncated = byteCount >= maxScheduleListBytes; response.IsTruncated {
+			break
+		}
+		response.Schedules, byteCount = append(response.Schedules, schedule), byteCount+proto.Size(schedule)
+	}
+	return response, nil
 }
 
 func (r *replica) ListMeetings(ctx context.Context, request *clusterpb.ListMeetingsRequest) (*clusterpb.ListMeetingsResponse, error) {

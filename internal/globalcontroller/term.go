@@ -14,6 +14,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/failover"
+	"github.com/galewood-learning/galemeet/internal/fairslots"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/placement"
@@ -55,8 +56,8 @@ type term struct {
 	topology      *topologyEditor
 	// restoreHold is nil once the term serves assignments. The mutex protects its fields.
 	restoreHold atomic.Pointer[restoreHold]
-	// scheduleSearchMutex serializes the searches by prefix. It is locked before mutex.
-	scheduleSearchMutex sync.Mutex
+	// scheduleSearchSlots serializes the searches by prefix. A slot is acquired before mutex.
+	scheduleSearchSlots *fairslots.Slots
 
 	mutex  sync.Mutex
 	leader *core.Leader
@@ -77,6 +78,7 @@ type term struct {
 // runTerm leads until ctx ends, the member loses leadership or a write to the global group fails, and returns the cause.
 func (r *replica) runTerm(ctx context.Context) error {
 	current := &term{replica: r, watchers: map[uint64]map[*watcher]struct{}{}, actionCancelFuncs: map[provision.Action]context.CancelFunc{}}
+	current.scheduleSearchSlots = fairslots.New(1, 1)
 	current.ctx, current.end = context.WithCancelCause(ctx)
 	current.committer = newLeaderCommitter(r.member.GetClient())
 	defer current.stop()

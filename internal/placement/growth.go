@@ -57,6 +57,8 @@ func computeDecay(age time.Duration) float64 {
 type growthModel struct {
 	Attendance
 	declaredSize int
+	// mayStayEmpty is Request.MayStayEmpty.
+	mayStayEmpty bool
 	// joinRate counts the members after the first, per second, as of GrownAt.
 	joinRate float64
 	// The present period of growth began at growthStartedAt, with a peak of growthStartCount members.
@@ -132,7 +134,7 @@ func (g *growthModel) predictSustainedShare(history *growthHistory) float64 {
 
 // predictJoins returns how many more members are imminent, how many more a slow arrival will add to those, and how many are reserved.
 func (g *growthModel) predictJoins(now time.Duration, history *growthHistory) (imminent, slow, reserved float64) {
-	if !g.isActive(now) {
+	if !g.isActive(now) || g.mayStayEmpty && g.PeakMemberCount == 0 {
 		return 0, 0, 0
 	}
 	// For the time before it existed, a meeting is credited with the rate of the other young meetings.

@@ -45,15 +45,20 @@ type Request struct {
 	FirstMemberKbps int64
 	// IsScheduled means that Zone.ScheduledMemberCount has counted the meeting.
 	IsScheduled bool
+	// MayStayEmpty means that the join may only wait. The meeting then reserves nothing before
+	// its first member, and FirstMemberKbps does not enter the estimate of other meetings' members.
+	MayStayEmpty bool
 }
 
 // PlaceMeeting adds a meeting. It returns ErrNoCapacity if the imminent growth of
 // the running meetings needs the remaining capacity.
 func (f *Fleet) PlaceMeeting(now time.Duration, request Request) (*Meeting, error) {
 	f.now = now
-	f.memberCost.addFirstMember(request.FirstMemberKbps)
+	if !request.MayStayEmpty {
+		f.memberCost.addFirstMember(request.FirstMemberKbps)
+	}
 	meeting := f.addMeeting(request.MeetingID, request.OriginZone, growthModel{
-		Attendance: Attendance{CreatedAt: now, GrownAt: now}, declaredSize: request.DeclaredSize,
+		Attendance: Attendance{CreatedAt: now, GrownAt: now}, declaredSize: request.DeclaredSize, mayStayEmpty: request.MayStayEmpty,
 	})
 	preference := f.getZonePreference(request.OriginZone)
 	if request.IsPinned {
@@ -73,7 +78,9 @@ func (f *Fleet) PlaceMeeting(now time.Duration, request Request) (*Meeting, erro
 		}
 		return nil, ErrNoCapacity
 	}
-	f.history.addMeeting(now)
+	if !request.MayStayEmpty {
+		f.history.addMeeting(now)
+	}
 	f.updateLoad(meeting)
 	return meeting, nil
 }

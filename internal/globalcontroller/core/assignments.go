@@ -180,5 +180,6 @@ func (l *Leader) SetMemberCount(now time.Duration, meetingID string, memberCount
 			// Only the key of an unscheduled lesson is a meeting ID.
 			l.refreshMeetingLessons(meetingID)
 		}
+		l.updateOccupancy(target)
 	}
 }

@@ -27,11 +27,13 @@ func (l *Leader) addMeeting(added *meeting) {
 	added.number, l.orderedMeetings = l.lastMeetingNumber, append(l.orderedMeetings, added)
 	meetingID, _ := lesson.ParseKey(added.id)
 	l.meetings[added.id], l.meetingsByMeetingID[meetingID] = added, append(l.meetingsByMeetingID[meetingID], added)
+	l.updateOccupancy(added)
 }
 
 func (l *Leader) deleteMeeting(deleted *meeting) {
 	meetingID, _ := lesson.ParseKey(deleted.id)
 	delete(l.meetings, deleted.id)
+	l.occupiedMeetings.Delete(deleted.id)
 	l.setCommitted(deleted, nil)
 	if len(l.orderedMeetings) > 2*len(l.meetings) {
 		l.orderedMeetings = slices.DeleteFunc(l.orderedMeetings, func(target *meeting) bool { return l.meetings[target.id] != target })
@@ -59,6 +61,13 @@ func (x *scheduleIndex) findCurrent(meetingID string) (*clusterpb.Schedule, unix
 		return previous, unixInterval{previous.StartUnixMs, boundary}
 	}
 	return next, unixInterval{boundary, next.StartUnixMs}
+}
+
+// isLessonClosed reports whether the lesson with key is scheduled, but neither open nor due.
+func (x *scheduleIndex) isLessonClosed(key string) bool {
+	meetingID, lessonID := lesson.ParseKey(key)
+	current, _ := x.findCurrent(meetingID)
+	return lessonID != 0 && lessonID != current.GetLessonId() && x.findDue(key) == nil
 }
 
 // resolveLesson is ResolveMeeting for a request with resolve_lesson.

@@ -1,7 +1,7 @@
 package core
 
 import (
-	"slices"
+	"strings"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/auth"
@@ -13,20 +13,26 @@ func (m *meeting) isRunning() bool {
 	return m != nil && m.committed != nil && !m.isEnding && m.placement.GetMemberCount() > 0
 }
 
-// ListMeetings returns the running meetings that request selects, in order of their key.
-func (l *Leader) ListMeetings(request *clusterpb.ListMeetingsRequest) []*clusterpb.MeetingStatus {
+// updateOccupancy follows each change of the member count of target.
+func (l *Leader) updateOccupancy(target *meeting) {
+	if target.placement.GetMemberCount() > 0 {
+		l.occupiedMeetings.Set(target.id, target)
+	} else {
+		l.occupiedMeetings.Delete(target.id)
+	}
+}
+
+// ListMeetings returns the running meetings that request selects, in order of their key. Its time is proportional to the result's length.
+func (l *Leader) ListMeetings(request *clusterpb.ListMeetingsRequest) (page []*clusterpb.MeetingStatus) {
 	l.restoreAllMeetings()
-	var keys []string
-	for key, target := range l.meetings {
-		if meetingID, _ := lesson.ParseKey(key); key > request.AfterMeetingId && auth.MatchesMeetingPrefix(meetingID, request.MeetingIdPrefix) && target.isRunning() {
-			keys = append(keys, key)
+	l.occupiedMeetings.Ascend(max(request.AfterMeetingId+"\x00", request.MeetingIdPrefix), func(key string, target *meeting) bool {
+		if len(page) == int(request.Limit) || !strings.HasPrefix(key, request.MeetingIdPrefix) {
+			return false
 		}
-	}
-	slices.Sort(keys)
-	page := make([]*clusterpb.MeetingStatus, min(len(keys), int(request.Limit)))
-	for index := range page {
-		target := l.meetings[keys[index]]
-		page[index] = &clusterpb.MeetingStatus{Assignment: target.committed, MemberCount: uint32(target.placement.GetMemberCount())}
-	}
+		if meetingID, _ := lesson.ParseKey(key); auth.MatchesMeetingPrefix(meetingID, request.MeetingIdPrefix) && target.isRunning() {
+			page = append(page, &clusterpb.MeetingStatus{Assignment: target.committed, MemberCount: uint32(target.placement.GetMemberCount())})
+		}
+		return true
+	})
 	return page
 }

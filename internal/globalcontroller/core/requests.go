@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// maxPendingWriteCount is about half a second of work for a saturated store.
-	// Beyond it, new meetings are refused so that running ones keep their latency.
+	// maxPendingWriteCount is about half a second of work for a saturated shard.
+	// Beyond it, that shard's new meetings are refused so that running ones keep their latency.
 	maxPendingWriteCount = 10_000
 	maxMeetingIDBytes    = 256
 	// A refusal's retry interval is uniform between the minimum and three times that,
@@ -106,7 +106,7 @@ func (l *Leader) createMeeting(now time.Duration, key string, request *clusterpb
 			return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: fmt.Sprintf("pinned zone %q does not exist", originZone)}
 		}
 	}
-	if l.countPendingWrites() >= maxPendingWriteCount {
+	if len(l.shards[l.selectShard(key)].pendingWrites) >= maxPendingWriteCount {
 		return &signaling.Error{Code: signaling.CodeOverloaded, Message: "the store is overloaded"}
 	}
 	owner := l.selectFirstOwner(caller)
@@ -117,6 +117,7 @@ func (l *Leader) createMeeting(now time.Duration, key string, request *clusterpb
 	placed, err := l.fleet.PlaceMeeting(now, placement.Request{
 		MeetingID: key, OriginZone: l.findZoneOrPlaceholder(originZone), IsPinned: request.PinnedZone != "",
 		DeclaredSize: int(declaredSize), FirstMemberKbps: budget.ComputeViewerCost(request.SlotLayers).Full.Kbps, IsScheduled: schedule != nil,
+		MayStayEmpty: l.schedules.isLessonClosed(key),
 	})
 	if err != nil && request.PinnedZone != "" {
 		return errPinnedZoneFull

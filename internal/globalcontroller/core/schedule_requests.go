@@ -115,9 +115,7 @@ func (l *Leader) planScheduleWrites(wallTime time.Time, request *clusterpb.SetSc
 			hasUnusedID, plannedKeys[getLessonKey(schedule)] = true, true
 		}
 		stored := l.schedules.SelectIndex(schedule.MeetingId)
-		if _, isCounted := l.schedules.pendingAdditions[getLessonKey(schedule)]; !isCounted && !timetable.IsJoinable(stored.FindByID(schedule.MeetingId, schedule.LessonId)) {
-			newCount++
-		}
+		newCount += l.schedules.computeAddedWeight(schedule)
 		if deleted := stored.FindByStart(schedule.MeetingId, schedule.StartUnixMs); deleted != nil && !timetable.IsListed(deleted) && deleted.LessonId != schedule.LessonId {
 			// Joins cannot resolve to two lessons with one start.
 			changes = append(changes, buildTombstone(deleted, wallTime))

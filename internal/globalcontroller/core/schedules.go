@@ -30,8 +30,10 @@ type scheduleIndex struct {
 	maxCount int
 	// pendingCounts holds the writes in flight, by lesson key.
 	pendingCounts map[string]int
-	// pendingAdditions has the caller prefix of each of those keys that is not stored yet.
-	pendingAdditions map[string]string
+	// pendingAdditions has those of the keys that are not stored yet, or that grow.
+	pendingAdditions map[string]weightAddition
+	// dueScan is nil between two scans.
+	dueScan *dueScan
 	// wallTime is that of the last AdvanceSchedules, or before the first one that of the term's start.
 	wallTime, scannedAt time.Time
 	// A schedule is due if its start is from firstDueUnixMs to lastDueUnixMs.
@@ -39,7 +41,7 @@ type scheduleIndex struct {
 }
 
 func newScheduleIndex(state State) scheduleIndex {
-	return scheduleIndex{ShardedIndex: timetable.NewShardedIndex(state.ShardCount), maxCount: maxScheduleCount, pendingCounts: map[string]int{}, pendingAdditions: map[string]string{}, wallTime: state.WallTime}
+	return scheduleIndex{ShardedIndex: timetable.NewShardedIndex(state.ShardCount), maxCount: maxScheduleCount, pendingCounts: map[string]int{}, pendingAdditions: map[string]weightAddition{}, wallTime: state.WallTime}
 }
 
 func getLessonKey(schedule *clusterpb.Schedule) string {
@@ -77,13 +79,21 @@ func (l *Leader) SetWallTime(wallTime time.Time) { l.schedules.wallTime = wallTi
 func (l *Leader) AdvanceSchedules(wallTime time.Time) {
 	l.SetWallTime(wallTime)
 	index := &l.schedules
-	if l.IsRestoring() || wallTime.Sub(index.scannedAt).Abs() < scheduleScanInterval {
+	if l.IsRestoring() {
 		return
 	}
-	index.scannedAt = wallTime
-	index.firstDueUnixMs, index.lastDueUnixMs = wallTime.Add(-scheduleReservationTime).UnixMilli(), wallTime.Add(l.overflow.GetLookahead()+scheduleLeadTime).UnixMilli()
-	l.reserveDueSchedules()
-	l.refreshAssignedLessons()
+	if wallTime.Sub(index.scannedAt).Abs() >= scheduleScanInterval {
+		index.scannedAt = wallTime
+		index.firstDueUnixMs, index.lastDueUnixMs = wallTime.Add(-scheduleReservationTime).UnixMilli(), wallTime.Add(l.overflow.GetLookahead()+scheduleLeadTime).UnixMilli()
+		if index.dueScan == nil {
+			index.startDueScan()
+		}
+		l.refreshAssignedLessons()
+	}
+	if index.dueScan != nil && l.advanceDueScan(index.dueScan) {
+		l.reserveDueSchedules(index.dueScan)
+		index.dueScan = nil
+	}
 }
 
 // ExpireSchedules deletes some of the schedules that have expired by confirmedTime, which must not come from one clock alone.
@@ -155,8 +165,8 @@ func (l *Leader) buildDeletion(stored *clusterpb.Schedule, wallTime time.Time) S
 func (l *Leader) writeSchedule(change ScheduleChange, handleCommit func()) {
 	index, schedule, key := &l.schedules, change.Schedule, getLessonKey(change.Schedule)
 	index.pendingCounts[key]++
-	if timetable.IsJoinable(schedule) && !timetable.IsJoinable(index.FindByID(schedule.MeetingId, schedule.LessonId)) {
-		index.pendingAdditions[key] = schedule.CallerPrefix
+	if weight := index.computeAddedWeight(schedule); weight > 0 {
+		index.pendingAdditions[key] = weightAddition{schedule.CallerPrefix, index.pendingAdditions[key].weight + weight}
 	}
 	l.requestWrite(l.selectShard(key), change, func(time.Duration, uint64) {
 		delete(index.pendingAdditions, key)

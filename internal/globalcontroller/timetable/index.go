@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/tidwall/btree"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/auth"
@@ -81,20 +82,33 @@ func ComputeExpiry(schedule *clusterpb.Schedule) int64 {
 	}
 }
 
-// Counts is a number of stored schedules.
+// BytesPerWeight of a record take at most as much of the global leader's memory as a schedule without a title and a policy.
+const BytesPerWeight = 256
+
+// ComputeWeight returns how often schedule counts toward the limits of stored schedules.
+func ComputeWeight(schedule *clusterpb.Schedule) int { return 1 + proto.Size(schedule)/BytesPerWeight }
+
+// Counts is a number of stored schedules, each with its ComputeWeight.
 type Counts struct{ Joinable, Tombstones int }
 
-func (c Counts) addSchedule(schedule *clusterpb.Schedule, increment int) Counts {
-	if IsJoinable(schedule) {
-		return Counts{c.Joinable + increment, c.Tombstones}
+func (c Counts) addCounts(added Counts) Counts {
+	return Counts{c.Joinable + added.Joinable, c.Tombstones + added.Tombstones}
+}
+
+// countSchedule adds schedule to the counts if sign is 1, and subtracts it if sign is -1.
+func (x *Index) countSchedule(schedule *clusterpb.Schedule, sign int) {
+	change := Counts{Joinable: sign * ComputeWeight(schedule)}
+	if !IsJoinable(schedule) {
+		change = Counts{Tombstones: change.Joinable}
 	}
-	return Counts{c.Joinable, c.Tombstones + increment}
+	x.totalCounts, x.countsByCallerPrefix[schedule.CallerPrefix] = x.totalCounts.addCounts(change), x.countsByCallerPrefix[schedule.CallerPrefix].addCounts(change)
 }
 
 // Index holds schedules, which must not be modified. It is not safe for concurrent use.
 type Index struct {
 	trees                [orderCount]*tree
 	countsByCallerPrefix map[string]Counts
+	totalCounts          Counts
 }
 
 // NewIndex returns an index of schedules.
@@ -112,7 +126,7 @@ func NewIndex(schedules ...*clusterpb.Schedule) *Index {
 
 // Clone returns a copy-on-write copy, which may be used concurrently with x.
 func (x *Index) Clone() *Index {
-	clone := &Index{countsByCallerPrefix: maps.Clone(x.countsByCallerPrefix)}
+	clone := &Index{countsByCallerPrefix: maps.Clone(x.countsByCallerPrefix), totalCounts: x.totalCounts}
 	for orderIndex, source := range x.trees {
 		clone.trees[orderIndex] = source.Copy()
 	}
@@ -122,7 +136,7 @@ func (x *Index) Clone() *Index {
 // Put adds schedule, or replaces the one with its meeting ID and lesson ID.
 func (x *Index) Put(schedule *clusterpb.Schedule) {
 	x.Delete(schedule.MeetingId, schedule.LessonId)
-	x.countsByCallerPrefix[schedule.CallerPrefix] = x.countsByCallerPrefix[schedule.CallerPrefix].addSchedule(schedule, 1)
+	x.countSchedule(schedule, 1)
 	for orderIndex, order := range orders {
 		if order.includes(schedule) {
 			x.trees[orderIndex].Load(schedule)
@@ -133,7 +147,7 @@ func (x *Index) Put(schedule *clusterpb.Schedule) {
 // Delete removes a schedule if it exists.
 func (x *Index) Delete(meetingID string, lessonID int64) {
 	if stored := x.FindByID(meetingID, lessonID); stored != nil {
-		x.countsByCallerPrefix[stored.CallerPrefix] = x.countsByCallerPrefix[stored.CallerPrefix].addSchedule(stored, -1)
+		x.countSchedule(stored, -1)
 		for _, target := range x.trees {
 			target.Delete(stored)
 		}
@@ -143,10 +157,10 @@ func (x *Index) Delete(meetingID string, lessonID int64) {
 // CountAll returns the number of schedules in every state.
 func (x *Index) CountAll() int { return x.trees[byStart].Len() + x.trees[deletedByExpiry].Len() }
 
-// CountTombstones returns the part of CountAll that is not joinable.
-func (x *Index) CountTombstones() int { return x.trees[tombstonesByMeeting].Len() }
+// SumWeights returns the counts of all callers.
+func (x *Index) SumWeights() Counts { return x.totalCounts }
 
-// CountByCaller returns the part of CountAll that has callerPrefix.
+// CountByCaller returns the part of SumWeights that has callerPrefix.
 func (x *Index) CountByCaller(callerPrefix string) Counts {
 	return x.countsByCallerPrefix[callerPrefix]
 }

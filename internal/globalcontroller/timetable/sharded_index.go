@@ -40,19 +40,18 @@ func (x ShardedIndex) CountAll() (count int) {
 	return count
 }
 
-// CountTombstones is Index.CountTombstones.
-func (x ShardedIndex) CountTombstones() (count int) {
+// SumWeights is Index.SumWeights.
+func (x ShardedIndex) SumWeights() (total Counts) {
 	for _, index := range x {
-		count += index.CountTombstones()
+		total = total.addCounts(index.SumWeights())
 	}
-	return count
+	return total
 }
 
 // CountByCaller is Index.CountByCaller.
 func (x ShardedIndex) CountByCaller(callerPrefix string) (total Counts) {
 	for _, index := range x {
-		counts := index.CountByCaller(callerPrefix)
-		total = Counts{total.Joinable + counts.Joinable, total.Tombstones + counts.Tombstones}
+		total = total.addCounts(index.CountByCaller(callerPrefix))
 	}
 	return total
 }
