@@ -30,7 +30,7 @@ var errUnknownMeeting = &signaling.Error{Code: CodeNotFound, Message: "the meeti
 // ListAttendance returns the present and ended sessions that filter selects, in the order of eventdb.Tables.ListSessions.
 func (c *Client) ListAttendance(ctx context.Context, filter eventdb.Filter, request PageRequest) (page Page[Attendance], err error) {
 	err = c.callMeetingHistory(ctx, filter.MeetingID, func(ctx context.Context, tables *eventdb.Tables) (err error) {
-		page, err = readHistoryPage(request, func(after *eventdb.SessionPosition, limit int) ([]eventdb.Session, error) {
+		page, err = readHistoryPage(ctx, request, func(after *eventdb.SessionPosition, limit int) ([]eventdb.Session, error) {
 			return tables.ListSessions(ctx, filter, after, limit)
 		}, describeSession)
 		return err
@@ -93,7 +93,7 @@ type AttendedLesson struct {
 // ListAttendedLessons returns the past and running lessons that filter selects, in order of their first join.
 func (c *Client) ListAttendedLessons(ctx context.Context, filter eventdb.Filter, request PageRequest) (page Page[AttendedLesson], err error) {
 	err = c.callMeetingHistory(ctx, filter.MeetingID, func(ctx context.Context, tables *eventdb.Tables) (err error) {
-		page, err = readHistoryPage(request, func(after *eventdb.LessonPosition, limit int) ([]eventdb.Lesson, error) {
+		page, err = readHistoryPage(ctx, request, func(after *eventdb.LessonPosition, limit int) ([]eventdb.Lesson, error) {
 			return tables.ListLessons(ctx, filter, after, limit)
 		}, describeAttendedLesson)
 		return err

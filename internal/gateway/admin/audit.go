@@ -82,7 +82,7 @@ func (c *Client) ReadFleetAudit(ctx context.Context, request PageRequest) (Page[
 
 func (c *Client) readAuditPage(ctx context.Context, meetingID string, request PageRequest) (page Page[events.Event], err error) {
 	err = c.callMeetingHistory(ctx, meetingID, func(ctx context.Context, tables *eventdb.Tables) (err error) {
-		page, err = readHistoryPage(request, func(after *eventdb.AuditPosition, limit int) ([]eventdb.AuditEntry, error) {
+		page, err = readHistoryPage(ctx, request, func(after *eventdb.AuditPosition, limit int) ([]eventdb.AuditEntry, error) {
 			return tables.ListAudit(ctx, meetingID, after, limit)
 		}, func(entry *eventdb.AuditEntry) (events.Event, eventdb.AuditPosition) {
 			return events.DescribeEvent(&entry.StoredEvent), entry.GetPosition()

@@ -21,6 +21,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/database"
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/fairslots"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/node"
@@ -45,13 +46,16 @@ var errRetry = errors.New("the meeting's owner gateway is unreachable")
 
 // Client is safe for concurrent use. Its errors are of type *signaling.Error.
 type Client struct {
-	environment *node.Environment
-	leader      clusterpb.GlobalControllerClient
-	store       *store.Client
-	outbox      *events.Outbox
-	importSlot  *importSlot
-	owners      ownerConnections
-	onDemand    lookupQueue
+	environment           *node.Environment
+	leader                clusterpb.GlobalControllerClient
+	store                 *store.Client
+	outbox                *events.Outbox
+	importSlot            *importSlot
+	listSlots, querySlots *fairslots.Slots
+	// teacherTokenLimiters has a *rate.Limiter for each getCallerKey.
+	teacherTokenLimiters sync.Map
+	owners               ownerConnections
+	onDemand             lookupQueue
 	// openDatabase is called on demand, because most commands run without the database's URL.
 	openDatabase         func() (*database.Database, error)
 	openTables           func() (*eventdb.Tables, error)
@@ -73,6 +77,8 @@ func NewClient(environment *node.Environment, storeClient *store.Client) *Client
 		}),
 		openRecordingStorage: sync.OnceValues(func() (storage.Storage, error) { return storage.Open(environment.Config) }),
 		importSlot:           newImportSlot(),
+		listSlots:            fairslots.New(maxLargeListCount, 1),
+		querySlots:           fairslots.New(maxQueryCount, maxCallerQueryCount),
 	}
 }
 
@@ -93,6 +99,11 @@ func (c *Client) ListMeetings(ctx context.Context, request PageRequest) (Page[Me
 		return Page[MeetingSummary]{}, errInvalidPageToken
 	}
 	return collectPage(request, func(token string, limit uint32) ([]MeetingSummary, error) {
+		if token != request.Token {
+			if err := c.acquireListSlot(ctx); err != nil {
+				return nil, err
+			}
+		}
 		response, err := callLeader(ctx, c.leader.ListMeetings, &clusterpb.ListMeetingsRequest{MeetingIdPrefix: request.MeetingIDPrefix, AfterMeetingId: token, Limit: limit})
 		summaries := make([]MeetingSummary, len(response.GetMeetings()))
 		for index, entry := range response.GetMeetings() {

@@ -32,8 +32,12 @@ func (c *Client) Close() {
 	}
 }
 
-// callDatabase runs call within a timeout. Its error is a *signaling.Error.
+// callDatabase runs call within a timeout and the limits of runQuery. Its error is a *signaling.Error.
 func (c *Client) callDatabase(ctx context.Context, call func(context.Context, *eventdb.Tables) error) error {
+	return c.callWithTables(ctx, func(ctx context.Context, tables *eventdb.Tables) error { return c.runQuery(ctx, tables, call) })
+}
+
+func (c *Client) callWithTables(ctx context.Context, call func(context.Context, *eventdb.Tables) error) error {
 	timeout := historyTimeout
 	if c.environment.Role == pki.RoleOperator {
 		timeout = commandHistoryTimeout
@@ -57,11 +61,11 @@ func (c *Client) callHistory(ctx context.Context, call func(context.Context, *ev
 
 // callMeetingHistory is callHistory for a call that reads only the events of meetingID, unless that is empty. It needs no other shard.
 func (c *Client) callMeetingHistory(ctx context.Context, meetingID string, call func(context.Context, *eventdb.Tables) error) error {
-	return c.callDatabase(ctx, func(ctx context.Context, tables *eventdb.Tables) error {
+	return c.callWithTables(ctx, func(ctx context.Context, tables *eventdb.Tables) error {
 		if err := c.waitForEvents(ctx, tables, meetingID); err != nil {
 			return err
 		}
-		return call(ctx, tables)
+		return c.runQuery(ctx, tables, call)
 	})
 }
 
@@ -81,8 +85,8 @@ func (c *Client) waitForEvents(ctx context.Context, tables *eventdb.Tables, meet
 	return ingester.WaitUntilCurrent(ctx)
 }
 
-// readHistoryPage serves request from listRows, which returns up to limit rows after a position.
-func readHistoryPage[Position, Row, Item any](request PageRequest, listRows func(after *Position, limit int) ([]Row, error), describeRow func(*Row) (Item, Position)) (page Page[Item], _ error) {
+// readHistoryPage serves request from listRows, which returns up to limit rows after a position. It runs in a call of runQuery.
+func readHistoryPage[Position, Row, Item any](ctx context.Context, request PageRequest, listRows func(after *Position, limit int) ([]Row, error), describeRow func(*Row) (Item, Position)) (page Page[Item], _ error) {
 	var after *Position
 	if request.Token != "" {
 		// No position has a NUL, which PostgreSQL would refuse like an outage.
@@ -91,7 +95,14 @@ func readHistoryPage[Position, Row, Item any](request PageRequest, listRows func
 		}
 	}
 	limit := cmp.Or(request.Limit, MaxUnpagedCount)
+	isRestricted := limit > MaxPageSize && lacksListSlot(ctx)
+	if isRestricted {
+		limit = MaxPageSize
+	}
 	rows, err := listRows(after, limit+1)
+	if len(rows) > limit && isRestricted {
+		return page, errListSlotRequired
+	}
 	if len(rows) > limit && request.Limit == 0 {
 		return page, RejectInput(fmt.Errorf("the list has over %d items; pass limit and page_token, or select fewer", MaxUnpagedCount))
 	}

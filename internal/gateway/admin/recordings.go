@@ -28,7 +28,7 @@ var ErrNoSuchRecording = &signaling.Error{Code: CodeNotFound, Message: "no recor
 // ListRecordings returns recordings by meeting ID and start. filter.ParticipantID selects those with that participant's media.
 func (c *Client) ListRecordings(ctx context.Context, filter eventdb.Filter, request PageRequest) (page Page[eventdb.Recording], err error) {
 	err = c.callDatabase(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
-		page, err = readHistoryPage(request, func(after *eventdb.RecordingPosition, limit int) ([]eventdb.Recording, error) {
+		page, err = readHistoryPage(ctx, request, func(after *eventdb.RecordingPosition, limit int) ([]eventdb.Recording, error) {
 			return tables.ListRecordings(ctx, filter, after, limit)
 		}, func(row *eventdb.Recording) (eventdb.Recording, eventdb.RecordingPosition) {
 			return *row, row.GetPosition()

@@ -237,10 +237,30 @@ func (c *Client) ListSchedules(ctx context.Context, request PageRequest, filter 
 			}
 			selection.After = &clusterpb.Schedule{MeetingId: meetingID, StartUnixMs: startUnixMs}
 		}
-		response, err := callLeader(ctx, c.leader.ListSchedules, selection)
-		if count += len(response.GetSchedules()); filter.MaxCount != 0 && count > filter.MaxCount {
+		if token != request.Token {
+			if err := c.acquireListSlot(ctx); err != nil {
+				return nil, err
+			}
+		}
+		records, err := c.readSchedules(ctx, selection)
+		if count += len(records); filter.MaxCount != 0 && count > filter.MaxCount {
 			return nil, RejectInput(fmt.Errorf("more than %d schedules match; pass limit and page_token", filter.MaxCount))
 		}
-		return restoreSchedules(response.GetSchedules()...), err
+		return restoreSchedules(records...), err
 	}, Schedule.getPageToken)
+}
+
+// readSchedules returns up to selection.Limit records. If they exceed one response of the leader, they are a large list.
+func (c *Client) readSchedules(ctx context.Context, selection *clusterpb.ListSchedulesRequest) (records []*clusterpb.Schedule, _ error) {
+	for {
+		response, err := callLeader(ctx, c.leader.ListSchedules, selection)
+		if records = append(records, response.GetSchedules()...); !response.GetIsTruncated() {
+			return records, err
+		}
+		if err := c.acquireListSlot(ctx); err != nil {
+			return nil, err
+		}
+		last := records[len(records)-1]
+		selection.After, selection.Limit = &clusterpb.Schedule{MeetingId: last.MeetingId, StartUnixMs: last.StartUnixMs}, selection.Limit-uint32(len(response.Schedules))
+	}
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/config"
@@ -19,7 +21,23 @@ const (
 	maxTokenLifetime     = 7 * 24 * time.Hour
 	// maxTokenDelay bounds not_before to a school year.
 	maxTokenDelay = 366 * 24 * time.Hour
+	// Each teacher's token has an audit record, which every school's history waits for. One caller's rate at one gateway is
+	// a twentieth of what the history ingests, and over twice the teachers among 10,000 joins per second.
+	teacherTokensPerSecond, teacherTokenBurst = 1000, 2 * MaxPageSize
 )
+
+var errTooManyTeacherTokens = &signaling.Error{Code: signaling.CodeOverloaded, Message: fmt.Sprintf("a gateway issues one caller %d teachers' tokens per second", teacherTokensPerSecond)}
+
+// paceTeacherTokens waits until caller may get tokenCount, for at most CallTimeout.
+func (c *Client) paceTeacherTokens(ctx context.Context, caller *auth.Caller, tokenCount int) error {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	limiter, _ := c.teacherTokenLimiters.LoadOrStore(getCallerKey(caller), rate.NewLimiter(teacherTokensPerSecond, teacherTokenBurst))
+	if limiter.(*rate.Limiter).WaitN(ctx, tokenCount) != nil {
+		return errTooManyTeacherTokens
+	}
+	return nil
+}
 
 // TokenIssuer issues meeting tokens, and audits those of teachers.
 type TokenIssuer struct {
@@ -91,6 +109,9 @@ func (i TokenIssuer) IssueTokens(ctx context.Context, caller *auth.Caller, meeti
 		return nil, RejectInput(fmt.Errorf("participants has %d teachers; the limit is %d", len(changes), MaxPageSize))
 	}
 	if len(changes) > 0 {
+		if err := i.Client.paceTeacherTokens(ctx, caller, len(changes)); err != nil {
+			return nil, err
+		}
 		if err := i.Client.RecordChanges(ctx, caller, changes...); err != nil {
 			return nil, err
 		}

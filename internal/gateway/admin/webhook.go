@@ -87,7 +87,7 @@ type RejectedEvent struct {
 // ListRejected returns the events that the webhook has set aside, in order of their IDs.
 func (c *Client) ListRejected(ctx context.Context, request PageRequest) (page Page[RejectedEvent], err error) {
 	err = c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
-		page, err = readHistoryPage(request, func(afterID *string, limit int) ([]eventdb.RejectedEvent, error) {
+		page, err = readHistoryPage(ctx, request, func(afterID *string, limit int) ([]eventdb.RejectedEvent, error) {
 			return tables.ListRejected(ctx, *cmp.Or(afterID, new(string)), limit)
 		}, func(row *eventdb.RejectedEvent) (RejectedEvent, string) {
 			return RejectedEvent{json.RawMessage(row.JSON), row.StatusCode, row.AttemptCount}, row.ID

@@ -100,10 +100,10 @@ func NewHandler(services Services) http.Handler {
 	h := &handler{services, NewRequestSlots()}
 	mux := http.NewServeMux()
 	for pattern, selected := range h.listOperations() {
-		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+		mux.HandleFunc(pattern, HoldSlots(func(writer http.ResponseWriter, request *http.Request) {
 			result, err := h.runOperation(selected, writer, request)
 			writeResponse(writer, request, result, err)
-		})
+		}))
 	}
 	mux.HandleFunc("GET /v1/openapi.yaml", func(writer http.ResponseWriter, request *http.Request) {
 		writeResponse(writer, request, document{contentType: "application/yaml", content: api.OpenAPI}, nil)
@@ -126,11 +126,9 @@ func (h *handler) runOperation(selected operation, writer http.ResponseWriter, h
 	if err != nil {
 		return nil, err
 	}
-	releaseSlot, err := h.slots.AcquireSlot(caller)
-	if err != nil {
+	if err = h.slots.AssignSlot(httpRequest, caller); err != nil {
 		return nil, err
 	}
-	defer releaseSlot()
 	// After an error, the connection has ended or has no timeout.
 	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(bodyTimeout))
 	return selected.run(request)

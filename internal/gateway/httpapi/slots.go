@@ -2,10 +2,12 @@ package httpapi
 
 import (
 	"fmt"
+	"net/http"
 	"sync"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/gateway/admin"
 )
 
 // callerSlotsPerFreeSlot lets a caller take four fifths of the slots that the others leave.
@@ -47,4 +49,23 @@ func (s *RequestSlots) AcquireSlot(caller *auth.Caller) (func(), error) {
 			delete(s.callerCounts, key)
 		}
 	}, nil
+}
+
+// HoldSlots returns a handler that lets serve call AssignSlot. The slots are held until serve has written
+// the response, because the response stays in memory for as long as its caller reads it.
+func HoldSlots(serve http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		ctx, holder := admin.BeginRequest(request.Context())
+		defer holder.ReleaseSlots()
+		serve(writer, request.WithContext(ctx))
+	}
+}
+
+// AssignSlot is AcquireSlot for a request of HoldSlots.
+func (s *RequestSlots) AssignSlot(request *http.Request, caller *auth.Caller) error {
+	releaseSlot, err := s.AcquireSlot(caller)
+	if err == nil {
+		admin.FindRequest(request.Context()).SetCaller(caller, releaseSlot)
+	}
+	return err
 }

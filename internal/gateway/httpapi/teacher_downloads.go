@@ -26,7 +26,7 @@ type teacherDownloadHandler struct {
 
 // NewTeacherDownloadHandler has its own request slots, so that teachers cannot take those of the portal.
 func NewTeacherDownloadHandler(client *admin.Client, verifyToken func(string) (auth.Claims, *signaling.Error)) http.Handler {
-	return &teacherDownloadHandler{client, verifyToken, RequestSlots{callerCounts: map[callerKey]int{}}}
+	return HoldSlots((&teacherDownloadHandler{client, verifyToken, RequestSlots{callerCounts: map[callerKey]int{}}}).ServeHTTP)
 }
 
 func (h *teacherDownloadHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -49,11 +49,9 @@ func (h *teacherDownloadHandler) readDocument(request *http.Request) (any, error
 	if err != nil {
 		return nil, err
 	}
-	releaseSlot, err := h.slots.AcquireSlot(&auth.Caller{ID: claims.ParticipantID, MeetingIDPrefix: claims.MeetingID})
-	if err != nil {
+	if err := h.slots.AssignSlot(request, &auth.Caller{ID: claims.ParticipantID, MeetingIDPrefix: claims.MeetingID}); err != nil {
 		return nil, err
 	}
-	defer releaseSlot()
 	if request.URL.Path == TeacherPollsPath {
 		polls, err := h.admin.ListTeacherPolls(request.Context(), &claims, lessonID)
 		return encodePollsCSV(polls), err

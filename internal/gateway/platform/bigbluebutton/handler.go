@@ -95,7 +95,7 @@ var operations = map[string]func(*handler, *apiRequest) (any, error){
 
 // NewHandler returns the handler for Pattern.
 func NewHandler(services *platform.Services) http.Handler {
-	return &handler{services, httpapi.NewRequestSlots()}
+	return httpapi.HoldSlots((&handler{services, httpapi.NewRequestSlots()}).ServeHTTP)
 }
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -147,11 +147,9 @@ func (h *handler) runCall(callName string, writer http.ResponseWriter, httpReque
 	request := &apiRequest{httpRequest, writer, parameters, school, secret, school.NewCaller(secret)}
 	// The slots protect the capacity for joins.
 	if callName != "join" {
-		releaseSlot, err := h.slots.AcquireSlot(request.caller)
-		if err != nil {
+		if err := h.slots.AssignSlot(httpRequest, request.caller); err != nil {
 			return nil, err
 		}
-		defer releaseSlot()
 	}
 	return runOperation(h, request)
 }
