@@ -58,6 +58,8 @@ A teacher who enters while only a later lesson is stored is in that lesson, and 
 | Every member changes | A class loses its chat, bans and rooms without being asked |
 | **The page of a teacher who is alone changes, and all other members get an offer** | The timetable needs only `previous_is_open`, which the model now compares. A class that has begun still needs its clicks |
 
+A further option was designed and not built: the added schedule stores the later lesson as its host, and the leader sends newcomers there while the host's head has a teacher. That keeps late students with the class, but lets them pass the added lesson's bans and lobby, and the leader cannot tell that class from the later lesson's own, which has come early. Links that name the added lesson would still split it.
+
 ## Bans until the start
 
 1bae2d4 keeps a lesson's bans in an early successor until its scheduled start. As ordinary bans they would last the whole lesson, and under the previous lesson's key they would refuse nobody who opens the link. They migrate as `RestrictionEarlyJoin`.

@@ -343,7 +343,8 @@ func (m *lessonModel) applyTimeouts(l *modelLesson) {
 
 // isKeptAfterDeletion applies to a lesson without members.
 func (m *lessonModel) isKeptAfterDeletion(l *modelLesson) bool {
-	return l.hadStarted && (l.isRunning || l.isEnded || len(l.lobby) > 0) && l.beginTime.IsZero() && len(m.unscheduled.members) == 0 && !m.hasStoredSchedule()
+	hasUnscheduledClass := slices.ContainsFunc(m.lessons, func(other *modelLesson) bool { return !other.beginTime.IsZero() && len(other.members) > 0 })
+	return l.hadStarted && (l.isRunning || l.isEnded || len(l.lobby) > 0) && l.beginTime.IsZero() && !hasUnscheduledClass && !m.hasStoredSchedule()
 }
 
 func (m *lessonModel) hasStoredSchedule() bool {

@@ -176,3 +176,18 @@ func TestEarlierPeriodNeitherAdoptsNorSplitsRunningClass(t *testing.T) {
 		require.Equal(r.t, lessonID, r.lessonIDs[r.addLessonAfter(0)])
 	})
 }
+
+func TestLobbyOfDeletedLessonFollowsTeacherIntoAdoptedOne(t *testing.T) {
+	runWithModel(t, 0, func(r *modelRun) {
+		r.requireJoin("t1", "joined")
+		adopted := r.addLessonAfter(-time.Hour)
+		later := r.addLessonAfter(time.Minute)
+		r.advanceAndCompare(time.Second)
+		r.sendAction(r.requireJoin("t2", "joined"), "end", "")
+		student := r.requireJoin("s1", "waiting")
+		r.deleteSchedule(adopted)
+		r.deleteSchedule(later)
+		r.advanceAndCompare(4 * time.Second)
+		require.Equal(r.t, r.requireJoin("t2", "joined").client.lessonID, student.client.lessonID)
+	})
+}

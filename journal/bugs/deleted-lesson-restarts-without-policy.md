@@ -12,4 +12,4 @@
 
 **Cost.** A teacher's join to a meeting with a deleted or on-demand lesson costs the leader one read of the store.
 
-**Test.** `TestDeletedLessonNeverRestarts`, and the lesson model, which had let a kept lesson restart. Its seed 382 found that a refused token replaced a waiting join of the same participant in the first version of the fix.
+**Test.** `TestDeletedLessonNeverRestarts`, and the lesson model, which had let a kept lesson restart. Its seed 382 found that a refused token replaced a waiting join of the same participant in the first version of the fix. Seed 7103015 found that the teacher entered an adopted lesson while the students kept waiting (`TestLobbyOfDeletedLessonFollowsTeacherIntoAdoptedOne`).

@@ -130,7 +130,8 @@ func (l *Leader) isScheduleInUse(schedule *clusterpb.Schedule) bool {
 		return false
 	case target.isRunning() || timetable.IsListed(schedule):
 		return true
-	case !timetable.IsJoinable(schedule) || target.id == schedule.MeetingId || l.hasUnscheduledMembers(target):
+	case !timetable.IsJoinable(schedule) || target.id == schedule.MeetingId || l.findMeeting(schedule.MeetingId).isRunning():
+		// The key of an unscheduled lesson may also belong to an adopted one.
 		return false
 	}
 	for other := range l.schedules.ScanListed(&clusterpb.ListSchedulesRequest{MeetingId: schedule.MeetingId}) {
