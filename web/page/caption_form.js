@@ -7,6 +7,8 @@ import { findElement, KeyedList, showNotice } from './dom.js';
 import { translate } from './localization.js';
 import { getDisplayName } from './names.js';
 
+/** @typedef {{text: string, origin?: {room: number, startUnixMs: number}, speakerID?: string}} SavedCaptionDraft */
+
 /** In an assembly, the list has the teachers and those whose microphones are on first. */
 const MAX_LISTED_COUNT = 100;
 
@@ -18,14 +20,18 @@ export class CaptionForm {
   #options = new KeyedList(this.#select, (/** @type {Member} */ { id }) => id, ({ id }) => new Option('', id));
   /** @type {{room: number, startUnixMs: number} | undefined} Where and when the draft was begun. */
   #draft;
+  /** @type {string | undefined} The selection until the list has been rendered. */
+  #restoredSpeakerID;
   #wasCaptioner = false;
   #session;
 
   /**
    * @param {MeetingSession} session
    * @param {ActionTracker} actions
+   * @param {SavedCaptionDraft} [saved]
    */
-  constructor(session, actions) {
+  constructor(session, actions, saved = { text: '' }) {
+    [this.#input.value, this.#draft, this.#restoredSpeakerID] = [saved.text, saved.origin, saved.speakerID];
     this.#session = session;
     this.#input.addEventListener('input', () => {
       this.#draft = this.#input.value ? (this.#draft ?? { room: session.room, startUnixMs: Date.now() }) : undefined;
@@ -40,13 +46,27 @@ export class CaptionForm {
     });
   }
 
+  /** @returns {SavedCaptionDraft} */
+  getSavedDraft() {
+    return { text: this.#input.value, origin: this.#draft, speakerID: this.#getSelectedID() };
+  }
+
+  clearLesson() {
+    [this.#input.value, this.#draft, this.#restoredSpeakerID] = ['', undefined, undefined];
+    this.#options.render([], () => {});
+  }
+
+  #getSelectedID() {
+    return this.#select.length > 0 ? this.#select.value : this.#restoredSpeakerID;
+  }
+
   render() {
     const { self } = this.#session;
     if (self?.captioner && !this.#wasCaptioner) showNotice(translate('You can type captions under Activities.'));
     this.#wasCaptioner = Boolean(self?.captioner);
     this.#form.hidden = self?.role !== 'teacher' && !self?.captioner;
     if (this.#form.closest('[hidden]')) return;
-    const selectedID = this.#select.length > 0 ? this.#select.value : undefined;
+    const selectedID = this.#getSelectedID();
     const members = this.#session.roomMembers;
     const getRank = (/** @type {Member} */ member) => [member.id === selectedID, member.role === 'teacher', Boolean(member.microphone), true].indexOf(true);
     const listed = new Set([...members].sort((first, second) => getRank(first) - getRank(second)).slice(0, MAX_LISTED_COUNT));
