@@ -3,6 +3,7 @@
 /** @import { ActionTracker } from './actions.js' */
 
 import { MAX_CAPTION_BYTES } from '../client/galemeet.js';
+import { MAX_CAPTION_DURATION_MS } from '../client/protocol.js';
 import { findElement, KeyedList, showNotice } from './dom.js';
 import { translate } from './localization.js';
 import { getDisplayName } from './names.js';
@@ -40,7 +41,8 @@ export class CaptionForm {
     });
     this.#form.addEventListener('submit', (event) => {
       event.preventDefault();
-      const [text, options] = [this.#input.value.trim(), { ...this.#draft, speakerID: this.#select.value }];
+      const durationMs = Math.min(Math.max(Date.now() - (this.#draft?.startUnixMs ?? Infinity), 0), MAX_CAPTION_DURATION_MS);
+      const [text, options] = [this.#input.value.trim(), { ...this.#draft, durationMs, speakerID: this.#select.value }];
       [this.#input.value, this.#draft] = ['', undefined];
       if (text) actions.runAction({ key: `caption ${text}`, label: translate('Caption'), name: text }, () => session.sendCaption(text, options));
     });

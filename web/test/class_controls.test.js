@@ -197,6 +197,19 @@ test('each control does what its label says, once, and the page tells its effect
     assert.equal((await student.$$('#tiles .tile')).length, 31);
   });
 
+  await testClass('a typed caption lasts as long as its typing', async ({ joinAs }) => {
+    const teacher = await joinAs('teacher');
+    await openSection(teacher, 'captions');
+    await teacher.type('#caption-text', 'slow');
+    const durationMs = await teacher.evaluate(() => new Promise((resolve) => {
+      const getUnixMs = Date.now;
+      Date.now = () => getUnixMs() + 17_000;
+      session.addEventListener('caption', ({ detail }) => resolve(detail.duration_ms));
+      document.querySelector('#caption-form').requestSubmit();
+    }));
+    assert.ok(durationMs >= 17_000, `duration_ms is ${durationMs}`);
+  });
+
   await testClass('the search finds Arabic names in their common spellings', async ({ joinAs, addMembers }) => {
     const teacher = await joinAs('teacher');
     await addMembers(teacher, ['student'], { name: 'أحمد حمزة مصطفى' });
