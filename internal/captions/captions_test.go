@@ -65,9 +65,9 @@ func TestTranscriberRejectsOtherAnswers(t *testing.T) {
 }
 
 func TestExportNumbersSpeakersWithEqualNames(t *testing.T) {
-	var cues []Cue
+	var cues []captions.Cue
 	for index, speaker := range [][2]string{{"Ali", "first"}, {"Ali", "second"}, {"Mia", "third"}, {"Ali", "first"}} {
-		cues = append(cues, Cue{StartMs: int64(index), Speaker: speaker[0], SpeakerID: speaker[1], Text: "text"})
+		cues = append(cues, captions.Cue{StartMs: int64(index), Speaker: speaker[0], SpeakerID: speaker[1], Text: "text"})
 	}
-	require.Regexp(t, `(?s)<v Ali \(1\)>.*<v Ali \(2\)>.*<v Mia>.*<v Ali \(1\)>`, string(EncodeWebVTT(cues)))
+	require.Regexp(t, `(?s)<v Ali \(1\)>.*<v Ali \(2\)>.*<v Mia>.*<v Ali \(1\)>`, string(captions.EncodeWebVTT(cues)))
 }
