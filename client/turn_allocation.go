@@ -9,7 +9,6 @@ import (
 	"net/netip"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/pion/logging"
@@ -21,14 +20,11 @@ import (
 
 const (
 	turnHandshakeTimeout = 10 * time.Second
-	// turnResponseTimeout is how long a server has to answer verifyConnection.
-	turnResponseTimeout = signaling.DirectPathTimeout
 	// turnQueueLength holds a keyframe of all layers.
 	turnQueueLength = 256
 )
 
 type outgoingDatagram struct {
-	// remote is the zero value for a message to the TURN server itself.
 	remote  netip.AddrPort
 	content []byte
 }
@@ -41,25 +37,6 @@ type turnAllocation struct {
 	cancel context.CancelFunc
 	// isOpen belongs to the event loop. It is set once the server has granted the allocation.
 	isOpen bool
-	// nextVerificationTime belongs to the event loop.
-	nextVerificationTime time.Duration
-	receivedMessageCount atomic.Uint64
-}
-
-// verifyConnection closes the allocation unless its server sends anything within turnResponseTimeout. After a change of
-// the client's address or a firewall's loss of state, TCP would report the failure only after 15 minutes.
-func (a *turnAllocation) verifyConnection(now time.Duration) {
-	if !a.isOpen || now < a.nextVerificationTime {
-		return
-	}
-	a.nextVerificationTime = now + turnResponseTimeout
-	initialCount := a.receivedMessageCount.Load()
-	a.sendDatagram(netip.AddrPort{}, stun.MustBuild(stun.TransactionID, stun.BindingRequest).Raw)
-	time.AfterFunc(turnResponseTimeout, func() {
-		if a.receivedMessageCount.Load() == initialCount {
-			a.cancel()
-		}
-	})
 }
 
 // sendDatagram drops datagram if the connection is congested.
@@ -132,7 +109,6 @@ func (a *turnAllocation) relayDatagrams(
 			if err != nil {
 				return
 			}
-			a.receivedMessageCount.Add(1)
 			// A message that the library rejects is a lost one.
 			_, _ = session.HandleInbound(buffer[:length], server)
 		}
@@ -158,11 +134,7 @@ func (a *turnAllocation) relayDatagrams(
 		case <-ctx.Done():
 			return ctx.Err()
 		case datagram := <-a.queue:
-			if datagram.remote.IsValid() {
-				_, _ = relay.WriteTo(datagram.content, net.UDPAddrFromAddrPort(datagram.remote))
-			} else {
-				_, _ = messages.WriteTo(datagram.content, stream.RemoteAddr())
-			}
+			_, _ = relay.WriteTo(datagram.content, net.UDPAddrFromAddrPort(datagram.remote))
 		}
 	}
 }

@@ -63,6 +63,9 @@ func runClusterApply(command *cobra.Command, path string, options applyOptions) 
 	if plan.UnaddedShardCount > 0 {
 		fmt.Fprintln(output, "This command does not add the new shards of the file; run galemeet shard add.")
 	}
+	for _, warning := range plan.Warnings {
+		fmt.Fprintln(output, "Warning:", warning)
+	}
 	if len(plan.Steps) == 0 {
 		_, err := fmt.Fprintln(output, "The cluster already has these controllers, zones and lease durations. A node reads the other settings when it starts.")
 		return err

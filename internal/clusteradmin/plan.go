@@ -51,6 +51,8 @@ func ReadTopology(ctx context.Context, environment *node.Environment) (topology 
 type Plan struct {
 	// Steps describes the change. It is empty if there is nothing to do.
 	Steps []string
+	// Warnings names the groups whose voters could not be read.
+	Warnings []string
 	// UnaddedShardCount is the number of shards that only the file has. The change omits them.
 	UnaddedShardCount int
 
@@ -83,6 +85,7 @@ func ComputePlan(ctx context.Context, environment *node.Environment, lostNames [
 		plan.Steps = append(plan.Steps, fmt.Sprintf("declare %s lost: if it is only unreachable and still runs, a class can be split or get stale media", name))
 	}
 	plan.Steps = append(plan.Steps, stored.DescribeChanges(next.Target)...)
+	plan.compareVoters(ctx, next)
 	return plan, environment.CheckStopped(ctx, next.LostControllers)
 }
 

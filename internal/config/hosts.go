@@ -53,10 +53,20 @@ func (t *Topology) listAddresses() (addresses []*string) {
 	return addresses
 }
 
+// LookUpFunc is net.Resolver.LookupNetIP.
+type LookUpFunc func(ctx context.Context, network, host string) ([]netip.Addr, error)
+
+// Resolve returns a copy of t after another lookup of the DNS names that have not resolved.
+func (t *Topology) Resolve(lookUp LookUpFunc) *Topology {
+	resolved := t.Clone()
+	resolved.resolveHosts(lookUp)
+	return resolved
+}
+
 // resolveHosts replaces each DNS name by its lowest IP address. The store holds only IP addresses: a changed DNS record
 // would otherwise let two processes cast one controller's vote. A name that does not resolve remains, so that the
 // deleted record of one controller prevents no other node's start.
-func (t *Topology) resolveHosts(lookUp func(ctx context.Context, network, host string) ([]netip.Addr, error)) {
+func (t *Topology) resolveHosts(lookUp LookUpFunc) {
 	ctx, cancel := context.WithTimeout(context.Background(), resolveTimeout)
 	defer cancel()
 	var lookups sync.WaitGroup

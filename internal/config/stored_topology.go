@@ -22,6 +22,8 @@ type StoredTopology struct {
 	Previous *Topology `yaml:"previous,omitempty"`
 	// Target is the topology that an operator has requested, until it is reached.
 	Target *Topology `yaml:"target,omitempty"`
+	// UnconfirmedGroups has the sorted numbers of the groups whose voters may differ from their members in Topology.
+	UnconfirmedGroups []int `yaml:"unconfirmed_groups,omitempty"`
 	// LostControllers were confirmed as stopped by an operator.
 	LostControllers []ZoneController `yaml:"lost_controllers,omitempty"`
 }
@@ -46,6 +48,21 @@ func DecodeTopology(record *clusterpb.TopologyRecord) (*StoredTopology, error) {
 
 // IsChanging reports whether a change is unfinished.
 func (t *StoredTopology) IsChanging() bool { return t.Previous != nil || t.Target != nil }
+
+// ListChangingGroups returns the sorted numbers of the groups whose voters may differ from their members in Target.
+func (t *StoredTopology) ListChangingGroups() (numbers []int) {
+	for number, members := range cmp.Or(t.Target, &t.Topology).ListStoreGroups() {
+		if slices.Contains(t.UnconfirmedGroups, number) || !slices.Equal(*members, *t.ListStoreGroups()[number]) {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
+}
+
+// AddUnconfirmedGroups modifies t, which must not be shared yet.
+func (t *StoredTopology) AddUnconfirmedGroups(numbers []int) {
+	t.UnconfirmedGroups = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.UnconfirmedGroups, numbers))))
+}
 
 // ListGlobalControllers returns the present global controllers, followed by those that Target adds.
 func (t *StoredTopology) ListGlobalControllers() []GlobalController {

@@ -13,8 +13,8 @@ import (
 // WithTarget returns t with requested as its Target. lostNames has zones and zone controllers that are confirmed as stopped.
 func (t *StoredTopology) WithTarget(requested *Topology, lostNames []string) (_ *StoredTopology, err error) {
 	next := *t
-	// The members that an earlier target has added may vote and lead until they are removed again.
-	next.Topology = *t.Clone()
+	// The members that an earlier target has added may vote and lead until they are removed again, and those that it has removed are still listed.
+	next.Topology, next.UnconfirmedGroups = *t.Clone(), t.ListChangingGroups()
 	for number, group := range next.ListStoreGroups() {
 		*group = t.SelectShardGroup(number).ListGlobalControllers()
 	}

@@ -57,9 +57,21 @@ func newMirror(logger *slog.Logger, shardNumber int) *mirror {
 // followGroup keeps the mirror current until ctx ends.
 func (m *mirror) followGroup(ctx context.Context, client *store.Client) error {
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return client.Follow(ctx, store.ControlPrefix, m.applyControlUpdate) })
+	tasks.Go(func() error { return client.FollowWithRereads(ctx, store.ControlPrefix, m.applyControlUpdate) })
 	tasks.Go(func() error { return client.Follow(ctx, store.MemberCountPrefix, m.applyMemberCountUpdate) })
 	return tasks.Wait()
+}
+
+func (m *mirror) isLoaded() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.version != 0
+}
+
+func (m *mirror) getShardCount() int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.shardCount
 }
 
 func (m *mirror) hasKey(key string) bool {
@@ -131,6 +143,10 @@ func (m *mirror) applyControlUpdate(update store.Update) error {
 	}
 	m.version = update.Version
 	m.announceUpdate()
+	// The global group's mirror has only its own member to read from, whose repair restarts this process.
+	if m.shardNumber != sharding.GlobalGroup && len(m.schedules.decodingErrors)+len(m.assignments.decodingErrors) > 0 {
+		return store.ErrUndecodable
+	}
 	return nil
 }
 

@@ -4,6 +4,7 @@
 package globalcontroller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,8 +56,10 @@ type replica struct {
 	shards       *store.Shards
 	// shardMirrors starts with shard 1.
 	shardMirrors [sharding.MaxShardCount]*mirror
-	provisioner  provision.Provisioner
-	metrics      *metrics
+	// hasReadShards is true once checkShardMirrors has succeeded.
+	hasReadShards atomic.Bool
+	provisioner   provision.Provisioner
+	metrics       *metrics
 	// term is nil unless this replica leads.
 	term atomic.Pointer[term]
 	// writeProbeErr is nil unless the last write of probeStoreWrites failed.
@@ -145,7 +148,7 @@ func (r *replica) serveWithMember(ctx context.Context, member *store.Member) err
 	r.member = member
 	r.createMirrors()
 	defer r.shards.Close()
-	r.environment.SetReadinessCheck(r.checkStore)
+	r.environment.SetReadinessCheck(func() error { return cmp.Or(r.checkStore(), r.checkShardMirrors()) })
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return r.followStore(ctx) })
 	tasks.Go(func() error { return r.followStoredTopology(ctx) })

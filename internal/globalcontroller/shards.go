@@ -3,6 +3,7 @@ package globalcontroller
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -17,6 +18,9 @@ import (
 // shardLoadTimeout is how long a new term waits for its shards and the restoration of their meetings before it serves. Each
 // later load makes the gateways read all their assignments again.
 const shardLoadTimeout = 200 * time.Millisecond
+
+// shardFailureTimeout outlasts a shard's election, and an attempt on each of three members.
+const shardFailureTimeout = 3 * time.Second
 
 var errShardAdded = errors.New("a shard was added")
 
@@ -38,6 +42,22 @@ func (r *replica) followStore(ctx context.Context) error {
 		})
 	})
 	return tasks.Wait()
+}
+
+// checkShardMirrors returns an error until this process has read every shard that answers, so that a rolling restart leaves a
+// replica that can serve at once. It does not wait for a failed shard, whose repair may need that restart, or for a later one.
+func (r *replica) checkShardMirrors() error {
+	if r.hasReadShards.Load() {
+		return nil
+	}
+	for index, shardMirror := range r.shardMirrors[:r.mirror.getShardCount()] {
+		hasFailed := index < r.shards.GetCount() && r.shards.GetClient(index+1).GetFailureDuration() > shardFailureTimeout
+		if !shardMirror.isLoaded() && !hasFailed {
+			return fmt.Errorf("it has not read shard %d yet", index+1)
+		}
+	}
+	r.hasReadShards.Store(r.mirror.isLoaded())
+	return nil
 }
 
 // startShards returns once the term should serve. A term has one shard count, so it ends when that changes.

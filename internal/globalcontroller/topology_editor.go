@@ -64,7 +64,7 @@ func (e *topologyEditor) takeStep(topology *config.StoredTopology) error {
 		return errors.New("the leases of the previous zone controllers and durations have not expired; that needs most of the home zones' previous controllers, or --lost")
 	case topology.Previous != nil:
 		next.Previous = nil
-	case !slices.Equal(topology.ListStoreMembers(), topology.Target.ListStoreMembers()) || topology.HasEqualVoters(topology.Target):
+	case len(topology.ListChangingGroups()) > 0 || topology.HasEqualVoters(topology.Target):
 		return e.changeStoreMembers(topology)
 	default:
 		return e.changeVoters(topology)
@@ -76,23 +76,22 @@ func (e *topologyEditor) takeStep(topology *config.StoredTopology) error {
 // advanceGroup makes one change of the etcd group with shardNumber, provided that all of target answer.
 func (e *topologyEditor) advanceGroup(shardNumber int, target []config.GlobalController) (isComplete bool, err error) {
 	statuses := e.environment.ProbeControllers(e.term.ctx, &config.Topology{GlobalControllers: target})
-	var peerAddresses []string
+	var members []store.TargetMember
 	var errs []error
 	for _, member := range target {
-		peerAddresses, errs = append(peerAddresses, member.StorePeerAddress), append(errs, statuses.CheckResponsive(member.Name, member.Address))
+		members = append(members, store.TargetMember{PeerAddress: member.StorePeerAddress, ReadinessErr: statuses.CheckReady(member.Name, member.Address)})
+		errs = append(errs, statuses.CheckResponsive(member.Name, member.Address))
 	}
 	checkChange := func() error { return errors.Join(append(errs, e.term.confirmLeadership(e.term.ctx))...) }
-	return e.term.replica.shards.GetClient(shardNumber).AdvanceMembership(e.term.ctx, peerAddresses, checkChange)
+	return e.term.replica.shards.GetClient(shardNumber).AdvanceMembership(e.term.ctx, members, checkChange)
 }
 
 // changeStoreMembers is also the last step of every change.
 func (e *topologyEditor) changeStoreMembers(topology *config.StoredTopology) error {
-	for number, members := range topology.Target.ListStoreGroups() {
-		// A group without a change may be down.
-		if !slices.Equal(*members, *topology.ListStoreGroups()[number]) {
-			if isComplete, err := e.advanceGroup(number, *members); !isComplete {
-				return err
-			}
+	// A group without a change may be down.
+	for _, number := range topology.ListChangingGroups() {
+		if isComplete, err := e.advanceGroup(number, *topology.Target.ListStoreGroups()[number]); !isComplete {
+			return err
 		}
 	}
 	var deletions []clientv3.Op
@@ -102,6 +101,7 @@ func (e *topologyEditor) changeStoreMembers(topology *config.StoredTopology) err
 		}
 	}
 	next := *topology
+	next.UnconfirmedGroups = nil
 	if next.GlobalControllers, next.Shards = topology.Target.GlobalControllers, topology.Target.Shards; topology.HasEqualVoters(topology.Target) {
 		next.Target = nil
 	}

@@ -59,12 +59,14 @@ func (s topologyService) SetTargetTopology(ctx context.Context, request *cluster
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
+	next.AddUnconfirmedGroups(requested.UnconfirmedGroups)
 	probeContext, cancel := context.WithTimeout(ctx, lostProbeTimeout)
 	defer cancel()
 	if err := s.replica.environment.CheckStopped(probeContext, next.LostControllers); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
-	isRepetition := reflect.DeepEqual(next.Target, stored.Target) && slices.Equal(next.LostControllers, stored.LostControllers)
+	isRepetition := reflect.DeepEqual(next.Target, stored.Target) && slices.Equal(next.LostControllers, stored.LostControllers) &&
+		slices.Equal(next.ListChangingGroups(), stored.ListChangingGroups())
 	if !isRepetition && (requested.Version != stored.Version || !current.topology.commitTopology(*next)) {
 		if current.ctx.Err() != nil {
 			return nil, errNotLeader

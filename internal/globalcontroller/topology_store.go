@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -125,14 +126,14 @@ func (m *mirror) waitForEntry(ctx context.Context, version uint64, key string) (
 // storeInitialTopology commits the topology of the cluster file. After a restore, zone controllers that have kept running
 // have the zones and durations under which the earlier generation holds its leases, and those take precedence.
 func (e *topologyEditor) storeInitialTopology() (err error) {
-	configured, generation := e.environment.Config.Topology, store.GetGeneration(e.term.epoch)
+	configured, generation := *e.environment.Config.Resolve(net.DefaultResolver.LookupNetIP), store.GetGeneration(e.term.epoch)
 	initial := &config.StoredTopology{Topology: configured}
 	if generation > store.FirstGeneration {
 		if record := e.environment.FindZoneControllerTopology(e.term.ctx); record != nil {
 			if initial, err = config.DecodeTopology(record); err != nil {
 				return err
 			}
-			initial.GlobalControllers, initial.Target = configured.GlobalControllers, nil
+			initial.GlobalControllers, initial.Target, initial.UnconfirmedGroups = configured.GlobalControllers, nil, nil
 		}
 	}
 	initial.Version = store.NewVersion(generation, 1)

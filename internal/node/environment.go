@@ -107,6 +107,9 @@ func (e *Environment) SelectShardGroup(shardNumber int) *Environment {
 	return &Environment{parent: e, shardNumber: shardNumber, Identity: e.Identity, Config: e.Config.SelectShardGroup(shardNumber), Secrets: e.Secrets, Network: e.Network, Logger: e.Logger.With("shard", shardNumber)}
 }
 
+// GetShardNumber returns the argument of SelectShardGroup, or sharding.GlobalGroup.
+func (e *Environment) GetShardNumber() int { return e.shardNumber }
+
 // SetStatus publishes the node's status. A role calls it when it becomes ready, and on each change.
 func (e *Environment) SetStatus(status Status) {
 	e = cmp.Or(e.parent, e)

@@ -67,6 +67,8 @@ type Observation struct {
 	HasMeetings bool
 	// IsDisabled is true while an operator drains the zone.
 	IsDisabled bool
+	// IsLeaving is true while a change of the topology removes the zone. It implies IsDisabled.
+	IsLeaving bool
 	// HasPinnedDemand is true while a meeting that can start only in this zone is refused.
 	HasPinnedDemand bool
 }
@@ -355,7 +357,7 @@ func (m *Machine) drainIdleZones(now time.Duration, demand Demand, supplyKbps in
 			continue
 		}
 		supplyKbps = remainingKbps
-		if now-zone.neededAt >= m.idleTimeout && !zone.isCommitPending {
+		if (zone.observation.IsLeaving || now-zone.neededAt >= m.idleTimeout) && !zone.isCommitPending {
 			m.setState(now, zone, StateDraining)
 		}
 	}

@@ -29,6 +29,7 @@ type testFleet struct {
 	// bootedAt holds the zones that were started and not stopped.
 	bootedAt    map[string]time.Duration
 	hasMeetings bool
+	isLeaving   bool
 	actions     []provision.Action
 	// startError returns the result of a start. A failed start boots nothing.
 	startError func(zone string) error
@@ -55,7 +56,7 @@ func (f *testFleet) setShortfall(kbps int64) {
 
 func (f *testFleet) observeZone(zone string) provision.Observation {
 	if bootedAt, isStarted := f.bootedAt[zone]; isStarted && f.now >= bootedAt {
-		return provision.Observation{UsableKbps: zoneKbps, HasForwarders: true, HasMeetings: f.hasMeetings}
+		return provision.Observation{UsableKbps: zoneKbps, HasForwarders: true, HasMeetings: f.hasMeetings, IsDisabled: f.isLeaving, IsLeaving: f.isLeaving}
 	}
 	return provision.Observation{}
 }
@@ -102,6 +103,19 @@ func TestShortfallStartsOnlyTheZonesThatItNeeds(t *testing.T) {
 	fleet.setShortfall(zoneKbps + 1)
 	fleet.advance(t, bootTime+time.Second)
 	require.Equal(t, provision.StateRunning, fleet.stored["second"])
+}
+
+func TestLeavingZoneStopsWithoutIdleTimeout(t *testing.T) {
+	fleet := newTestFleet()
+	fleet.setShortfall(1)
+	fleet.advance(t, bootTime+time.Second)
+	fleet.setShortfall(0)
+	fleet.isLeaving, fleet.hasMeetings = true, true
+	fleet.advance(t, time.Second)
+	require.Equal(t, provision.StateDraining, fleet.stored["first"])
+	fleet.hasMeetings = false
+	fleet.advance(t, time.Second)
+	require.Equal(t, provision.StateStopped, fleet.stored["first"])
 }
 
 func TestFailedStartIsRetriedCleanedUpAndReplaced(t *testing.T) {

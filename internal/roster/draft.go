@@ -265,9 +265,7 @@ func (d *draft) applyChange(participant *Participant, change *signaling.Change) 
 		return err
 	}
 	member := participant.Member
-	if change.Microphone != nil {
-		member.Microphone, member.ScreenAudioOnly = *change.Microphone, *change.Microphone && change.ScreenAudioOnly
-	}
+	assignIfSet(&member.Microphone, change.Microphone)
 	assignIfSet(&member.Camera, change.Camera)
 	assignIfSet(&member.Screen, change.Screen)
 	if restrictState(&member, d.head.Settings) != member.MemberState {

@@ -43,6 +43,8 @@ type ClientOptions struct {
 	TLS *tls.Config
 	// Dial opens a TCP connection to one of Addresses. Nil uses the default dialer.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// GroupName makes a member of another group count as unreachable.
+	GroupName GroupName
 	// RequestTimeout is the timeout of Client.Attempt. Zero selects DefaultRequestTimeout.
 	RequestTimeout time.Duration
 
@@ -89,6 +91,7 @@ func newEtcdClientConfig(address string, options ClientOptions) clientv3.Config 
 	dialOptions := append(clusternet.ListDialTuningOptions(),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: 3 * time.Second}),
 		grpc.WithNoProxy(),
+		grpc.WithPerRPCCredentials(options.GroupName),
 	)
 	if options.TLS != nil && options.TLS.ServerName != "" {
 		// Without it, gRPC verifies the certificate against the member's address.

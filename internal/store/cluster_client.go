@@ -16,7 +16,7 @@ import (
 // NewClusterClient returns a client that follows the global controllers of a node's topology.
 func NewClusterClient(environment *node.Environment) (*Client, error) {
 	options := NewClientOptions(environment)
-	options.Addresses = listClientAddresses(environment.ListGlobalControllers())
+	options.Addresses, options.GroupName = listClientAddresses(environment.ListGlobalControllers()), FormatGroupName(environment.GetShardNumber())
 	client, err := NewClient(options)
 	if err == nil {
 		client.followMembers(options, environment.ListGlobalControllers)

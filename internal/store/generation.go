@@ -24,20 +24,21 @@ func (c *Client) ReadGeneration(ctx context.Context) (uint64, error) {
 // IdentifyGeneration is ReadGeneration with the generation's ID.
 func (c *Client) IdentifyGeneration(ctx context.Context) (generation Generation, err error) {
 	err = c.Retry(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
-		generation, err = readGeneration(ctx, member)
+		generation, _, err = readGeneration(ctx, member)
 		return err
 	})
 	return generation, err
 }
 
-func readGeneration(ctx context.Context, member *clientv3.Client) (generation Generation, _ error) {
+// readGeneration also returns the version of the read.
+func readGeneration(ctx context.Context, member *clientv3.Client) (generation Generation, version uint64, _ error) {
 	response, err := member.Get(ctx, GenerationKey, clientv3.WithRange(GenerationIDKey+"\x00"))
 	if err != nil {
-		return generation, err
+		return generation, 0, err
 	}
 	if len(response.Kvs) > 1 {
 		generation.ID = string(response.Kvs[1].Value)
 	}
 	generation.Number, err = parseGeneration(response.Kvs)
-	return generation, err
+	return generation, NewVersion(generation.Number, response.Header.GetRevision()), err
 }

@@ -48,15 +48,16 @@ func (m *Member) transferBeforeStop(ctx context.Context) error {
 	return m.transferToSuccessors(ctx, successors)
 }
 
-// transferToSuccessors tries each of successors except this member, while this member leads.
+// transferToSuccessors tries each other voter of successors that is connected, while this member leads.
 func (m *Member) transferToSuccessors(ctx context.Context, successors []*membership.Member) error {
 	server, leaderID := m.etcd.Server, m.etcd.Server.MemberID()
-	err := errors.New("the store has no other member")
+	err := errors.New("no other voter of the store is connected")
+	peers := getPointerField[rafthttp.Transport](server, "r", "transport")
 	for _, successor := range successors {
 		if server.Leader() != leaderID {
 			break
 		}
-		if successor.ID == leaderID {
+		if successor.ID == leaderID || successor.IsLearner || peers != nil && peers.ActiveSince(successor.ID).IsZero() {
 			continue
 		}
 		attemptContext, cancel := context.WithTimeout(ctx, transferTimeout)

@@ -71,7 +71,8 @@ func LaunchMember(options MemberOptions) (*Member, error) {
 		return nil, err
 	}
 	var guard stopGuard
-	config.GRPCAdditionalServerOptions = append(clusternet.ListServerTuningOptions(), grpc.ChainUnaryInterceptor(guard.intercept, guard.interceptLimitedRange, new(groupMerger).intercept))
+	config.GRPCAdditionalServerOptions = append(clusternet.ListServerTuningOptions(), grpc.ChainStreamInterceptor(options.GroupName.interceptStream),
+		grpc.ChainUnaryInterceptor(options.GroupName.interceptRequest, guard.intercept, guard.interceptLimitedRange, new(groupMerger).intercept))
 	etcd, err := embed.StartEtcd(config)
 	if err != nil {
 		return nil, fmt.Errorf("start store member %q: %w", options.Name, err)

@@ -77,6 +77,7 @@ type TLSFiles struct {
 // MemberOptions configures StartMember. Zero values select the defaults.
 type MemberOptions struct {
 	Name          string
+	GroupName     GroupName
 	DataDirectory string
 	// ClientAddress is the host:port on which the member accepts clients.
 	ClientAddress string

@@ -116,12 +116,18 @@ type Update struct {
 // another member without a gap. It delivers a new snapshot only if the history
 // that it needs was compacted or the store was restored.
 func (c *Client) Follow(ctx context.Context, prefix string, handleUpdate func(Update) error) error {
+	return c.FollowWithFreshness(ctx, prefix, nil, handleUpdate)
+}
+
+// FollowWithFreshness is Follow that keeps freshness current, unless that is nil.
+func (c *Client) FollowWithFreshness(ctx context.Context, prefix string, freshness *Freshness, handleUpdate func(Update) error) error {
 	for {
 		// If a restore separates the two reads, the watch finds another generation and ends.
 		generation, err := c.IdentifyGeneration(ctx)
 		if err != nil {
 			return err
 		}
+		startTime := clock.ReadBootTime()
 		snapshot, err := c.Read(ctx, prefix)
 		if err != nil {
 			return err
@@ -129,7 +135,8 @@ func (c *Client) Follow(ctx context.Context, prefix string, handleUpdate func(Up
 		if err := handleUpdate(Update{IsSnapshot: true, Entries: snapshot.Entries, Version: snapshot.Version}); err != nil {
 			return err
 		}
-		watch := prefixWatch{client: c, prefix: prefix, generation: generation, version: snapshot.Version, handleUpdate: handleUpdate}
+		freshness.recordSnapshot(timedRead{startTime, snapshot.Version})
+		watch := prefixWatch{client: c, prefix: prefix, generation: generation, version: snapshot.Version, handleUpdate: handleUpdate, freshness: freshness}
 		if err := watch.run(ctx); !errors.Is(err, errHistoryUnavailable) {
 			return err
 		}
@@ -148,6 +155,8 @@ type prefixWatch struct {
 	handleUpdate func(Update) error
 	// reportsProgress also delivers updates without entries.
 	reportsProgress bool
+	// freshness may be nil.
+	freshness *Freshness
 }
 
 func (w *prefixWatch) run(ctx context.Context) error {
@@ -189,14 +198,19 @@ func (w *prefixWatch) watchMember(ctx context.Context, index int32, member *clie
 // linearizable, because a member with a stalled disk still answers serializable ones.
 // It waits for an overloaded leader, because leaving it would take the client's commits along.
 func (w *prefixWatch) monitorMember(ctx context.Context, index int32, member *clientv3.Client) {
-	for clock.Sleep(ctx, watchCheckInterval) {
+	// A copy has aged while the watch had no member, so its confirmation does not wait for the first interval.
+	for isActive := w.freshness != nil || clock.Sleep(ctx, watchCheckInterval); isActive; isActive = clock.Sleep(ctx, watchCheckInterval) {
 		var generation Generation
+		read := timedRead{startTime: clock.ReadBootTime()}
 		err := w.client.attemptOnMember(ctx, index, member, func(ctx context.Context, member *clientv3.Client) (err error) {
-			generation, err = readGeneration(ctx, member)
+			generation, read.version, err = readGeneration(ctx, member)
 			return err
 		})
 		if err != nil || generation != w.generation {
 			return
+		}
+		if w.freshness.recordRead(read) {
+			_ = member.RequestProgress(ctx) // The periodic notification replaces a lost one.
 		}
 	}
 }
@@ -210,18 +224,18 @@ func (w *prefixWatch) deliverChanges(ctx context.Context, responses clientv3.Wat
 		if response.IsProgressNotify() {
 			w.version = max(w.version, NewVersion(generation, response.Header.Revision))
 		}
-		if len(response.Events) == 0 && !w.reportsProgress {
-			continue
-		}
 		entries := make([]Entry, len(response.Events))
 		for index, event := range response.Events {
 			entries[index] = newEntry(generation, event.Kv)
 			entries[index].IsDeleted = event.Type == clientv3.EventTypeDelete
 			w.version = entries[index].Version
 		}
-		if err := w.handleUpdate(Update{Entries: entries, Version: w.version}); err != nil {
-			return err
+		if len(entries) > 0 || w.reportsProgress {
+			if err := w.handleUpdate(Update{Entries: entries, Version: w.version}); err != nil {
+				return err
+			}
 		}
+		w.freshness.recordDelivery(w.version)
 	}
 	return ctx.Err()
 }

@@ -46,11 +46,11 @@ func TestEveryFlippedBitOfRecordIsDetected(t *testing.T) {
 }
 
 func TestGenerationOfAnotherFormatIsRejected(t *testing.T) {
-	generation, err := store.ParseGeneration([]byte("3:7"))
+	generation, err := store.ParseGeneration([]byte("4:7"))
 	require.NoError(t, err)
 	require.EqualValues(t, 7, generation)
-	for _, value := range []string{"7", "4:7"} {
+	for _, value := range []string{"7", "3:7", "5:7"} {
 		_, err := store.ParseGeneration([]byte(value))
-		require.ErrorContains(t, err, "does not have format 3")
+		require.ErrorContains(t, err, "does not have format 4")
 	}
 }

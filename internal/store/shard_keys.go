@@ -61,12 +61,15 @@ func ParseMeetingKey(key string) (lessonKey string, isMeetingKey bool) {
 	return "", false
 }
 
+// IsMovedKey reports whether the addition of shardNumber moves key to that shard.
+func IsMovedKey(key string, shardNumber int) bool {
+	lessonKey, isMeetingKey := ParseMeetingKey(key)
+	return isMeetingKey && sharding.SelectShard(lessonKey, shardNumber) == shardNumber
+}
+
 // ScanMovedKeys passes to handlePage the keys of the meetings that the addition of shardNumber takes from this group.
 func (c *Client) ScanMovedKeys(ctx context.Context, shardNumber int, handlePage func([]*mvccpb.KeyValue) error, options ...clientv3.OpOption) error {
-	isRetained := func(pair *mvccpb.KeyValue) bool {
-		lessonKey, _ := ParseMeetingKey(string(pair.Key))
-		return sharding.SelectShard(lessonKey, shardNumber) != shardNumber
-	}
+	isRetained := func(pair *mvccpb.KeyValue) bool { return !IsMovedKey(string(pair.Key), shardNumber) }
 	for _, prefix := range meetingPrefixes {
 		for startKey := prefix; ; {
 			var pairs []*mvccpb.KeyValue

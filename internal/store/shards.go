@@ -122,7 +122,7 @@ func (s *Shards) connectShard(entry Entry, shardNumber int) (*Client, error) {
 		return nil, fmt.Errorf("store key %q: %w", entry.Key, err)
 	}
 	options := s.options
-	options.Addresses = record.ClientAddresses
+	options.Addresses, options.GroupName = record.ClientAddresses, FormatGroupName(shardNumber)
 	client, err := NewClient(options)
 	if err == nil {
 		client.followShard(options, shardNumber)

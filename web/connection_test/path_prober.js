@@ -5,7 +5,6 @@ import { PATH, SUBPROTOCOL } from '../client/protocol.js';
 const REQUEST_TIMEOUT_MS = 15_000;
 /** Covers TLS, an allocation, ICE and DTLS at a round trip of 500 ms. */
 const CONNECT_TIMEOUT_MS = 6000;
-const MAX_FORWARDER_COUNT = 3;
 
 /** The gateway has answered with an error, so the network is not at fault. */
 export class RefusalError extends Error {}
@@ -38,23 +37,6 @@ export class PathProber {
    * @returns {Promise<{roundTripMs: number | undefined} | null>} Null if the path is blocked.
    */
   async probePath(protocol, turnURL) {
-    let probe = await this.#runProbe(protocol, turnURL);
-    // The meeting leaves a forwarder that has failed, in which case the probe has said nothing about the path.
-    for (let attemptCount = 1; !probe.result; attemptCount++) {
-      const failedForwarder = probe.forwarder;
-      probe = await this.#runProbe(protocol, turnURL, failedForwarder);
-      if (probe.forwarder === failedForwarder) break;
-      if (!probe.result && attemptCount === MAX_FORWARDER_COUNT) throw new RefusalError(`${MAX_FORWARDER_COUNT} forwarders have failed during one probe`);
-    }
-    return probe.result;
-  }
-
-  /**
-   * @param {'udp' | 'tcp'} protocol
-   * @param {string | undefined} turnURL
-   * @param {number} [failedForwarder] This incarnation is not probed again.
-   */
-  async #runProbe(protocol, turnURL, failedForwarder) {
     const peerConnection = new RTCPeerConnection(turnURL ? { iceTransportPolicy: 'relay', iceServers: [{ ...this.turn, urls: turnURL }] } : {});
     try {
       peerConnection.addTransceiver('audio', { direction: 'recvonly' });
@@ -62,8 +44,7 @@ export class PathProber {
       const { answer } = await this.#sendRequest({ offer: { transport_id: ++this.#lastTransportID, sdp: peerConnection.localDescription?.sdp } });
       const sdp = answer?.sdp.replaceAll(/^a=candidate:\S+ \d+ (\w+) .*\r\n/gm, (line, candidateProtocol) => (candidateProtocol === protocol ? line : ''));
       await peerConnection.setRemoteDescription({ type: 'answer', sdp });
-      const forwarder = answer?.forwarder;
-      const isConnected = forwarder !== failedForwarder && await new Promise((resolve) => {
+      const isConnected = await new Promise((resolve) => {
         setTimeout(resolve, CONNECT_TIMEOUT_MS, false);
         peerConnection.onconnectionstatechange = () => peerConnection.connectionState === 'connected' && resolve(true);
       });
@@ -71,8 +52,8 @@ export class PathProber {
       (await peerConnection.getStats()).forEach((entry) => {
         if (entry.type === 'candidate-pair' && entry.state === 'succeeded' && entry.currentRoundTripTime !== undefined) roundTripMs = entry.currentRoundTripTime * 1000;
       });
-      this.#socket.send(JSON.stringify({ close_transport: { transport_id: this.#lastTransportID, forwarder } }));
-      return { forwarder, result: isConnected ? { roundTripMs } : null };
+      this.#socket.send(JSON.stringify({ close_transport: { transport_id: this.#lastTransportID, forwarder: answer?.forwarder } }));
+      return isConnected ? { roundTripMs } : null;
     } finally {
       peerConnection.close();
     }

@@ -10,7 +10,6 @@ import (
 	"github.com/galewood-learning/galemeet/internal/captions"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
-	"github.com/galewood-learning/galemeet/internal/recording"
 )
 
 // SendCaption adds a typed caption to a running lesson, and returns once it is durable.
@@ -48,7 +47,7 @@ func (c *Client) ListCues(ctx context.Context, meetingID string, lessonID int64,
 	})
 	for _, caption := range stored {
 		if caption.Room == room {
-			cues = append(cues, recording.MakeCue(&caption, caption.StartUnixMs-originUnixMs))
+			cues = append(cues, captions.Cue{StartMs: caption.StartUnixMs - originUnixMs, DurationMs: caption.DurationMs, Speaker: cmp.Or(caption.Name, caption.SpeakerID), Text: caption.Text})
 		}
 	}
 	return cues, err

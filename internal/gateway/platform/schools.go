@@ -30,7 +30,7 @@ type Schools struct {
 
 // Follow keeps the copy current until ctx ends. An undecodable record affects only its school.
 func (s *Schools) Follow(ctx context.Context, client *store.Client, logger *slog.Logger) error {
-	return client.Follow(ctx, store.SchoolPrefix, func(update store.Update) error {
+	return client.FollowWithRereads(ctx, store.SchoolPrefix, func(update store.Update) (result error) {
 		records := map[string]*clusterpb.SchoolRecord{}
 		if !update.IsSnapshot {
 			records = maps.Clone(*s.recordsByKey.Load())
@@ -40,10 +40,11 @@ func (s *Schools) Follow(ctx context.Context, client *store.Client, logger *slog
 			if err := store.DecodeRecord(entry.Value, records[entry.Key]); err != nil {
 				delete(records, entry.Key)
 				logger.Error("school record is undecodable", "key", entry.Key, "error", err)
+				result = store.ErrUndecodable
 			}
 		}
 		s.recordsByKey.Store(&records)
-		return nil
+		return result
 	})
 }
 

@@ -41,7 +41,7 @@ func (l *Leader) observeZone(now time.Duration, name string) provision.Observati
 	return provision.Observation{
 		UsableKbps: l.fleet.GetUsableKbps(zone), HasForwarders: zone.HasAvailableForwarder(),
 		HasMeetings: zone.HasMeetings() || ownsMeetings || l.RequireLoaded("") != nil, IsDisabled: l.isZoneDrained(name),
-		HasPinnedDemand: zone.HasPinnedDemand(now),
+		IsLeaving: slices.Contains(l.leavingZones, name), HasPinnedDemand: zone.HasPinnedDemand(now),
 	}
 }
 

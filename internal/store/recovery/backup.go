@@ -32,16 +32,23 @@ func WriteBackup(ctx context.Context, environment *node.Environment, path string
 		return err
 	}
 	defer closePeers()
+	return tryEachSource(environment.Logger, "back up", peers, func(source peer) error {
+		return backUpExport(ctx, path, writeAttachment, func(send sendFunc) error { return receiveExport(ctx, source.client, true, send) })
+	})
+}
+
+// tryEachSource calls readExport for each of sources until it succeeds. action starts the error of each source.
+func tryEachSource(logger *slog.Logger, action string, sources []peer, readExport func(peer) error) error {
 	var errs []error
-	for _, source := range peers {
-		err := backUpExport(ctx, path, writeAttachment, func(send sendFunc) error { return receiveExport(ctx, source.client, true, send) })
+	for _, source := range sources {
+		err := readExport(source)
 		if err == nil {
 			return nil
 		}
 		if errors.Is(err, checkpoint.ErrCorrupt) {
-			environment.Logger.Warn(corruptCopyMessage, "source", source.name, "error", err)
+			logger.Warn(corruptCopyMessage, "source", source.name, "error", err)
 		}
-		errs = append(errs, fmt.Errorf("back up %s: %w", source.name, err))
+		errs = append(errs, fmt.Errorf("%s %s: %w", action, source.name, err))
 	}
 	return errors.Join(errs...)
 }
@@ -105,9 +112,13 @@ func (s *raftState) selectStoredCheckpoint(view checkpoint.View) error {
 	return cmp.Or(err, baseErr)
 }
 
-// backUpExport applies the log entries of export in a temporary database, and saves the result at path.
+// backUpExport saves the result of export at path.
 func backUpExport(ctx context.Context, path string, writeAttachment AttachmentWriter, export exportFunc) error {
-	databasePath := generatePartialPath(path)
+	return viewExport(ctx, generatePartialPath(path), export, func(view checkpoint.View) error { return backUpView(ctx, view, path, writeAttachment) })
+}
+
+// viewExport verifies export, applies its log entries in a temporary database at databasePath, and passes the result to read.
+func viewExport(ctx context.Context, databasePath string, export exportFunc, read func(checkpoint.View) error) error {
 	defer os.Remove(databasePath)
 	state, err := importState(databasePath, export)
 	if err == nil {
@@ -116,7 +127,7 @@ func backUpExport(ctx context.Context, path string, writeAttachment AttachmentWr
 	if err != nil {
 		return err
 	}
-	return viewDatabase(databasePath, func(view checkpoint.View) error { return backUpView(ctx, view, path, writeAttachment) })
+	return viewDatabase(databasePath, read)
 }
 
 // backUpView saves the current keys of view at path.

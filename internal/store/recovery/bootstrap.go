@@ -13,7 +13,6 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
-	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/store"
@@ -25,7 +24,7 @@ const bootstrapPermissionDuration = 30 * time.Second
 
 // AllowBootstrap implements clusterpb.StoreRecoveryServer.
 func (m *Manager) AllowBootstrap(ctx context.Context, request *clusterpb.AllowBootstrapRequest) (*clusterpb.AllowBootstrapResponse, error) {
-	if err := clusternet.RequireCallerRole(ctx, pki.RoleOperator); err != nil {
+	if err := m.authorizeCaller(ctx, pki.RoleOperator); err != nil {
 		return nil, err
 	}
 	m.bootstrapGeneration.Store(request.GetGeneration())
@@ -35,7 +34,7 @@ func (m *Manager) AllowBootstrap(ctx context.Context, request *clusterpb.AllowBo
 
 func (m *Manager) allowsBootstrap() bool {
 	isRequested := m.options.Mode == store.StartModeBootstrap || clock.ReadBootTime() < time.Duration(m.bootstrapDeadline.Load())
-	return isRequested && m.environment.Config.CheckResolved() == nil
+	return isRequested && m.configured.CheckResolved() == nil
 }
 
 // restoreEmptyStore takes the place of a bootstrap beside the remains of an earlier store, whose

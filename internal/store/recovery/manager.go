@@ -27,6 +27,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
 	"slices"
@@ -56,13 +57,16 @@ const (
 // Manager owns one global controller's data directory and store member.
 type Manager struct {
 	clusterpb.UnimplementedStoreRecoveryServer
-	environment        *node.Environment
-	options            store.MemberOptions
-	directory          dataDirectory
+	environment *node.Environment
+	options     store.MemberOptions
+	directory   dataDirectory
+	// configured has the addresses of the cluster file that a new store needs. Until the start, resolvePeers replaces it, identity and options.Peers.
+	configured         *config.Topology
+	lookUpHost         config.LookUpFunc
 	identity           clusterIdentity
 	checkpointInterval time.Duration
 	// readSeed is nil for a member of the global group.
-	readSeed func(context.Context) (*shardSeed, error)
+	readSeed func(ctx context.Context, databasePath string) (*shardSeed, error)
 	// releasedIndex is the last log entry that no checkpoint of the running member needs.
 	releasedIndex atomic.Uint64
 	// stopCheckpoints is nil until the member has started.
@@ -108,6 +112,8 @@ func New(environment *node.Environment, options store.MemberOptions) (*Manager, 
 	options.TLS.CertificateFile, options.TLS.KeyFile = environment.Secrets.CertificateFile, environment.Secrets.KeyFile
 	options.TLS.AuthorityFile, options.Logger = environment.Secrets.AuthorityFile, environment.Logger
 	manager := &Manager{environment: environment, options: options, directory: dataDirectory(options.DataDirectory), checkpointInterval: checkpoint.DefaultInterval}
+	manager.options.GroupName = store.FormatGroupName(environment.GetShardNumber())
+	manager.configured, manager.lookUpHost = &environment.Config.Topology, net.DefaultResolver.LookupNetIP
 	manager.unusableWarning.Interval, manager.snapshotWarning.Interval = logInterval, logInterval
 	if manager.identity, err = computeIdentity(options); err != nil {
 		return nil, err
@@ -123,14 +129,11 @@ func completeOptions(cluster *config.Cluster, name string, options store.MemberO
 	if controller == nil {
 		return options, fmt.Errorf("the cluster file has no global controller with the name %q", name)
 	}
-	options.Name, options.ClientAddress, options.Peers = name, controller.StoreClientAddress, nil
+	options.Name, options.ClientAddress, options.Peers = name, controller.StoreClientAddress, listRaftPeers(cluster.GlobalControllers)
 	options.TLS = &store.TLSFiles{
 		ServerName:  pki.ServerName,
 		PeerNames:   []string{string(pki.RoleGlobalController)},
 		ClientNames: []string{string(pki.RoleGlobalController), string(pki.RoleGateway), string(pki.RoleOperator)},
-	}
-	for _, peer := range cluster.GlobalControllers {
-		options.Peers = append(options.Peers, store.Peer{Name: peer.Name, Address: peer.StorePeerAddress})
 	}
 	return options, nil
 }
@@ -142,17 +145,17 @@ func (m *Manager) Register(server *grpc.Server) { clusterpb.RegisterStoreRecover
 // it serves. Close stops it.
 func (m *Manager) StartMember(ctx context.Context) (*store.Member, error) {
 	var peers []peer
-	var recorded []config.GlobalController
+	var dialed []config.GlobalController
 	closePeers, logTime := func() {}, time.Now().Add(logInterval)
 	defer func() { closePeers() }()
 	for {
-		if current := m.directory.readRecordedPeers(); peers == nil || !slices.Equal(current, recorded) {
-			newPeers, closeNewPeers, err := dialPeers(m.environment, m.options.Name, current...)
+		if current := listPeers(m.configured.GlobalControllers, m.directory.readRecordedPeers(), m.options.Name); !slices.Equal(current, dialed) {
+			newPeers, closeNewPeers, err := dialMembers(m.environment.Network, m.environment.GetShardNumber(), current)
 			if err != nil {
 				return nil, err
 			}
 			closePeers()
-			peers, closePeers, recorded = newPeers, closeNewPeers, current
+			peers, closePeers, dialed = newPeers, closeNewPeers, current
 		}
 		mode, err := m.prepareDirectory(ctx, peers)
 		if err == nil {
@@ -171,6 +174,9 @@ func (m *Manager) StartMember(ctx context.Context) (*store.Member, error) {
 			}
 			return member, nil
 		}
+		if unresolvedErr := m.configured.CheckResolved(); unresolvedErr != nil {
+			err = fmt.Errorf("%w; %w", err, unresolvedErr)
+		}
 		m.environment.SetStatus(node.Status{Reason: "the store member cannot start yet: " + err.Error()})
 		if time.Now().After(logTime) {
 			logTime = time.Now().Add(logInterval)
@@ -178,6 +184,9 @@ func (m *Manager) StartMember(ctx context.Context) (*store.Member, error) {
 		}
 		if !clock.Sleep(ctx, retryInterval) {
 			return nil, fmt.Errorf("start store member %q: %w", m.options.Name, errors.Join(ctx.Err(), err))
+		}
+		if err := m.resolvePeers(); err != nil {
+			return nil, err
 		}
 	}
 }
@@ -237,42 +246,4 @@ func (m *Manager) Close() {
 		m.stopEmulation()
 	}
 	m.member, m.stopEmulation, m.isClosed = nil, nil, true
-}
-
-// peer is the manager of another member.
-type peer struct {
-	// name is unique among a member's peers and the member itself.
-	name        string
-	peerAddress string
-	client      clusterpb.StoreRecoveryClient
-}
-
-// findPeer returns the one of peers that has name.
-func findPeer(peers []peer, name string) peer {
-	return peers[slices.IndexFunc(peers, func(candidate peer) bool { return candidate.name == name })]
-}
-
-// dialPeers returns a client for every global controller of the cluster file except excludedName, and for each of further.
-func dialPeers(environment *node.Environment, excludedName string, further ...config.GlobalController) (peers []peer, closePeers func(), err error) {
-	var connections []*grpc.ClientConn
-	closePeers = func() {
-		for _, connection := range connections {
-			_ = connection.Close() // It fails only if it is already closed.
-		}
-	}
-	for index, controller := range config.MergeGlobalControllers(environment.Config.GlobalControllers, further) {
-		if index >= len(environment.Config.GlobalControllers) {
-			controller.Name += " at " + controller.Address // A moved controller keeps its name.
-		} else if controller.Name == excludedName {
-			continue
-		}
-		connection, err := environment.Network.Dial(controller.Address, pki.RoleGlobalController)
-		if err != nil {
-			closePeers()
-			return nil, nil, fmt.Errorf("dial global controller %q: %w", controller.Name, err)
-		}
-		connections = append(connections, connection)
-		peers = append(peers, peer{name: controller.Name, peerAddress: controller.StorePeerAddress, client: clusterpb.NewStoreRecoveryClient(connection)})
-	}
-	return peers, closePeers, nil
 }

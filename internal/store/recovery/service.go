@@ -16,7 +16,6 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
-	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/checkpoint"
@@ -51,7 +50,7 @@ func (m *Manager) getServerLocked() (*etcdserver.EtcdServer, error) {
 
 // GetLogStatus implements clusterpb.StoreRecoveryServer.
 func (m *Manager) GetLogStatus(ctx context.Context, request *clusterpb.GetLogStatusRequest) (*clusterpb.GetLogStatusResponse, error) {
-	if err := clusternet.RequireCallerRole(ctx, pki.RoleGlobalController, pki.RoleOperator); err != nil {
+	if err := m.authorizeCaller(ctx, pki.RoleGlobalController, pki.RoleOperator); err != nil {
 		return nil, err
 	}
 	m.mutex.RLock()
@@ -176,7 +175,7 @@ func waitForPoll(ctx context.Context) error {
 
 // ExportState implements clusterpb.StoreRecoveryServer.
 func (m *Manager) ExportState(request *clusterpb.ExportStateRequest, stream clusterpb.StoreRecovery_ExportStateServer) error {
-	if err := clusternet.RequireCallerRole(stream.Context(), pki.RoleGlobalController, pki.RoleOperator); err != nil {
+	if err := m.authorizeCaller(stream.Context(), pki.RoleGlobalController, pki.RoleOperator); err != nil {
 		return err
 	}
 	err := m.exportState(stream.Context(), request.GetAfterBarrier(), stream.Send)

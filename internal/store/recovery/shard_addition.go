@@ -70,10 +70,8 @@ func compareShardRecords(ctx context.Context, global *store.Client, cluster *con
 	if len(records) > len(cluster.Shards) {
 		return fmt.Errorf("the cluster has %d shards, and the cluster file lists %d; a shard cannot be removed", len(records), len(cluster.Shards))
 	}
-	entry, readErr := global.ReadEntry(ctx, store.TopologyKey)
-	record, recordErr := store.DecodeTopologyRecord(entry)
-	topology, err := config.DecodeTopology(record)
-	if err = cmp.Or(readErr, recordErr, err); err != nil {
+	topology, err := readStoredTopology(ctx, global)
+	if err != nil {
 		return err
 	}
 	shards, err := store.AppendAddedShards(topology.Shards, records)
@@ -86,9 +84,21 @@ func compareShardRecords(ctx context.Context, global *store.Client, cluster *con
 	return err
 }
 
+// readStoredTopology returns an empty topology with version zero if the store has none.
+func readStoredTopology(ctx context.Context, global *store.Client) (*config.StoredTopology, error) {
+	entry, readErr := global.ReadEntry(ctx, store.TopologyKey)
+	record, recordErr := store.DecodeTopologyRecord(entry)
+	topology, err := config.DecodeTopology(record)
+	return topology, cmp.Or(readErr, recordErr, err)
+}
+
 // beginAddition first checks every group that the copy needs, because meetings wait from this write until its end.
 func beginAddition(ctx context.Context, environment *node.Environment, global *store.Client, shardNumber int) error {
-	if err := waitForEmptyMembers(ctx, environment.SelectShardGroup(shardNumber)); err != nil {
+	group := environment.SelectShardGroup(shardNumber)
+	if err := (&config.Topology{GlobalControllers: group.Config.GlobalControllers}).CheckResolved(); err != nil {
+		return err
+	}
+	if err := waitForEmptyMembers(ctx, group); err != nil {
 		return err
 	}
 	for number := range shardNumber {
@@ -130,5 +140,5 @@ func waitForEmptyMembers(ctx context.Context, group *node.Environment) error {
 			answerCount = len(statuses)
 		}
 	}
-	return fmt.Errorf("%d of its %d members answer; start each with galemeet global-controller", answerCount, len(peers))
+	return fmt.Errorf("%d of its %d members answer; start each with galemeet global-controller and this cluster file", answerCount, len(peers))
 }

@@ -3,16 +3,14 @@ package recovery
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/node"
-	"github.com/galewood-learning/galemeet/internal/sharding"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -22,14 +20,14 @@ import (
 //
 // The sources refuse the writes of those meetings before the copy, so all members build the same database.
 
-// seedTimeout ends a copy whose source is unavailable, so that the member logs the cause.
-const seedTimeout = 2 * time.Minute
-
 func newShardManager(environment *node.Environment, shardNumber int, options store.MemberOptions) (*Manager, error) {
 	options.Mode = store.StartModeBootstrap
 	manager, err := New(environment.SelectShardGroup(shardNumber), options)
 	if err == nil {
-		manager.readSeed = func(ctx context.Context) (*shardSeed, error) { return readShardSeed(ctx, environment, shardNumber) }
+		manager.configured = &config.Topology{GlobalControllers: manager.configured.GlobalControllers}
+		manager.readSeed = func(ctx context.Context, databasePath string) (*shardSeed, error) {
+			return readShardSeed(ctx, environment, shardNumber, databasePath)
+		}
 	}
 	return manager, err
 }
@@ -43,11 +41,11 @@ type shardSeed struct {
 
 // installSeed takes the place of a bootstrap. The member does not start afterwards.
 func (m *Manager) installSeed(ctx context.Context) error {
-	seed, err := m.readSeed(ctx)
+	path, err := m.directory.createStaging()
 	if err != nil {
 		return err
 	}
-	path, err := m.directory.createStaging()
+	seed, err := m.readSeed(ctx, path)
 	if err != nil {
 		return err
 	}
@@ -66,41 +64,70 @@ func (m *Manager) installSeed(ctx context.Context) error {
 	return m.replaceDirectory(m.directory.installStaging)
 }
 
-func readShardSeed(ctx context.Context, environment *node.Environment, shardNumber int) (*shardSeed, error) {
-	ctx, cancel := context.WithTimeout(ctx, seedTimeout)
-	defer cancel()
+// readShardSeed has no timeout, because its duration grows with the sources. An export fails once it is idle. databasePath is a temporary file.
+func readShardSeed(ctx context.Context, environment *node.Environment, shardNumber int, databasePath string) (*shardSeed, error) {
 	global, err := store.NewClusterClient(environment)
 	if err != nil {
 		return nil, err
 	}
 	defer global.Close()
-	if !waitForShardRecord(ctx, global, shardNumber) {
-		return nil, fmt.Errorf("the global controllers do not answer, or shard %d has not been added; run galemeet shard add", shardNumber)
-	}
-	records, err := global.Read(ctx, store.ShardPrefix)
-	// The moving meetings already wait, so outdated entries of earlier shards in the cluster file must not stop the copy.
-	if err = cmp.Or(err, global.GetShards().AddRecords(records.Entries), requireCopying(ctx, global, shardNumber), compareShardRecords(ctx, global, environment.Config, records.Entries, shardNumber)); err != nil {
+	plan, err := planSeed(ctx, environment, global, shardNumber)
+	if err != nil {
 		return nil, err
 	}
 	seed, origin := &shardSeed{}, &clusterpb.ShardOrigin{Number: uint32(shardNumber)}
-	for _, sourceNumber := range sharding.ListShards(shardNumber - 1) {
-		version, err := seed.copySource(ctx, global.GetShards().GetClient(sourceNumber), shardNumber, store.GetGeneration(records.Version))
-		if err != nil {
-			return nil, fmt.Errorf("copy from shard %d: %w", sourceNumber, err)
+	for _, source := range plan.sources {
+		moved, err := source.readMovedKeys(ctx, environment, shardNumber, databasePath)
+		if generation := store.GetGeneration(moved.version); err == nil && generation != plan.generation.Number {
+			err = fmt.Errorf("it has generation %d; expected %d", generation, plan.generation.Number)
 		}
-		origin.SourceVersions, seed.version = append(origin.SourceVersions, version), max(seed.version, version+1)
+		if err != nil {
+			return nil, fmt.Errorf("copy from shard %d: %w", source.shardNumber, err)
+		}
+		seed.pairs = append(seed.pairs, moved.pairs...)
+		origin.SourceVersions, seed.version = append(origin.SourceVersions, moved.version), max(seed.version, moved.version+1)
 	}
 	encodedOrigin, err := store.EncodeRecord(origin)
 	seed.addKey(store.ShardOriginKey, encodedOrigin)
-	seed.addKey(store.GenerationKey, store.FormatGeneration(store.GetGeneration(seed.version)))
-	generation, generationErr := global.IdentifyGeneration(ctx)
-	seed.addKey(store.GenerationIDKey, generation.ID)
+	seed.addKey(store.GenerationKey, store.FormatGeneration(plan.generation.Number))
+	seed.addKey(store.GenerationIDKey, plan.generation.ID)
 	seed.addKey(store.BarrierKey, "")
-	for _, record := range records.Entries {
+	for _, record := range plan.records {
 		seed.addKey(record.Key, string(record.Value))
 	}
-	// The sources delete the moved keys only after that state has ended.
-	return seed, cmp.Or(err, generationErr, requireCopying(ctx, global, shardNumber))
+	// The sources delete the moved keys only after that state has ended. No timeout discards the finished copy.
+	return seed, cmp.Or(err, requireCopying(ctx, global, shardNumber))
+}
+
+// seedPlan is what the global group says about the addition of a shard.
+type seedPlan struct {
+	generation store.Generation
+	// records are those under store.ShardPrefix.
+	records []store.Entry
+	// sources all refuse the writes of the moving meetings.
+	sources []seedSource
+}
+
+func planSeed(ctx context.Context, environment *node.Environment, global *store.Client, shardNumber int) (plan seedPlan, _ error) {
+	if !waitForShardRecord(ctx, global, shardNumber) {
+		return plan, fmt.Errorf("the global controllers do not answer, or shard %d has not been added; run galemeet shard add", shardNumber)
+	}
+	readContext, cancel := context.WithTimeout(ctx, transferIdleTimeout)
+	defer cancel()
+	generation, generationErr := global.IdentifyGeneration(readContext)
+	records, err := global.Read(readContext, store.ShardPrefix)
+	// The moving meetings already wait, so outdated entries of earlier shards in the cluster file must not stop the copy.
+	if err = cmp.Or(generationErr, err, global.GetShards().AddRecords(records.Entries), requireCopying(readContext, global, shardNumber),
+		compareShardRecords(readContext, global, environment.Config, records.Entries, shardNumber)); err != nil {
+		return plan, err
+	}
+	sources, err := listSeedSources(readContext, environment, global, records.Entries)
+	for _, source := range sources {
+		if !waitForShardRecord(ctx, global.GetShards().GetClient(source.shardNumber), shardNumber) {
+			return plan, fmt.Errorf("copy from shard %d: it does not answer, or the global leader has not fenced it yet", source.shardNumber)
+		}
+	}
+	return seedPlan{generation, records.Entries, sources}, err
 }
 
 // waitForShardRecord reports whether the group of client has the record of shardNumber within logInterval.
@@ -125,24 +152,6 @@ func requireCopying(ctx context.Context, global *store.Client, shardNumber int) 
 		return fmt.Errorf("no member of shard %d has its store; mount their disks or run galemeet restore", shardNumber)
 	}
 	return err
-}
-
-// copySource returns the version from which source has refused the writes of the copied meetings.
-func (s *shardSeed) copySource(ctx context.Context, source *store.Client, shardNumber int, generation uint64) (uint64, error) {
-	if !waitForShardRecord(ctx, source, shardNumber) {
-		return 0, errors.New("it does not answer, or the global leader has not fenced it yet")
-	}
-	record, err := source.ReadEntry(ctx, store.GetShardKey(shardNumber))
-	if err != nil {
-		return 0, err
-	}
-	if store.GetGeneration(record.Version) != generation {
-		return 0, fmt.Errorf("it has generation %d; expected %d", store.GetGeneration(record.Version), generation)
-	}
-	return record.Version, source.ScanMovedKeys(ctx, shardNumber, func(pairs []*mvccpb.KeyValue) error {
-		s.pairs = append(s.pairs, pairs...)
-		return nil
-	})
 }
 
 func (s *shardSeed) addKey(key, value string) {

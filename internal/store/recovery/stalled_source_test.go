@@ -9,6 +9,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 // stalledManager answers as a member whose fsync does not return: its status is constant, and each export times out.
@@ -27,6 +28,7 @@ func (*stalledManager) ExportState(*clusterpb.ExportStateRequest, clusterpb.Stor
 
 // serveStalledManager serves a stalledManager at the address of the stopped member until stop is called.
 func (s *testStore) serveStalledManager(member int, status *clusterpb.GetLogStatusResponse) (stop func()) {
+	status.Format = store.Format
 	network := s.newManager(member).environment.Network
 	listener, err := network.Listen(s.cluster.GlobalControllers[member].Address)
 	require.NoError(s.t, err)

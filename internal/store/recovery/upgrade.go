@@ -14,7 +14,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
-	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/checkpoint"
@@ -59,7 +58,7 @@ func (m *Manager) prepareMigration(path string, view checkpoint.View, log raftSt
 
 // HashUnmigratedStore implements clusterpb.StoreRecoveryServer.
 func (m *Manager) HashUnmigratedStore(ctx context.Context, request *clusterpb.HashUnmigratedStoreRequest) (*clusterpb.HashUnmigratedStoreResponse, error) {
-	if err := clusternet.RequireCallerRole(ctx, pki.RoleGlobalController); err != nil {
+	if err := m.authorizeCaller(ctx, pki.RoleGlobalController); err != nil {
 		return nil, err
 	}
 	return m.hashReplayedCopy(ctx, request.GetRevision())

@@ -1,0 +1,41 @@
+package recovery
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/node/nodetest"
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+func TestSeedAvoidsSourceMembersWithFlippedBit(t *testing.T) {
+	s := startTestStore(t, 3)
+	const movedKey, movedValue = store.SchedulePrefix + "math", "stored-schedule"
+	revision := s.applyOperations(clientv3.OpPut(movedKey, movedValue), clientv3.OpPut(store.SchedulePrefix+"deleted", ""))
+	// The later keys keep a member from rewriting the corrupt page.
+	s.writeKeys(200)
+	s.waitForCheckpoint()
+	// A further checkpoint would stop the corrupt members.
+	s.killMembers(0, 1, 2)
+	s.disableCheckpoints()
+	s.startMembers(startWithRecovery, 0, 1, 2)
+	s.requireKeysOn(0, 1, 2)
+	s.cluster.Shards = []config.Shard{{Members: nodetest.NewCluster(t, 3, "north").GlobalControllers}}
+	record, err := encodeShardRecord(s.cluster.Shards[0])
+	require.NoError(t, err)
+	s.applyOperations(clientv3.OpDelete(store.SchedulePrefix + "deleted"))
+	recordRevision := s.applyOperations(clientv3.OpPut(store.GetShardKey(1), record), clientv3.OpPut(store.ShardAdditionKey, store.AdditionCopying))
+	leader, followers := s.findLeader()
+	s.flipBit(leader, movedValue)
+	s.flipBit(followers[0], movedValue)
+
+	seed, err := readShardSeed(s.ctx, s.operator, 1, filepath.Join(t.TempDir(), "database"))
+	require.NoError(t, err)
+	require.Equal(t, store.NewVersion(store.FirstGeneration, recordRevision+1), seed.version)
+	require.Equal(t, []any{movedKey, movedValue, revision}, []any{string(seed.pairs[0].Key), string(seed.pairs[0].Value), seed.pairs[0].ModRevision})
+	require.Equal(t, store.ShardOriginKey, string(seed.pairs[1].Key))
+}

@@ -1,0 +1,13 @@
+# large-shard-addition-never-ends
+
+**Found by** the model tester `shards`.
+
+**How it showed.** With 800,000 schedules and 80 ms between zones, `shard add` froze every meeting without end.
+
+**Cause.** Each new member read the source in linearizable pages of 1,000 keys, at two round trips each, and discarded its copy after 2 minutes.
+
+**Fix.** A new member streams the source's export, as a start does, from a member in its own zone if there is one. Only 15 s without a message end that stream. With the tester's script, a request waits for 24 s.
+
+**Cost.** A new member needs disk space for its largest source during the copy, and receives the keys that do not move too.
+
+**Test.** `TestSeedAvoidsSourceMembersWithFlippedBit` shows that the seed comes from the export, and `TestShardMeetingsOnRealCluster` that additions keep all meetings.
