@@ -134,7 +134,7 @@ const (
 	EventPoll EventKind = "poll"
 	// EventVoted is a vote in a poll that is not anonymous. Its Detail is the signaling.Vote as JSON.
 	EventVoted EventKind = "voted"
-	// EventCaption belongs to neither log. Its Detail is the signaling.CaptionMessage as JSON.
+	// EventCaption belongs to neither log. Its Detail is a LoggedCaption as JSON.
 	EventCaption EventKind = "caption"
 )
 

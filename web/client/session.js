@@ -130,8 +130,8 @@ export class MeetingSession extends SessionEventTarget {
   #pendingLoweringCount = 0;
   /** The forwarders have not confirmed the last action of a teacher. */
   #isEnforcing = false;
-  /** The owner gateway's wall clock less the local one. */
-  #clockOffsetMs = 0;
+  /** The owner gateway's wall clock less performance.now(), which no step of the local clock changes. */
+  #clockOffsetMs = performance.timeOrigin;
   #roster = new Roster();
   #isResyncPending = false;
   #chat = new ChatReceiver(this);
@@ -196,7 +196,7 @@ export class MeetingSession extends SessionEventTarget {
   /** The time until the breakout rooms close, or null without a timer. */
   get remainingRoomMs() {
     const endUnixMs = this.rooms?.end_unix_ms;
-    return endUnixMs ? Math.max(endUnixMs - Date.now() - this.#clockOffsetMs, 0) : null;
+    return endUnixMs ? Math.max(endUnixMs - performance.now() - this.#clockOffsetMs, 0) : null;
   }
 
   /** Zero until the first join is acknowledged. */
@@ -368,7 +368,7 @@ export class MeetingSession extends SessionEventTarget {
    * @returns {Promise<void>} Resolved once the caption is stored. Captions keep their order.
    */
   async sendCaption(content, options = {}) {
-    await this.#connection.sendRequest({ caption: buildCaption(content, { room: this.room, rosterVersion: this.rosterVersion, ...options }, this.#clockOffsetMs) });
+    await this.#connection.sendRequest({ caption: buildCaption(content, { room: this.room, rosterVersion: this.rosterVersion, ...options }, this.#clockOffsetMs + performance.now() - Date.now()) });
   }
 
   /** @param {number} room A student needs `rooms.self_select`. */
@@ -563,7 +563,7 @@ export class MeetingSession extends SessionEventTarget {
     this.timetable = message.timetable ?? (message.joined ? {} : this.timetable);
     if (message.timetable) delete this.#options.lessonID;
     if (message.joined || message.poll) this.poll = message.poll;
-    if (message.unix_ms) this.#clockOffsetMs = message.unix_ms - Date.now();
+    if (message.unix_ms) this.#clockOffsetMs = message.unix_ms - performance.now();
     if (message.bans) this.bans = message.bans.participants ?? [];
     if (message.joined || message.enforcement) this.#isEnforcing = message.enforcement?.pending ?? false;
     if (!this.#participantID && this.#isHandRaised && this.#lessonID === message.joined?.lesson_id) {

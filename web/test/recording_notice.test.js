@@ -41,6 +41,18 @@ test('pages state what is recorded, and send nothing into a recording that they 
     await student.close();
   });
 
+  await context.test('a step of the local clock does not change the time of a caption', async () => {
+    const startUnixMs = await teacher.evaluate(async () => {
+      const caption = new Promise((resolve) => session.addEventListener('caption', resolve));
+      const { now } = Date;
+      Date.now = () => now() - 3_600_000;
+      await session.sendCaption('after the step', { startUnixMs: Date.now() });
+      Date.now = now;
+      return (await caption).detail.start_unix_ms;
+    });
+    assert.ok(Date.now() - startUnixMs < 1_800_000);
+  });
+
   await context.test('the indicator does not depend on the configuration of the owner gateway', async () => {
     const isShown = await teacher.evaluate(async () => {
       session.canRecord = false;
