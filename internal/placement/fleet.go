@@ -85,6 +85,8 @@ type Zone struct {
 	demandHistory []demandSample
 	// slowGrowthKbps is the growth beyond the imminent load that slowly filling classes will have here. It only refuses new meetings.
 	slowGrowthKbps int64
+	// declaredGrowthKbps is the part of the imminent load that only the declarations of large meetings support.
+	declaredGrowthKbps int64
 	// pinnedRefusalExpiresAt is when the latest refusal of a meeting that is pinned here stops counting as demand.
 	pinnedRefusalExpiresAt time.Duration
 }

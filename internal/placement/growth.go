@@ -132,6 +132,14 @@ func (g *growthModel) predictSustainedShare(history *growthHistory) float64 {
 	return sustainedShare
 }
 
+// predictDeclaredCount returns the part of imminentCount, a result of predictJoins, that only a large meeting's declaration supports.
+func (g *growthModel) predictDeclaredCount(now time.Duration, imminentCount float64) float64 {
+	if g.declaredSize <= largeMeetingMemberCount {
+		return 0
+	}
+	return max(0, imminentCount-g.getJoinRate(now)*imminentTime.Seconds())
+}
+
 // predictJoins returns how many more members are imminent, how many more a slow arrival will add to those, and how many are reserved.
 func (g *growthModel) predictJoins(now time.Duration, history *growthHistory) (imminent, slow, reserved float64) {
 	if !g.isActive(now) || g.mayStayEmpty && g.PeakMemberCount == 0 {

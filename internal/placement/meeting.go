@@ -20,9 +20,9 @@ type Meeting struct {
 	// load covers the whole meeting. It is the sum over the shares that are not
 	// leaving, if there is one.
 	load Load
-	// slowGrowthKbps is the meeting's part of slowGrowthZone.slowGrowthKbps.
-	slowGrowthKbps int64
-	slowGrowthZone *Zone
+	// slowGrowthKbps and declaredGrowthKbps are the meeting's parts of those fields of slowGrowthZone.
+	slowGrowthKbps, declaredGrowthKbps int64
+	slowGrowthZone                     *Zone
 	// unservedKbps is the load of lost shares that have no replacement yet.
 	unservedKbps int64
 	// storedMemberKbps is an earlier leader's estimate of one member's cost, or zero. Load reports outweigh it.
@@ -175,7 +175,7 @@ func (f *Fleet) RemoveMeeting(meeting *Meeting) {
 		f.detachShare(meeting.Shares[0])
 	}
 	meeting.originZone.demandKbps -= meeting.load.Imminent
-	meeting.setSlowGrowth(0)
+	meeting.setZoneGrowth(0, 0)
 	meeting.isRemoved = true
 	delete(f.meetings, meeting.ID)
 	delete(f.unservedMeetings, meeting.ID)

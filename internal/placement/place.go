@@ -29,6 +29,8 @@ const (
 	// extensionGrowthDivisor reserves a fraction of a meeting's present load on a
 	// forwarder that is added to it.
 	extensionGrowthDivisor = 4
+	// maxDeclaredGrowthShare is the part of the capacity beside the schedules that Zone.declaredGrowthKbps can take from new meetings.
+	maxDeclaredGrowthShare = 0.5
 )
 
 // ErrNoCapacity means that no forwarder can take the load.
@@ -154,9 +156,10 @@ func (f *Fleet) estimateClassKbps() float64 {
 func (f *Fleet) sumFreeKbps(zones []*Zone, request Request) int64 {
 	summary := SummarizeZones(zones...)
 	freeKbps := f.getUsableShare() * float64(summary.CapacityKbps)
-	var slowGrowthKbps int64
+	var slowGrowthKbps, declaredGrowthKbps int64
 	for _, zone := range zones {
 		slowGrowthKbps += zone.slowGrowthKbps
+		declaredGrowthKbps += zone.declaredGrowthKbps
 		if !request.IsScheduled {
 			freeKbps -= float64(zone.ScheduledMemberCount-zone.OverQuotaMemberCount) * f.memberCost.estimateScheduledMemberKbps()
 		}
@@ -165,6 +168,9 @@ func (f *Fleet) sumFreeKbps(zones []*Zone, request Request) int64 {
 		// Waiting clients claim all of a new zone within a moment, and no other zone can take this meeting.
 		return int64(freeKbps) - summary.Load.Present
 	}
+	// Any caller's tokens can declare any size, and name no caller, so all large declarations share one quota.
+	excessKbps := max(0, declaredGrowthKbps-int64(max(freeKbps, 0)*maxDeclaredGrowthShare))
+	summary.Load.Imminent = max(summary.Load.Imminent-excessKbps, summary.Load.Present)
 	// Slow growth first takes the capacity that only running meetings may use.
 	runningOnlyShare := budget.ComputeRunningShare(f.options.FailoverReserve) - f.getUsableShare()
 	summary.Load.Imminent += max(slowGrowthKbps-scaleKbps(summary.CapacityKbps, runningOnlyShare), 0)

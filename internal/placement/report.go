@@ -85,7 +85,12 @@ func (f *Fleet) updateLoad(meeting *Meeting) {
 	memberKbps, unreportedCount := f.estimateMemberKbps(meeting), float64(max(0, meeting.growth.MemberCount-reportedMemberCount))
 	imminentCount, slowCount, reservedCount := meeting.growth.predictJoins(f.now, &f.history)
 	marginalKbps := max(memberKbps-f.memberCost.estimateFixedKbps(fixedKbps, reportedMemberCount), 0)
-	meeting.setSlowGrowth(int64(slowCount * marginalKbps))
+	var declaredCount float64
+	if lastShare != nil {
+		// The load of a meeting without a share is in no zone's summary.
+		declaredCount = meeting.growth.predictDeclaredCount(f.now, imminentCount)
+	}
+	meeting.setZoneGrowth(int64(slowCount*marginalKbps), int64(declaredCount*marginalKbps))
 	unreported := addKbps(Load{Imminent: int64(imminentCount * marginalKbps), Reserved: int64(reservedCount * marginalKbps)}, int64(unreportedCount*memberKbps))
 	meeting.setLoad(addKbps(unreported, scaleKbps(reportedKbps, retainedShare)))
 
@@ -129,10 +134,12 @@ func (m *Meeting) setLoad(load Load) {
 	m.load = load
 }
 
-func (m *Meeting) setSlowGrowth(kbps int64) {
+func (m *Meeting) setZoneGrowth(slowKbps, declaredKbps int64) {
 	m.slowGrowthZone.slowGrowthKbps -= m.slowGrowthKbps
-	m.slowGrowthZone, m.slowGrowthKbps = m.getZone(), kbps
-	m.slowGrowthZone.slowGrowthKbps += kbps
+	m.slowGrowthZone.declaredGrowthKbps -= m.declaredGrowthKbps
+	m.slowGrowthZone, m.slowGrowthKbps, m.declaredGrowthKbps = m.getZone(), slowKbps, declaredKbps
+	m.slowGrowthZone.slowGrowthKbps += slowKbps
+	m.slowGrowthZone.declaredGrowthKbps += declaredKbps
 }
 
 // getOpenKbps returns the part of the allotment that no report has filled.

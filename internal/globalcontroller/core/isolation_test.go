@@ -143,3 +143,19 @@ func TestPendingWritesOfSlowShardRefuseNoMeetingOfAnother(t *testing.T) {
 		require.Equal(t, leader.selectShard(meetingID) == 1, response.GetRefusal() != nil, meetingID)
 	}
 }
+
+func TestLargeDeclarationsWithoutMembersLeaveCapacityToOthers(t *testing.T) {
+	leader := newScheduleLeader(t)
+	addTestNodes(leader)
+	startMeeting := func(meetingID string, declaredSize uint32, memberCount int) *clusterpb.Refusal {
+		response := resolveJoin(t, leader, &clusterpb.ResolveMeetingRequest{MeetingId: meetingID, DeclaredSize: declaredSize, SlotLayers: []uint32{2}})
+		leader.SetMemberCount(0, meetingID, memberCount)
+		return response.GetRefusal()
+	}
+	for index := range 20 {
+		startMeeting(fmt.Sprint("school-1.class-", index), 3000, 1)
+	}
+	require.Nil(t, startMeeting("school-2.math", 25, 1))
+	require.Nil(t, startMeeting("school-2.assembly", 0, leader.fleet.CountSchedulableMembers()*3/2))
+	require.NotNil(t, startMeeting("school-2.art", 25, 1))
+}
