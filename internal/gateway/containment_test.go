@@ -25,6 +25,7 @@ func TestPanicClosesItsConnection(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			panicValues := make(chan any, 1)
 			endpoint := &signalEndpoint{hub: socket.NewHub(func() bool { return false }), router: &router{onPanic: func(value any) { panicValues <- value }}}
+			endpoint.hasHeldLease.Store(true)
 			server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 				if client, err := endpoint.hub.Accept(writer, request); err == nil {
 					r := &relay{endpoint: endpoint, client: client, upstream: upstream, idleTimer: time.NewTimer(time.Hour)}

@@ -29,6 +29,7 @@ func (g *gateway) handleMembershipEvent(ctx context.Context, event membership.Ev
 		watchContext, g.stopWatch = context.WithCancel(ctx)
 		g.workers.Go(func() { g.watchAssignments(watchContext, event.Incarnation) })
 	case membership.Acquired:
+		g.endpoint.hasHeldLease.Store(true)
 		g.publishStatus(!g.endpoint.isDraining.Load())
 	case membership.Expired:
 		// The meetings may get another owner now, and the clients must look for it.

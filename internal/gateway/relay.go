@@ -144,6 +144,12 @@ func namesSilentForwarder(payload []byte) bool {
 func (r *relay) routeJoin(ctx context.Context, payload []byte) {
 	defer r.containPanic()
 	stack.Grow()
+	if !r.endpoint.waitForStart(ctx) {
+		if !r.client.IsClosed() {
+			r.endpoint.closeSocket(r.client, errNotServing)
+		}
+		return
+	}
 	var upstream proxy.Upstream
 	join, requestID, refusal := r.endpoint.router.parseCachedJoin(ctx, payload, &r.joins)
 	if refusal == nil && !r.slot.acquireSlot(join.message.Join.Resume) {

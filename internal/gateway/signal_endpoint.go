@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 	"sync/atomic"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 	"github.com/galewood-learning/galemeet/internal/gateway/socket"
 )
@@ -23,6 +25,19 @@ type signalEndpoint struct {
 	slots      *connectionSlots
 	refusals   *refusalPeriod
 	isDraining atomic.Bool
+	// hasHeldLease is false while the gateway starts.
+	hasHeldLease atomic.Bool
+}
+
+// waitForStart lets a join wait for the first lease, and returns false if ctx ends before. After an outage of all nodes, a refusal would
+// make each client repeat its handshake at once, which takes the processor time that the store and the controllers need to start.
+func (e *signalEndpoint) waitForStart(ctx context.Context) bool {
+	for !e.hasHeldLease.Load() {
+		if !clock.Sleep(ctx, routeRetryInterval) {
+			return false
+		}
+	}
+	return true
 }
 
 func (e *signalEndpoint) isServing() bool {
@@ -40,7 +55,7 @@ func (e *signalEndpoint) ServeHTTP(writer http.ResponseWriter, request *http.Req
 		return
 	}
 	// The state is checked after the hub has the socket, so closeAll cannot miss it.
-	if !e.isServing() {
+	if e.isDraining.Load() || e.hasHeldLease.Load() && !e.isServing() {
 		e.closeSocket(client, errNotServing)
 		return
 	}
