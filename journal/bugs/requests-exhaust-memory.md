@@ -1,0 +1,29 @@
+# requests-exhaust-memory
+
+**Found by** the model tester `overload`, with real processes on one machine.
+
+## Lists
+
+**How it showed.** One school requested its 240,000 schedules from 100 connections, and the gateway grew beyond 12 GB. Two requests at a time whose responses were not read took 5.7 GB.
+
+**Cause.** Each list was bounded, but not their sum. A request's slot was released before its response was written.
+
+**Fix.** A list that exceeds 1,000 items, or 1 MiB of schedules, needs one of a gateway's two slots for large lists. A school gets one. It waits for up to 5 s, and otherwise gets 503. All slots are held until the response is written, also for BigBlueButton and teachers' downloads. The gateway's peak was then 963 MB.
+
+**Rejected.** Streaming: a failure after the first page could not change the status, so a partial list would look successful.
+
+**Cost.** A large list of the history reads its first page twice. Two schools that read large lists slowly make others use pages. One lesson's captions and polls are bounded only by the queries that a school may run at once.
+
+**Test.** `TestLargeListsInMemoryAreBoundedPerCallerAndInTotal`, `TestPageOfLargeSchedulesIsCompleteAndCountsAsLargeList`, `TestUnreadResponseHoldsItsSlot`.
+
+## The timetable
+
+**How it showed.** With the permitted 100 bans of 128 bytes in each lesson, the leader exceeded 4 GB at 4% of one school's quota.
+
+**Cause.** The quota counted lessons, not bytes.
+
+**Fix.** A lesson counts once more for each 256 bytes of its record. The tester's runs needed about 6 bytes of memory per byte of record, and 2.9 KB for a lesson without a policy. A change that enlarges a lesson needs quota too.
+
+**Cost.** A timetable that is already over the new limit opens whole, but takes no additions.
+
+**Test.** `TestScheduleQuotaCountsBytes`.
