@@ -126,7 +126,7 @@ func (c *gatewayConnection) markJoined(announcedURLs, announcedZones []string) {
 	c.recordGateways(announcedURLs, announcedZones)
 }
 
-// recordGateways follows a join that was acknowledged or waits in the lobby.
+// recordGateways follows a join that was acknowledged or waits in the lobby, and each later announcement.
 func (c *gatewayConnection) recordGateways(announcedURLs, announcedZones []string) {
 	c.announcedURLs, c.announcedZones, c.failureCount, c.hasAvoidedOwnerZone = announcedURLs, announcedZones, 0, false
 	c.gatewayURLs, c.gatewayIndex = c.mergeGatewayURLs(c.gatewayURLs[c.gatewayIndex], announcedURLs), 0

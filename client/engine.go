@@ -132,6 +132,9 @@ func (e *Engine) applyNotifications(now time.Duration, message *signaling.Server
 	if message.Speaker != nil {
 		e.environment.emitEvent(now, SpeakerEvent{*message.Speaker})
 	}
+	if message.Gateways != nil {
+		e.membership.connection.recordGateways(message.Gateways.GatewayURLs, message.Gateways.GatewayZones)
+	}
 	if message.ViewerStatus != nil {
 		e.media.applyViewerStatus(now, message.ViewerStatus)
 	}

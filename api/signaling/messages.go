@@ -119,6 +119,8 @@ type ServerMessage struct {
 	ChatPosition *ChatPosition `json:"chat_position,omitempty"`
 	// SessionCheck repeats ClientMessage.SessionCheck.
 	SessionCheck *SessionCheck `json:"session_check,omitempty"`
+	// Gateways replaces the list of Joined or Waiting when that has become longer.
+	Gateways *GatewayAnnouncement `json:"gateways,omitempty"`
 	// HeartbeatIntervalMs replaces HeartbeatInterval for the rest of the connection.
 	HeartbeatIntervalMs uint32 `json:"heartbeat_interval_ms,omitempty"`
 	// Error without a RequestID ends the connection.
@@ -213,6 +215,13 @@ type Joined struct {
 // with Leave, or after gateway.member_timeout without a connection. A Join that is repeated with its SessionID after
 // ActionRemove or ActionEnd gets CodeRemoved or CodeMeetingEnded.
 type Waiting struct {
+	// GatewayURLs and GatewayZones are as in Joined.
+	GatewayURLs  []string `json:"gateway_urls,omitempty"`
+	GatewayZones []string `json:"gateway_zones,omitempty"`
+}
+
+// GatewayAnnouncement names the gateways for a reconnection.
+type GatewayAnnouncement struct {
 	// GatewayURLs and GatewayZones are as in Joined.
 	GatewayURLs  []string `json:"gateway_urls,omitempty"`
 	GatewayZones []string `json:"gateway_zones,omitempty"`

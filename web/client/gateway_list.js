@@ -1,4 +1,4 @@
-/** @import { Waiting } from './messages.js' */
+/** @import { GatewayAnnouncement } from './messages.js' */
 
 /** @param {string} gatewayURL */
 const normalizeURL = (gatewayURL) => new URL(gatewayURL).origin;
@@ -67,7 +67,7 @@ export class GatewayList {
    * Lists the current gateway, then the announced ones from a random index, then the configured ones.
    * The random index spreads the clients of a failed gateway.
    * An announcement of one gateway keeps the former ones too, because no later message says that they have restarted.
-   * @param {Waiting} announcement
+   * @param {GatewayAnnouncement} announcement
    * @param {number} randomShare From 0 to below 1.
    */
   recordAnnouncement({ gateway_urls: gatewayURLs = [], gateway_zones: zones = [] }, randomShare) {

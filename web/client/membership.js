@@ -455,6 +455,7 @@ export class Membership {
       this.#requests.removeRequest(request);
       request.listener?.resolve(message);
     }
+    if (message.gateways) this.#gateways.recordAnnouncement(message.gateways, this.#host.drawRandom());
     if (message.joined) {
       [this.#connection.stage, this.#join, this.#joinTimeMs, this.#renewalTimeMs] = ['joined', null, nowMs, Infinity];
       [this.#isMember, this.#hasJoined, this.#isResuming] = [true, true, false];

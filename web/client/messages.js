@@ -190,6 +190,13 @@
  */
 
 /**
+ * GatewayAnnouncement names the gateways for a reconnection.
+ * @typedef {object} GatewayAnnouncement
+ * @property {string[]} [gateway_urls] GatewayURLs and GatewayZones are as in Joined.
+ * @property {string[]} [gateway_zones]
+ */
+
+/**
  * Join is the first message of every connection. It adds the member, or resumes the session if the roster already has it.
  * @typedef {object} Join
  * @property {string} token
@@ -532,6 +539,7 @@
  * @property {ChatMessage[]} [chat] Chat has chat messages in order, the receiver's own included.
  * @property {ChatPosition} [chat_position] ChatPosition comes with Chat and ChatGap. It is the value for the next Join.ChatPosition.
  * @property {SessionCheck} [session_check] SessionCheck repeats ClientMessage.SessionCheck.
+ * @property {GatewayAnnouncement} [gateways] Gateways replaces the list of Joined or Waiting when that has become longer.
  * @property {number} [heartbeat_interval_ms] HeartbeatIntervalMs replaces HeartbeatInterval for the rest of the connection.
  * @property {ErrorBody} [error] Error without a RequestID ends the connection.
  */

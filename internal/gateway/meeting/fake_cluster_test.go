@@ -34,6 +34,7 @@ const (
 
 // fakeCluster is the store, the global leader and the forwarders of one meeting, in virtual time.
 type fakeCluster struct {
+	gatewayURLs       []string
 	shardNumber       atomic.Int32
 	promptMessages    *rate.Limiter
 	heartbeatInterval time.Duration
@@ -263,7 +264,12 @@ func (c *fakeCluster) EndJoin(int) { c.update(func() { c.pendingJoinCount-- }) }
 func (c *fakeCluster) ReportFailedPath(path lease.Path) {
 	c.update(func() { c.failedPaths = append(c.failedPaths, path) })
 }
-func (c *fakeCluster) GetGatewayURLs() (urls, zones []string)           { return nil, nil }
+
+func (c *fakeCluster) GetGatewayURLs() (urls, zones []string) {
+	c.update(func() { urls = c.gatewayURLs })
+	return urls, nil
+}
+
 func (c *fakeCluster) ObserveJoin(time.Duration, bool)                  {}
 func (c *fakeCluster) ObserveRefusal(signaling.ErrorCode)               {}
 func (c *fakeCluster) ObserveCommit(time.Duration, roster.CommitStatus) {}

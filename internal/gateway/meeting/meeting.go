@@ -78,6 +78,8 @@ type Meeting struct {
 	notices            noticeState
 	captions           captionState
 	capacityRefusal    capacityRefusal
+	// gatewayCount is the length of Cluster.GetGatewayURLs at the last tick, or at the start.
+	gatewayCount int
 	// isEnforcing is what the teachers were last told.
 	isEnforcing bool
 }
@@ -170,6 +172,7 @@ func (m *Meeting) restoreState(state roster.State) {
 	m.runningID.Store(state.Head.Lesson.ID)
 	m.hasMembers.Store(m.roster.GetMemberCount() > 0)
 	close(m.loaded)
+	m.announceGateways()
 	var members []forwarding.Member
 	for participant := range m.roster.ListMembers() {
 		m.sessions.add(&session{key: getSessionKey(participant), index: participant.Index, isCommitted: true})
@@ -212,6 +215,7 @@ func (m *Meeting) tick() {
 	m.media.Tick(m.now)
 	m.redirectMinority()
 	m.announceTimetable()
+	m.announceGateways()
 	m.redirectLobby()
 	m.reviewLobby()
 	m.expireRecorder()
