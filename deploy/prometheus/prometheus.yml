@@ -22,3 +22,5 @@ scrape_configs:
         targets: ['192.0.2.10:9900', '192.0.2.11:9900']
       - labels: {role: turn, zone: north}
         targets: ['192.0.2.20:9900', '192.0.2.21:9900']
+      - labels: {role: recorder}
+        targets: ['192.0.2.30:9900']

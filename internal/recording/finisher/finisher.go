@@ -29,7 +29,7 @@ const (
 	concurrency = 16
 )
 
-// Finisher has no state of its own, so a successor or a concurrent one does no harm.
+// Finisher has no durable state of its own, so a successor or a concurrent one does no harm.
 type Finisher struct {
 	Tables  *eventdb.Tables
 	Objects storage.Storage
@@ -42,6 +42,9 @@ type Finisher struct {
 	ListUploads      func(context.Context) (map[string]bool, error)
 	// ReadOwnerIDs returns recording.Description.OwnerIDs.
 	ReadOwnerIDs func(context.Context) ([]string, error)
+
+	// commitMutex lets the ingester, which needs the same lock of the database, wait for one transaction instead of one per connection.
+	commitMutex sync.Mutex
 }
 
 // Run works until ctx ends, or until a failure, which may be this gateway's alone.
@@ -121,6 +124,8 @@ func (f *Finisher) finishRecording(ctx context.Context, due *eventdb.DueRecordin
 		if err := f.Objects.DeleteObjects(ctx, due.ID); err != nil {
 			return false, err
 		}
+		f.commitMutex.Lock()
+		defer f.commitMutex.Unlock()
 		return true, f.Tables.FinishDeletion(ctx, due)
 	}
 	changes, hasEnded, err := f.readFinalChanges(ctx, due)
@@ -154,6 +159,8 @@ func (f *Finisher) finishRecording(ctx context.Context, due *eventdb.DueRecordin
 	if err != nil {
 		return false, err
 	}
+	f.commitMutex.Lock()
+	defer f.commitMutex.Unlock()
 	return true, f.Tables.FinishRecording(ctx, due, result, index.ParticipantIDs, clusterTime)
 }
 

@@ -3,10 +3,12 @@ package finisher
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -267,5 +269,39 @@ func TestUnwritableDirectoryIsNoFailureWithoutRecordings(t *testing.T) {
 		}
 		require.ErrorContains(t, f.Run(t.Context(), slog.New(slog.DiscardHandler)), "mkdir")
 		require.True(t, hasPolled)
+	})
+}
+
+func TestBatchQueuesOnlyOneTransactionForTheIngestersLock(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var indexed, finished sync.WaitGroup
+		for index := range concurrency {
+			f.insertEvents(f.makeRecording(time.UnixMilli(int64(index + 1))).changes...)
+		}
+		_, err := f.database.ExecuteStatement(t.Context(), "UPDATE recording_uploads SET expiry_ms = 0")
+		require.NoError(t, err)
+		indexed.Add(concurrency)
+		f.ReadClusterTime = func(context.Context) (time.Time, error) {
+			indexed.Done()
+			indexed.Wait()
+			return time.Now(), nil
+		}
+		require.NoError(t, f.database.RunTransaction(t.Context(), func(transaction *database.Transaction) error {
+			_, err := transaction.ExecContext(t.Context(), "UPDATE webhook_state SET last_sequence_number = last_sequence_number")
+			finished.Go(func() { _, _ = f.FinishDueRecordings(t.Context()) })
+			indexed.Wait()
+			// Each transaction that waits for the lock takes a connection, and all of them would leave none.
+			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+			defer cancel()
+			for range 20 {
+				_, readErr := f.database.ReadUnixMs(ctx)
+				err = errors.Join(err, readErr)
+			}
+			return err
+		}))
+		finished.Wait()
+		backlog, err := f.Tables.ListBacklog(t.Context(), 0, 2*concurrency)
+		require.NoError(t, err)
+		require.Len(t, backlog, concurrency)
 	})
 }
