@@ -24,7 +24,7 @@
 //
 // Each state is stored before its command runs. A zone that runs without a record, for example one started by hand, is
 // adopted and stopped when idle. When capacity is short, a leader runs start_command once for each running zone that it
-// has not started itself.
+// has not started itself, or that has lost all its forwarders.
 //
 // galemeet dev and galemeet bench supply commands that start local processes. If such a zone has more than four
 // forwarders per CPU, they start at idle priority, so that they do not stall the running ones. Each gets normal

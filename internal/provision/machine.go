@@ -111,7 +111,7 @@ type zone struct {
 	isActionRunning bool
 	// isActionDone is true once the action of the current state has succeeded.
 	isActionDone bool
-	// isStartComplete is true if the latest start of this term has succeeded, and no stop has followed.
+	// isStartComplete is true if the latest start of this term has succeeded, and neither a stop nor the loss of all forwarders has followed.
 	isStartComplete bool
 	failureCount    int
 	// nextActionAt delays a retry, and nextStartAt the next start of a zone that failed to start.
@@ -234,6 +234,9 @@ func (m *Machine) advanceZone(now time.Duration, zone *zone) {
 			zone.abandonAt = now + abandonmentTime
 		} else if now >= zone.abandonAt {
 			m.setState(now, zone, StateDraining)
+		} else {
+			// The zone has died, so demand repeats its start.
+			zone.isStartComplete = false
 		}
 	case StateDraining:
 		if !zone.observation.HasMeetings {

@@ -186,3 +186,18 @@ func TestZoneThatRunsWithoutRecordIsAdoptedAndStopped(t *testing.T) {
 	fleet.advance(t, idleTimeout+time.Second)
 	require.Empty(t, fleet.bootedAt)
 }
+
+func TestDemandRestartsRunningZoneThatHasDied(t *testing.T) {
+	fleet := newTestFleet()
+	fleet.setShortfall(2 * zoneKbps)
+	fleet.advance(t, 2*bootTime+time.Minute)
+	require.True(t, fleet.observeZone("first").HasForwarders)
+
+	delete(fleet.bootedAt, "first")
+	fleet.actions = nil
+	fleet.advance(t, bootTime+time.Second)
+	require.True(t, fleet.observeZone("first").HasForwarders)
+	fleet.advance(t, 5*time.Minute)
+	require.Equal(t, []provision.Action{{Zone: "first", IsStart: true}}, fleet.actions)
+	require.Equal(t, provision.StateRunning, fleet.stored["first"])
+}
