@@ -5,9 +5,9 @@ import "github.com/galewood-learning/galemeet/internal/store/commitqueue"
 // getPriority returns the priority of request at a saturated store.
 func (r *Roster) getPriority(request *Request) commitqueue.Priority {
 	switch sender := r.FindParticipant(request.ParticipantID); {
-	case (request.Change != nil || request.Chat != nil || request.Caption != nil || request.Moderate != nil) && sender != nil && !sender.isTeacher():
+	case (request.Change != nil || request.Chat != nil || request.Caption != nil || request.Vote != nil || request.Moderate != nil) && sender != nil && !sender.isTeacher():
 		return commitqueue.PriorityChange
-	case request.Change != nil || request.Chat != nil || request.Caption != nil || request.Join != nil || request.Leave || request.LeavesLobby:
+	case request.Change != nil || request.Chat != nil || request.Caption != nil || request.Vote != nil || request.Join != nil || request.Leave || request.LeavesLobby:
 		return commitqueue.PriorityMembership
 	}
 	return commitqueue.PriorityModeration

@@ -12,9 +12,9 @@
 
 **Rejected.** Streaming: a failure after the first page could not change the status, so a partial list would look successful.
 
-**Cost.** A large list of the history reads its first page twice. Two schools that read large lists slowly make others use pages. One lesson's captions and polls are bounded only by the queries that a school may run at once.
+**Cost.** A large list of the history reads its first page twice. Two schools that read large lists slowly make others use pages. The export of a lesson with over 250,000 captions is refused.
 
-**Test.** `TestLargeListsInMemoryAreBoundedPerCallerAndInTotal`, `TestPageOfLargeSchedulesIsCompleteAndCountsAsLargeList`, `TestUnreadResponseHoldsItsSlot`.
+**Test.** `TestLargeListsInMemoryAreBoundedPerCallerAndInTotal`, `TestPageOfLargeSchedulesIsCompleteAndCountsAsLargeList`, `TestExportOfManyCaptionsIsLargeList`, `TestUnreadResponseHoldsItsSlot`.
 
 ## The timetable
 

@@ -6,10 +6,10 @@
 
 **Cause.** A gateway had one count of pending joins and one of meetings with uncommitted chat. Retries for the stopped shard kept both full.
 
-**Fix.** Both are counted per shard. So are the chat's byte budget, which the retries also used, the gateway's concurrent creations of meetings, and the leader's pending writes beyond which it refuses a new meeting. A count is returned to the shard from which it was taken, because `shard add` moves meetings. Afterwards no message failed, and no join got `overloaded`.
+**Fix.** Both are counted per shard. So are the chat's byte budget, which the retries also used, the gateway's concurrent creations of meetings, and the leader's pending writes beyond which it refuses a new meeting. A suspended shard's pending schedules no longer block the imports of the others. A count is returned to the shard from which it was taken, because `shard add` moves meetings. Afterwards no message failed, and no join got `overloaded`.
 
 **Rejected.** Dividing each limit by the number of shards: an assembly is on one shard, and would get 256 joins with 16 shards.
 
 **Cost.** With several shards, a gateway can hold that many times the pending joins. The leader's bulk reassignments still share `maxBacklogWriteCount` until a slow shard is suspended.
 
-**Test.** `TestPendingJoinsOfOneShardDisplaceNoOthers`, `TestChatThatWaitsForAnotherShardDoesNotLimitMeeting`, `TestPendingWritesOfSlowShardRefuseNoMeetingOfAnother`.
+**Test.** `TestPendingJoinsOfOneShardDisplaceNoOthers`, `TestChatThatWaitsForAnotherShardDoesNotLimitMeeting`, `TestPendingWritesOfSlowShardRefuseNoMeetingOfAnother`, `TestImportThatWaitsForSuspendedShardBlocksNoOther`.

@@ -23,6 +23,16 @@ func (t *Tables) ListCaptions(ctx context.Context, meetingID string, lessonID in
 	return queryCaptions[signaling.CaptionMessage](ctx, t, meetingID, lessonID)
 }
 
+// CountCaptions returns the length of the result of ListCaptions.
+func (t *Tables) CountCaptions(ctx context.Context, meetingID string, lessonID int64) (int, error) {
+	counts, err := database.QueryRows(ctx, t.database, func(count *int) []any { return []any{count} },
+		"SELECT COUNT(*) FROM captions WHERE lesson_id = $1 AND meeting_id = $2", lessonID, meetingID)
+	if err != nil {
+		return 0, err
+	}
+	return counts[0], nil
+}
+
 // ListLoggedCaptions is ListCaptions with the fields that no client gets.
 func (t *Tables) ListLoggedCaptions(ctx context.Context, meetingID string, lessonID int64) ([]roster.LoggedCaption, error) {
 	return queryCaptions[roster.LoggedCaption](ctx, t, meetingID, lessonID)

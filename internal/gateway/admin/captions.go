@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
@@ -11,6 +12,9 @@ import (
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 )
+
+// maxExportedCaptionCount bounds the memory of ListCues. It is 2 hours of continuous speech in each of 100 rooms.
+const maxExportedCaptionCount = 250_000
 
 // SendCaption adds a typed caption to a running lesson, and returns once it is durable.
 func (c *Client) SendCaption(ctx context.Context, callerID, meetingID string, lessonID int64, caption *signaling.Caption) (*signaling.Acknowledgement, error) {
@@ -36,6 +40,14 @@ func (c *Client) ListCues(ctx context.Context, meetingID string, lessonID int64,
 	originUnixMs := lessonID
 	var stored []signaling.CaptionMessage
 	err := c.callMeetingHistory(ctx, meetingID, func(ctx context.Context, tables *eventdb.Tables) error {
+		switch count, err := tables.CountCaptions(ctx, meetingID, lessonID); {
+		case err != nil:
+			return err
+		case count > maxExportedCaptionCount:
+			return RejectInput(fmt.Errorf("the lesson has %d captions; the limit of an export is %d", count, maxExportedCaptionCount))
+		case count > MaxPageSize && lacksListSlot(ctx):
+			return errListSlotRequired
+		}
 		// The first remaining session may be a later one, after an erasure.
 		lessons, lessonErr := tables.ListLessons(ctx, eventdb.Filter{MeetingID: meetingID, LessonID: lessonID}, nil, 1)
 		if len(lessons) > 0 {

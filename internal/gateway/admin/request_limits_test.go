@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -17,7 +18,9 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/events/eventstest"
 	"github.com/galewood-learning/galemeet/internal/fairslots"
+	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
 // timetableLeader has one schedule for each start from 1 to scheduleCount, and truncates a response at maxResponseLength.
@@ -142,4 +145,19 @@ func TestTeacherTokensOfOneSchoolArePaced(t *testing.T) {
 	require.NoError(t, err)
 	_, err = issuer.IssueTokens(t.Context(), &auth.Caller{ID: "portal", MeetingIDPrefix: "school-2"}, "school-2.math", TokenOptions{}, participants[0])
 	require.NoError(t, err)
+}
+
+func TestExportOfManyCaptionsIsLargeList(t *testing.T) {
+	client := startTestClient(t)
+	eventstest.CommitEvents(t, client.store, "math", eventstest.NewSession(1, "ada", time.Now(), time.Minute)...)
+	caption := roster.Event{Kind: roster.EventCaption, LessonID: 1, ParticipantID: "ada", Detail: "{}"}
+	for batchCount := 1; batchCount <= 3; batchCount++ {
+		eventstest.CommitEvents(t, client.store, "math", slices.Repeat([]roster.Event{caption}, MaxPageSize/2)...)
+		ctx, request := beginSchoolRequest(t, "math")
+		cues, err := client.ListCues(ctx, "math", 1, 0)
+		require.NoError(t, err)
+		require.Len(t, cues, batchCount*MaxPageSize/2)
+		require.Equal(t, len(cues) <= MaxPageSize, lacksListSlot(ctx))
+		request.ReleaseSlots()
+	}
 }

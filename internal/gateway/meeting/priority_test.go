@@ -23,3 +23,13 @@ func TestCommitInheritsPriorityOfTeacherWhoWaitsForIt(t *testing.T) {
 		require.Equal(t, []commitqueue.Priority{membership, membership, change, moderation, moderation, membership, change}, c.priorities)
 	})
 }
+
+func TestVoteOfStudentDisplacesNoJoin(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		teacher, student := c.addTeacher(), c.addStudent("a")
+		pollID := teacher.openPoll(true)
+		c.update(func() { c.priorities = nil })
+		student.requireCode("", makeVote(pollID, 1))
+		require.Equal(t, []commitqueue.Priority{commitqueue.PriorityChange}, c.priorities)
+	})
+}

@@ -126,12 +126,45 @@ func TestScheduleQuotaCountsBytes(t *testing.T) {
 	require.NoError(t, storeSchedule(largeCount, bannedIDs))
 }
 
-func TestPendingWritesOfSlowShardRefuseNoMeetingOfAnother(t *testing.T) {
+func newTwoShardLeader(t *testing.T) *Leader {
 	cluster, err := config.Generate([]string{"north=192.0.2.1"})
 	require.NoError(t, err)
 	leader := NewLeader(0, cluster, rand.New(rand.NewPCG(1, 2)), State{ShardCount: 2})
 	leader.LoadShard(0, 1, ShardState{})
 	leader.LoadShard(0, 2, ShardState{})
+	return leader
+}
+
+func TestImportThatWaitsForSuspendedShardBlocksNoOther(t *testing.T) {
+	leader, meetingIDs := newTwoShardLeader(t), map[int]string{}
+	for index := 0; len(meetingIDs) < 2; index++ {
+		meetingID := fmt.Sprint("class-", index)
+		meetingIDs[leader.selectShard(meetingID)] = meetingID
+	}
+	leader.SetSchedule(monday, &clusterpb.SetScheduleRequest{Schedules: listMinutelySchedules(meetingIDs[1], maxScheduleBatchSize)}, func(error) {})
+	require.Len(t, leader.TakeEffects().Writes, maxScheduleBatchSize)
+	leader.SuspendShard(0, 1)
+	_, err := commitSchedules(t, leader, &clusterpb.SetScheduleRequest{Schedules: listMinutelySchedules(meetingIDs[2], 2)})
+	require.NoError(t, err)
+}
+
+func TestExpiryPassesLongLessonsInBoundedSteps(t *testing.T) {
+	stored := []*clusterpb.Schedule{newSchedule("short", monday.Add(time.Minute), 2)}
+	for index := range maxDueSchedulesPerStep {
+		long := newSchedule(fmt.Sprint("long-", index), monday, 2)
+		long.EndUnixMs = monday.Add(10 * time.Hour).UnixMilli()
+		stored = append(stored, long)
+	}
+	leader := newScheduleLeader(t, stored...)
+	countExpired := func(sinceStart time.Duration) int {
+		leader.ExpireSchedules(monday.Add(sinceStart))
+		return len(leader.TakeEffects().Writes)
+	}
+	require.Equal(t, []int{0, 1, maxExpiredSchedulesPerScan}, []int{countExpired(5 * time.Hour), countExpired(5 * time.Hour), countExpired(12 * time.Hour)})
+}
+
+func TestPendingWritesOfSlowShardRefuseNoMeetingOfAnother(t *testing.T) {
+	leader := newTwoShardLeader(t)
 	addTestNodes(leader)
 	for range maxPendingWriteCount {
 		leader.requestWrite(1, MeetingDeletion{}, func(time.Duration, uint64) {})

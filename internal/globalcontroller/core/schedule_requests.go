@@ -52,7 +52,7 @@ func (l *Leader) SetSchedule(wallTime time.Time, request *clusterpb.SetScheduleR
 		reply(err)
 		return
 	}
-	if count := len(l.schedules.pendingCounts); count >= maxPendingScheduleCount || count >= maxScheduleBatchSize && len(changes) > 1 {
+	if count := l.countPendingSchedules(); count >= maxPendingScheduleCount || count >= maxScheduleBatchSize && len(changes) > 1 {
 		reply(fmt.Errorf("%w: %d schedules are being written", ErrOverloaded, count))
 		return
 	}

@@ -112,7 +112,20 @@ func (l *Leader) ExpireSchedules(confirmedTime time.Time) {
 			index.ScanDeleted()(func(schedule *clusterpb.Schedule) bool {
 				return timetable.ComputeExpiry(schedule) < confirmedUnixMs && deleteIfExpired(schedule)
 			})
-			index.ScanListed(&clusterpb.ListSchedulesRequest{UntilUnixMs: confirmedTime.Add(-lesson.RetentionAfterStart).UnixMilli()})(deleteIfExpired)
+			// Any number of long lessons can precede an expired one, so the next call continues the scan.
+			position, readCount := &l.shards[shardNumber].expiryPosition, 0
+			selection := &clusterpb.ListSchedulesRequest{UntilUnixMs: confirmedTime.Add(-lesson.RetentionAfterStart).UnixMilli(), After: *position, Limit: maxDueSchedulesPerStep}
+			for schedule := range index.ScanListed(selection) {
+				if !deleteIfExpired(schedule) {
+					break
+				}
+				if readCount++; readCount == maxDueSchedulesPerStep {
+					*position = schedule
+				}
+			}
+			if remainingCount > 0 && readCount < maxDueSchedulesPerStep {
+				*position = nil
+			}
 		}
 	}
 }
@@ -169,7 +182,10 @@ func (l *Leader) writeSchedule(change ScheduleChange, handleCommit func()) {
 	if weight := index.computeAddedWeight(schedule); weight > 0 {
 		index.pendingAdditions[key] = weightAddition{schedule.CallerPrefix, index.pendingAdditions[key].weight + weight}
 	}
-	l.requestWrite(l.selectShard(key), change, func(time.Duration, uint64) {
+	shardNumber := l.selectShard(key)
+	l.shards[shardNumber].pendingScheduleCount++
+	l.requestWrite(shardNumber, change, func(time.Duration, uint64) {
+		l.shards[shardNumber].pendingScheduleCount--
 		delete(index.pendingAdditions, key)
 		if index.pendingCounts[key]--; index.pendingCounts[key] == 0 {
 			delete(index.pendingCounts, key)

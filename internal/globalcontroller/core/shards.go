@@ -30,6 +30,10 @@ type shard struct {
 	stored *storedMeetings
 	// pendingWrites has the writes that await CompleteWrite, by their sequence number.
 	pendingWrites map[uint64]Write
+	// pendingScheduleCount is the number of ScheduleChange values in pendingWrites.
+	pendingScheduleCount int
+	// expiryPosition is the last schedule that an incomplete scan of ExpireSchedules has read, or nil.
+	expiryPosition *clusterpb.Schedule
 }
 
 // LoadShard adds the meetings of a shard, once per term. It takes ownership of state. See IsRestoring.
@@ -90,6 +94,16 @@ func (l *Leader) countPendingWrites() (writeCount int) {
 	for _, candidate := range l.shards {
 		if candidate.isAvailable {
 			writeCount += len(candidate.pendingWrites)
+		}
+	}
+	return writeCount
+}
+
+// countPendingSchedules is countPendingWrites for the writes of schedules.
+func (l *Leader) countPendingSchedules() (writeCount int) {
+	for _, candidate := range l.shards {
+		if candidate.isAvailable {
+			writeCount += candidate.pendingScheduleCount
 		}
 	}
 	return writeCount
