@@ -275,8 +275,9 @@ type Assignment struct {
 	UnscheduledLessonId int64 `protobuf:"varint,20,opt,name=unscheduled_lesson_id,json=unscheduledLessonId,proto3" json:"unscheduled_lesson_id,omitempty"`
 	// For a key with a lesson ID: an unscheduled lesson of the meeting has members, and so may be the open one.
 	HasUnscheduledMembers bool `protobuf:"varint,21,opt,name=has_unscheduled_members,json=hasUnscheduledMembers,proto3" json:"has_unscheduled_members,omitempty"`
-	// With has_unscheduled_members: the unscheduled_lesson_id of that lesson's assignment, which is the time of its first join.
-	UnscheduledBeginUnixMs int64 `protobuf:"varint,22,opt,name=unscheduled_begin_unix_ms,json=unscheduledBeginUnixMs,proto3" json:"unscheduled_begin_unix_ms,omitempty"`
+	// With lessons, for a key without a lesson ID or with has_unscheduled_members: until when the unscheduled lesson is open
+	// if it has members. The schedule that decides this may be none of lessons.
+	UnscheduledUntilUnixMs int64 `protobuf:"varint,22,opt,name=unscheduled_until_unix_ms,json=unscheduledUntilUnixMs,proto3" json:"unscheduled_until_unix_ms,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -416,9 +417,9 @@ func (x *Assignment) GetHasUnscheduledMembers() bool {
 	return false
 }
 
-func (x *Assignment) GetUnscheduledBeginUnixMs() int64 {
+func (x *Assignment) GetUnscheduledUntilUnixMs() int64 {
 	if x != nil {
-		return x.UnscheduledBeginUnixMs
+		return x.UnscheduledUntilUnixMs
 	}
 	return 0
 }
@@ -1279,7 +1280,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\alessons\x18\x13 \x03(\v2\x1b.galemeet.cluster.v1.LessonR\alessons\x122\n" +
 	"\x15unscheduled_lesson_id\x18\x14 \x01(\x03R\x13unscheduledLessonId\x126\n" +
 	"\x17has_unscheduled_members\x18\x15 \x01(\bR\x15hasUnscheduledMembers\x129\n" +
-	"\x19unscheduled_begin_unix_ms\x18\x16 \x01(\x03R\x16unscheduledBeginUnixMsJ\x04\b\x10\x10\x11\"\xee\x01\n" +
+	"\x19unscheduled_until_unix_ms\x18\x16 \x01(\x03R\x16unscheduledUntilUnixMsJ\x04\b\x10\x10\x11\"\xee\x01\n" +
 	"\x06Lesson\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12\"\n" +

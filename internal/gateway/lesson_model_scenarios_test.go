@@ -191,3 +191,15 @@ func TestLobbyOfDeletedLessonFollowsTeacherIntoAdoptedOne(t *testing.T) {
 		require.Equal(r.t, r.requireJoin("t2", "joined").client.lessonID, student.client.lessonID)
 	})
 }
+
+func TestOwnersAgreeThatUnscheduledLessonIsNoLongerOpen(t *testing.T) {
+	runWithModel(t, 0, func(r *modelRun) {
+		r.requireJoin("t1", "joined")
+		r.storeSchedule(nil, modelSchedule{start: time.Now().Add(20 * time.Minute), end: time.Now().Add(25 * time.Minute)})
+		open, last := r.addLessonAfter(80*time.Minute), r.addLessonAfter(2*time.Hour)
+		r.advanceAndCompare(55 * time.Minute)
+		teacher := r.startSession(modelSession{participantID: "t2", isTeacher: true}, last, signaling.Join{})
+		r.advanceAndCompare(4 * time.Second)
+		require.Equal(r.t, open.label, r.getActualView(teacher).EarlierOpenLesson)
+	})
+}

@@ -36,13 +36,10 @@ func IsEarlierPeriod(startUnixMs, endUnixMs, beginUnixMs int64) bool {
 	return endUnixMs != 0 && beginUnixMs >= ComputeBoundary(startUnixMs, endUnixMs, endUnixMs)
 }
 
-// KeepsUnscheduled reports whether an unscheduled lesson that has members takes the newcomers at unixMs, instead of the result
-// of Resolve. It does until assumedBreak before the first start that is not an earlier period. beginUnixMs is zero if it is unknown.
-func KeepsUnscheduled(lessons []Lesson, beginUnixMs, unixMs int64) bool {
-	first := findFirst(lessons, func(candidate Lesson) bool {
-		return !IsEarlierPeriod(candidate.StartUnixMs, candidate.EndUnixMs, beginUnixMs)
-	})
-	return first == nil || unixMs < first.StartUnixMs-assumedBreak.Milliseconds()
+// ComputeUnscheduledEnd returns the Unix millisecond until which an unscheduled lesson that has members takes the
+// newcomers, instead of the result of Resolve. firstStartUnixMs is the meeting's first start that is not an earlier period.
+func ComputeUnscheduledEnd(firstStartUnixMs int64) int64 {
+	return firstStartUnixMs - assumedBreak.Milliseconds()
 }
 
 // CanAdopt reports whether a schedule that is added at unixMs describes the unscheduled lesson

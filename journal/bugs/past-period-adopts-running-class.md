@@ -6,7 +6,7 @@
 
 **Cause.** Rule 4 ignored a schedule's end.
 
-**Fix.** A period whose end, less 5 minutes, precedes the class's beginning neither adopts it nor takes its newcomers. Assignments carry that beginning.
+**Fix.** A period whose end, less 5 minutes, precedes the class's beginning neither adopts it nor takes its newcomers. Assignments carry the time until which the unscheduled lesson is open. At first each owner computed that from its own part of the timetable, as before, and 3 of 5,000 seeds of the lesson model showed it disagree with the leader (`TestOwnersAgreeThatUnscheduledLessonIsNoLongerOpen`).
 
 **Rejected.** Only refusing the adoption: the earlier period would then be open, and keep the right one from adopting.
 

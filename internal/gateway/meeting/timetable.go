@@ -1,7 +1,6 @@
 package meeting
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -39,13 +38,13 @@ type assignedLessons struct {
 	ownID int64
 	// hasUnscheduledMembers describes another assignment.
 	hasUnscheduledMembers bool
-	// unscheduledBeginUnixMs describes that assignment, or else this one. It is zero if it is unknown.
-	unscheduledBeginUnixMs int64
+	// unscheduledUntilUnixMs describes that assignment, or else this one.
+	unscheduledUntilUnixMs int64
 }
 
 func decodeLessons(assignment *clusterpb.Assignment) *assignedLessons {
 	lessons := &assignedLessons{all: lesson.DecodeAll(assignment.Lessons), ownID: assignment.UnscheduledLessonId, hasUnscheduledMembers: assignment.HasUnscheduledMembers}
-	lessons.unscheduledBeginUnixMs = cmp.Or(assignment.UnscheduledBeginUnixMs, assignment.UnscheduledLessonId)
+	lessons.unscheduledUntilUnixMs = assignment.UnscheduledUntilUnixMs
 	if lesson.Find(lessons.all, lessons.ownID) == nil {
 		_, lessons.ownID = lesson.ParseKey(assignment.MeetingId)
 	}
@@ -67,7 +66,7 @@ func (m *Meeting) getScheduledID() int64 { return m.lessons.Load().ownID }
 // It is safe for concurrent use.
 func (m *Meeting) findOpenLesson() *lesson.Lesson {
 	lessons, unixMs := m.lessons.Load(), m.services.System.ReadWallClock().UnixMilli()
-	if (lessons.hasUnscheduledMembers || lessons.ownID == 0 && m.hasMembers.Load()) && lesson.KeepsUnscheduled(lessons.all, lessons.unscheduledBeginUnixMs, unixMs) {
+	if (lessons.hasUnscheduledMembers || lessons.ownID == 0 && m.hasMembers.Load()) && unixMs < lessons.unscheduledUntilUnixMs {
 		return nil
 	}
 	return lesson.Find(lessons.all, lesson.Resolve(lessons.all, unixMs))

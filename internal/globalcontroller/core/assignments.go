@@ -134,7 +134,7 @@ func (l *Leader) buildAssignment(target *meeting) *clusterpb.Assignment {
 		Lessons:    l.buildLessons(target),
 		MemberKbps: l.fleet.GetMemberKbps(target.placement),
 
-		UnscheduledLessonId: target.unscheduledLessonID, HasUnscheduledMembers: l.hasUnscheduledMembers(target), UnscheduledBeginUnixMs: l.getUnscheduledBegin(target),
+		UnscheduledLessonId: target.unscheduledLessonID, HasUnscheduledMembers: l.hasUnscheduledMembers(target), UnscheduledUntilUnixMs: l.getUnscheduledEnd(target),
 	}
 	target.forgetEndedAbandonments()
 	for _, share := range target.placement.Shares {

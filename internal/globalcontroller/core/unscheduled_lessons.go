@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -27,13 +28,14 @@ func (l *Leader) hasUnscheduledMembers(target *meeting) bool {
 	return lessonID != 0 && l.findUnscheduled(meetingID).isRunning()
 }
 
-// getUnscheduledBegin returns Assignment.unscheduled_begin_unix_ms for target.
-func (l *Leader) getUnscheduledBegin(target *meeting) int64 {
-	if !l.hasUnscheduledMembers(target) {
+// getUnscheduledEnd returns Assignment.unscheduled_until_unix_ms for target.
+func (l *Leader) getUnscheduledEnd(target *meeting) int64 {
+	meetingID, _ := lesson.ParseKey(target.id)
+	unscheduled := l.findUnscheduled(meetingID)
+	if target != unscheduled && !l.hasUnscheduledMembers(target) || l.schedules.SelectIndex(meetingID).FindNext(meetingID, 0) == nil {
 		return 0
 	}
-	meetingID, _ := lesson.ParseKey(target.id)
-	return l.findUnscheduled(meetingID).unscheduledLessonID
+	return l.schedules.computeUnscheduledEnd(unscheduled)
 }
 
 // getAssignmentKey returns the key under which a lesson runs, or would run.
@@ -44,14 +46,20 @@ func (l *Leader) getAssignmentKey(meetingID string, lessonID int64) string {
 	return lesson.FormatKey(meetingID, lessonID)
 }
 
-// keepsUnscheduled is lesson.KeepsUnscheduled for the committed schedules of the meeting of unscheduled.
+// keepsUnscheduled reports whether unscheduled is open now if it has members.
 func (x *scheduleIndex) keepsUnscheduled(unscheduled *meeting) bool {
-	index, beginUnixMs := x.SelectIndex(unscheduled.id), unscheduled.unscheduledLessonID
-	first := index.FindNext(unscheduled.id, 0)
-	for first != nil && lesson.IsEarlierPeriod(first.StartUnixMs, first.EndUnixMs, beginUnixMs) {
-		first = index.FindNext(unscheduled.id, first.StartUnixMs)
+	return x.wallTime.UnixMilli() < x.computeUnscheduledEnd(unscheduled)
+}
+
+// computeUnscheduledEnd is lesson.ComputeUnscheduledEnd for the committed schedules.
+func (x *scheduleIndex) computeUnscheduledEnd(unscheduled *meeting) int64 {
+	index := x.SelectIndex(unscheduled.id)
+	for next := index.FindNext(unscheduled.id, 0); next != nil; next = index.FindNext(unscheduled.id, next.StartUnixMs) {
+		if !lesson.IsEarlierPeriod(next.StartUnixMs, next.EndUnixMs, unscheduled.unscheduledLessonID) {
+			return lesson.ComputeUnscheduledEnd(next.StartUnixMs)
+		}
 	}
-	return lesson.KeepsUnscheduled(lesson.DecodeAll(describeLessons(0, first)), beginUnixMs, x.wallTime.UnixMilli())
+	return math.MaxInt64
 }
 
 // findAdoptedID returns the ID of the unscheduled lesson with members that the new schedule adopts, or zero.

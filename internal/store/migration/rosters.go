@@ -68,7 +68,7 @@ func (s *storedRoster) selectSchedule(schedules []*clusterpb.Schedule, nearestSt
 		return max(schedule.StartUnixMs-joinUnixMs, joinUnixMs-schedule.StartUnixMs)
 	}
 	nearest := slices.MinFunc(schedules, func(a, b *clusterpb.Schedule) int { return cmp.Compare(getDistance(a), getDistance(b)) })
-	if lesson.KeepsUnscheduled([]lesson.Lesson{{StartUnixMs: nearest.StartUnixMs}}, 0, joinUnixMs) {
+	if joinUnixMs < lesson.ComputeUnscheduledEnd(nearest.StartUnixMs) {
 		return nil
 	}
 	return nearest
