@@ -2229,6 +2229,8 @@ type ClusterStatus struct {
 	LeaderVersion string `protobuf:"bytes,22,opt,name=leader_version,json=leaderVersion,proto3" json:"leader_version,omitempty"`
 	// Empty while the global group has all meetings.
 	Shards []*ShardStatus `protobuf:"bytes,30,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The leader has not read a shard in its term, so the meetings and all counts and loads omit that shard's.
+	IsIncomplete bool `protobuf:"varint,31,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	// The recorders that have reported within the last seconds, by name.
 	Recorders     []*RecorderStatus `protobuf:"bytes,40,rep,name=recorders,proto3" json:"recorders,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2340,6 +2342,13 @@ func (x *ClusterStatus) GetShards() []*ShardStatus {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
 }
 
 func (x *ClusterStatus) GetRecorders() []*RecorderStatus {
@@ -3138,7 +3147,7 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x14ListMeetingsResponse\x12>\n" +
 	"\bmeetings\x18\x01 \x03(\v2\".galemeet.cluster.v1.MeetingStatusR\bmeetings\"=\n" +
 	"\x10GetStatusRequest\x12)\n" +
-	"\x10include_meetings\x18\x01 \x01(\bR\x0fincludeMeetings\"\xbe\x04\n" +
+	"\x10include_meetings\x18\x01 \x01(\bR\x0fincludeMeetings\"\xe3\x04\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12!\n" +
 	"\fleader_epoch\x18\x02 \x01(\x04R\vleaderEpoch\x12#\n" +
@@ -3151,7 +3160,8 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"join_count\x18\x14 \x01(\x04R\tjoinCount\x129\n" +
 	"\x06events\x18\x15 \x03(\v2!.galemeet.cluster.v1.ClusterEventR\x06events\x12%\n" +
 	"\x0eleader_version\x18\x16 \x01(\tR\rleaderVersion\x128\n" +
-	"\x06shards\x18\x1e \x03(\v2 .galemeet.cluster.v1.ShardStatusR\x06shards\x12A\n" +
+	"\x06shards\x18\x1e \x03(\v2 .galemeet.cluster.v1.ShardStatusR\x06shards\x12#\n" +
+	"\ris_incomplete\x18\x1f \x01(\bR\fisIncomplete\x12A\n" +
 	"\trecorders\x18( \x03(\v2#.galemeet.cluster.v1.RecorderStatusR\trecorders\"i\n" +
 	"\x0eRecorderStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +

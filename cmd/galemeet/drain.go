@@ -117,7 +117,11 @@ func waitUntilDrained(ctx context.Context, client *admin.Client, options *drainO
 				meetingCount += entry.MeetingCount
 			}
 		}
-		if meetingCount == 0 || time.Now().After(deadline) {
+		switch isExpired := time.Now().After(deadline); {
+		case isExpired && clusterStatus.IsIncomplete:
+			return 0, fmt.Errorf("%s may still have meetings after --timeout %v, because the leader has not read a shard; see galemeet status",
+				options.target.NodeName+options.target.Zone, options.timeout)
+		case isExpired || meetingCount == 0 && !clusterStatus.IsIncomplete:
 			return meetingCount, nil
 		}
 		time.Sleep(drainPollInterval)

@@ -46,6 +46,9 @@ func newStatusCommand() *cobra.Command {
 			if err == nil {
 				problems = append(problems, writeTURNTable(command.Context(), output, environment)...)
 			}
+			if clusterStatus.GetIsIncomplete() {
+				problems = append(problems, "the counts omit the meetings of a shard that the leader has not read")
+			}
 			for _, entry := range clusterStatus.GetNodes() {
 				if entry.UnavailableReason != "" {
 					problems = append(problems, entry.Node.Name+": "+entry.UnavailableReason)

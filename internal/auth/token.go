@@ -68,12 +68,12 @@ func (k *Keyring) IssueToken(claims Claims) (string, error) {
 	return k.signPayload(meetingAudience, claims.ParticipantID, claims.ExpiresAt, content)
 }
 
-// VerifyToken returns the claims of a meeting token. With ErrExpired it returns the
-// claims as well, because an expired token may still resume a session that it started.
+// VerifyToken returns the claims of a meeting token. With ErrExpired or ErrNotYetValid it returns
+// the claims as well, because such a token may still resume a session that it started.
 func (k *Keyring) VerifyToken(token string, now time.Time) (Claims, error) {
-	content, err := k.parsePayload(token, now, meetingAudience, recorderAudience)
-	if err != nil {
-		return Claims{}, err
+	content, parseErr := k.parsePayload(token, now, meetingAudience, recorderAudience)
+	if parseErr != nil && !errors.Is(parseErr, ErrNotYetValid) {
+		return Claims{}, parseErr
 	}
 	claims := Claims{
 		ParticipantID: content.Subject,
@@ -96,10 +96,10 @@ func (k *Keyring) VerifyToken(token string, now time.Time) (Claims, error) {
 	if content.Audience[0] == recorderAudience {
 		claims.ParticipantID, claims.Role = signaling.RecorderID, signaling.RoleRecorder
 	}
-	if !now.Before(claims.ExpiresAt) {
+	if parseErr == nil && !now.Before(claims.ExpiresAt) {
 		return claims, ErrExpired
 	}
-	return claims, nil
+	return claims, parseErr
 }
 
 func (k *Keyring) signPayload(audience, subject string, expiresAt time.Time, content *payload) (string, error) {
@@ -166,7 +166,7 @@ func (k *Keyring) parsePayload(token string, now time.Time, audiences ...string)
 	case content.ExpiresAt == nil:
 		return nil, errors.New("token has no exp claim")
 	case content.NotBefore != nil && now.Before(content.NotBefore.Time):
-		return nil, fmt.Errorf("%w: its nbf claim is %s", ErrNotYetValid, content.NotBefore.UTC().Format(time.RFC3339))
+		return content, fmt.Errorf("%w: its nbf claim is %s", ErrNotYetValid, content.NotBefore.UTC().Format(time.RFC3339))
 	}
 	return content, nil
 }

@@ -328,11 +328,12 @@ func (c *testCluster) testKeepRosterThroughOutage(t *testing.T) {
 		members = append(members, c.addMember(t, index, fmt.Sprintf(`{"meeting_id":"math","participant_id":"p%d"}`, index)))
 	}
 	controllers := c.SelectRole(pki.RoleGlobalController)
+	token := strings.TrimSpace(c.runCommand(t, "token", "--meeting", "new", "--participant", "a"))
 	localcluster.KillAll(controllers)
 	var refusal *signaling.Error
 	for timeout := 3 * time.Second; refusal == nil; timeout *= 2 {
 		require.Less(t, timeout, stepTimeout, "no join got an explicit error")
-		_, err := c.joinMeeting(t, 0, timeout, `{"meeting_id":"new","participant_id":"a"}`)
+		_, err := client.Join(t.Context(), client.Config{GatewayURLs: c.GetGatewayURLs(""), Token: token, DisableMedia: true, JoinTimeout: timeout}, c.httpClient)
 		require.Error(t, err)
 		errors.As(err, &refusal)
 	}

@@ -187,7 +187,7 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		ChatBudget:           meeting.NewChatBudget(),
 		InputLimiter:         &meeting.InputLimiter{},
 		GetHeartbeatInterval: endpoint.hub.GetHeartbeatInterval,
-		CheckRevocation:      g.revocations.CheckMeetingToken,
+		CheckRevocation:      g.revocations.CheckSessionToken,
 		ReadClock:            clock.ReadBootTime,
 		IsZonePartitioned:    func() bool { return g.cluster.membership.IsZonePartitioned() },
 		MayBePartitioned:     g.mayBePartitioned,
@@ -201,7 +201,7 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		resolver:    newResolver(g.leader, g.cluster.SelectShard),
 		proxies:     proxy.NewPool(environment.Name, newDialer(environment, pki.RoleGateway), g.cluster.ReportFailedPath, environment.Logger),
 	}
-	endpoint.router = g.router
+	endpoint.router, g.router.checkRevocation = g.router, g.revocations.CheckMeetingToken
 	g.service = &service{router: g.router}
 	g.metrics.addGauge("connections", "Open WebSockets.", g.endpoint.hub.GetCount)
 	g.metrics.addGauge("meetings", "Owned meetings.", g.registry.getCount)
@@ -265,7 +265,7 @@ func (g *gateway) newHandler(providers *providerexchange.Monitor) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(signaling.Path, g.endpoint)
 	mux.Handle(httpapi.PathPrefix, httpapi.NewHandler(httpapi.Services{
-		GetCluster: g.environment.GetCluster, Keyring: g.router.keyring, CheckRevocation: g.checkRevocation, PublicURL: g.options.PublicURL,
+		GetCluster: g.environment.GetCluster, Keyring: g.router.keyring, CheckRevocation: g.revocations.CheckToken, PublicURL: g.options.PublicURL,
 		Admin: g.admin, Providers: providers, Logger: g.environment.Logger,
 	}))
 	downloads := httpapi.NewTeacherDownloadHandler(g.admin, g.router.verifyToken)
@@ -281,7 +281,7 @@ func (g *gateway) newHandler(providers *providerexchange.Monitor) http.Handler {
 	mux.Handle(playback.Pattern, playback.NewHandler(g.admin, g.router.keyring, g.revocations.CheckMeetingToken, g.environment.Logger))
 	platforms := &platform.Services{
 		TokenIssuer: admin.TokenIssuer{Client: g.admin, GetCluster: g.environment.GetCluster, Keyring: g.router.keyring},
-		Schools:     &g.schools, CheckRevocation: g.checkRevocation,
+		Schools:     &g.schools, CheckRevocation: g.revocations.CheckToken,
 	}
 	mux.Handle(bigbluebutton.Pattern, bigbluebutton.NewHandler(platforms))
 	mux.Handle(lti.Pattern, lti.NewHandler(platforms, g.nonces))

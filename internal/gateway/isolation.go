@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
-	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/store"
@@ -78,12 +77,4 @@ func (g *gateway) checkStoreReads() error {
 		return errStoreUnreachable
 	}
 	return nil
-}
-
-// checkRevocation refuses every API token while the gateway may be missing revocations.
-func (g *gateway) checkRevocation(caller *auth.Caller) error {
-	if err := g.revocations.CheckToken(caller); err != nil {
-		return err
-	}
-	return g.checkStoreReads()
 }

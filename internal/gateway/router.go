@@ -40,6 +40,8 @@ var (
 type router struct {
 	// recordingNotices is nil in a cluster that does not record.
 	recordingNotices *recordingNotices
+	// checkRevocation is admin.Revocations.CheckMeetingToken.
+	checkRevocation func(*auth.Claims) *signaling.Error
 
 	gatewayName string
 	keyring     *auth.Keyring
@@ -93,7 +95,7 @@ func (r *router) parseCachedJoin(ctx context.Context, payload []byte, joins *mee
 	if message.Join == nil {
 		return nil, message.RequestID, &signaling.Error{Code: signaling.CodeInvalidRequest, Message: "the first message must be a join"}
 	}
-	claims, refusal := r.verifyToken(message.Join.Token)
+	claims, refusal := r.verifyJoin(message.Join)
 	if refusal != nil && refusal.Code != signaling.CodeTokenExpired {
 		return nil, message.RequestID, refusal
 	}

@@ -144,7 +144,9 @@ func (c *shardedCluster) testServeOtherShardDuringOutage(t *testing.T) {
 	require.NoError(t, members[0].EraseDisk())
 	c.restartGlobalLeader(t)
 	c.changeAndChat(t, c.joinWithToken(t, 1, findMeetingID("new-", 1, 2), "first"))
-	require.Regexp(t, `\n2 +unavailable`, c.runCommand(t, "status"))
+	require.Regexp(t, `(?s)\n2 +unavailable.*\nthe counts omit`, c.runCommand(t, "status"))
+	c.requireFailure(t, "may still have meetings", "drain", "--node", "north-gateway-3", "--timeout", "0s")
+	c.runCommand(t, "drain", "--node", "north-gateway-3", "--undo")
 	startAndWait(t, members...)
 	c.changeAndChat(t, c.members[1])
 	c.changeAndChat(t, c.joinWithToken(t, 1, findMeetingID("new-", 2, 2), "first"))
@@ -152,6 +154,17 @@ func (c *shardedCluster) testServeOtherShardDuringOutage(t *testing.T) {
 
 func (c *shardedCluster) testServeWithoutGlobalGroup(t *testing.T) {
 	localcluster.KillAll(c.SelectShard(sharding.GlobalGroup))
+	// Only a join accepts a token whose revocation the gateway may have missed.
+	meetingToken := strings.TrimSpace(c.runCommand(t, "token", "--meeting", c.meetingIDs[0], "--participant", "third"))
+	for path, body := range map[string]string{"/check-token": meetingToken, "/v1/tokens": `{"meeting_id":"art","participant_id":"third"}`} {
+		require.Eventually(t, func() bool {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, c.SelectRole(pki.RoleGateway)[2].PublicURL+path, strings.NewReader(body))
+			require.NoError(t, err)
+			request.Header.Set("Authorization", "Bearer "+c.apiToken)
+			response, err := c.httpClient.Do(request)
+			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusServiceUnavailable
+		}, stepTimeout, pollInterval, path)
+	}
 	for _, meetingID := range c.meetingIDs {
 		// This gateway has no route to the owner.
 		c.changeAndChat(t, c.joinWithToken(t, 2, meetingID, "third"))

@@ -17,9 +17,24 @@ const maxTokenCheckBytes = 8 << 10
 
 // verifyToken returns the claims also with meeting.ErrTokenExpired, which still permits a resumption.
 func (r *router) verifyToken(token string) (auth.Claims, *signaling.Error) {
+	return r.verifyTokenWith(token, r.checkRevocation)
+}
+
+// verifyJoin is verifyToken for a join, which needs no recent revocations. A resumption ignores the nbf
+// claim: the gateway that created the session has accepted a token, and its clock may be ahead of this one's.
+func (r *router) verifyJoin(join *signaling.Join) (auth.Claims, *signaling.Error) {
+	claims, refusal := r.verifyTokenWith(join.Token, r.registry.services.CheckRevocation)
+	if join.Resume && refusal != nil && refusal.Code == signaling.CodeTokenNotYetValid {
+		// As an expired token, it starts no session, also not by a later join on this connection.
+		claims.ExpiresAt, refusal = time.Unix(1, 0), meeting.ErrTokenExpired
+	}
+	return claims, refusal
+}
+
+func (r *router) verifyTokenWith(token string, checkRevocation func(*auth.Claims) *signaling.Error) (auth.Claims, *signaling.Error) {
 	claims, err := r.keyring.VerifyToken(token, time.Now())
-	if err == nil || errors.Is(err, auth.ErrExpired) {
-		if refusal := r.registry.services.CheckRevocation(&claims); refusal != nil {
+	if err == nil || errors.Is(err, auth.ErrExpired) || errors.Is(err, auth.ErrNotYetValid) {
+		if refusal := checkRevocation(&claims); refusal != nil {
 			return claims, refusal
 		}
 	}
@@ -44,6 +59,11 @@ func (r *router) checkToken(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	claims, refusal := r.verifyToken(string(token))
+	// A refusal in the body is final for the page, and a join may still succeed.
+	if refusal != nil && refusal.Code == signaling.CodeUnavailable {
+		http.Error(writer, refusal.Message, http.StatusServiceUnavailable)
+		return
+	}
 	result := signaling.TokenCheck{Error: refusal}
 	if refusal == nil && r.recordingNotices != nil {
 		result = r.recordingNotices.describeRecording(&claims)

@@ -3,6 +3,7 @@ package globalcontroller_test
 import (
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,6 +23,10 @@ func restoreBackupWithoutNodes(t *testing.T, outageDuration time.Duration) (*loc
 	cluster := clustertest.Start(t, localcluster.Options{Zones: []localcluster.Zone{{Name: "north"}}, PlainHTTP: true, Configure: func(settings *config.Cluster) {
 		settings.Lease.OutageDuration = outageDuration
 	}})
+	return cluster, restoreOwnBackup(t, cluster)
+}
+
+func restoreOwnBackup(t *testing.T, cluster *localcluster.Cluster) func(...string) (string, error) {
 	runCommand := func(arguments ...string) (string, error) {
 		output, err := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), append(arguments, "--config", cluster.ConfigPath)...).CombinedOutput()
 		return string(output), err
@@ -35,7 +40,7 @@ func restoreBackupWithoutNodes(t *testing.T, outageDuration time.Duration) (*loc
 	for _, member := range members {
 		require.NoError(t, member.Start())
 	}
-	return cluster, runCommand
+	return runCommand
 }
 
 func TestRestoreOfBackupWithoutNodesWaitsForLaterLeases(t *testing.T) {
@@ -64,5 +69,31 @@ func TestEndOfRestoreHoldIsStored(t *testing.T) {
 	require.Eventually(t, func() bool {
 		snapshot, err := client.Read(t.Context(), store.RestoreHoldKey)
 		return err == nil && len(snapshot.Entries) == 0
+	}, testTimeout, pollInterval)
+}
+
+func TestRestoreWaitsForZoneWithoutNodesInTheBackup(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Zones: []localcluster.Zone{{Name: "north"}, {Name: "south"}}, Configure: func(settings *config.Cluster) {
+		settings.Lease.OutageDuration = 0
+	}})
+	// One of two zones cannot fence the other, whose forwarders may have started after the backup.
+	unreachable := slices.DeleteFunc(cluster.SelectZone("south"), func(process *localcluster.Process) bool { return process.Role != pki.RoleZoneController })
+	localcluster.KillAll(unreachable)
+	runCommand := restoreOwnBackup(t, cluster)
+	isHeld := func() bool {
+		output, _ := runCommand("drain", "--zone", "north", "--undo")
+		return strings.Contains(output, "the store was restored")
+	}
+	require.Eventually(t, isHeld, testTimeout, pollInterval)
+	time.Sleep(2 * cluster.Config.Lease.GatewayDuration) // The hold's margin.
+	require.Eventually(t, isHeld, testTimeout, pollInterval)
+
+	for _, process := range unreachable {
+		require.NoError(t, process.Start())
+	}
+	require.Eventually(t, func() bool {
+		_, err := runCommand("drain", "--zone", "north", "--undo")
+		return err == nil
 	}, testTimeout, pollInterval)
 }

@@ -140,6 +140,9 @@ func (r *registry) commitAndRead(ctx context.Context, operations []clientv3.Op) 
 	version := store.NewVersion(store.GetGeneration(r.epoch), response.Header.Revision)
 	snapshot, err := decodeSnapshot(version, response.Responses[len(operations)].GetResponseRange().Kvs)
 	r.replica.mirror.addFenceTimes(snapshot.Members)
+	if hold := r.restoreHold.Load(); hold != nil {
+		snapshot.Members = append(snapshot.Members, hold.zoneMarkers...)
+	}
 	return snapshot, err
 }
 

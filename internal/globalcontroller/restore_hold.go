@@ -8,6 +8,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/failover"
 	"github.com/galewood-learning/galemeet/internal/lease"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
@@ -21,6 +22,9 @@ const restoreWarningInterval = 10 * time.Second
 type restoreHold struct {
 	// unexpired holds the stored incarnations of earlier generations.
 	unexpired map[uint64]bool
+	// zoneMarkers stand for the nodes that registered after the backup, one per zone. Each expires once its
+	// zone's controllers have applied the new generation, or the zone is fenced. They are immutable.
+	zoneMarkers []failover.Member
 	// expired waits for the end of the hold. The registrations stay in the store until
 	// then, so that a new leader holds too.
 	expired []uint64
@@ -49,6 +53,15 @@ func newRestoreHold(now time.Duration, settings config.Lease, generation uint64,
 	}
 	hold.addExpired(now, nil)
 	return hold
+}
+
+// addZones makes the hold wait for a fence of each of zones, also if the backup has no node there.
+func (h *restoreHold) addZones(generation uint64, zones []config.Zone) {
+	for index, zone := range zones {
+		// No registration has a version of generation zero. A gateway needs no witnesses, whose leases permitsEndAt covers.
+		marker := failover.Member{Incarnation: uint64(index + 1), Zone: zone.Name, IsGateway: true, FencedVersion: store.NewVersion(generation, 0)}
+		h.zoneMarkers, h.unexpired[marker.Incarnation], h.endsAt = append(h.zoneMarkers, marker), true, math.MaxInt64
+	}
 }
 
 func (h *restoreHold) addExpired(now time.Duration, incarnations []uint64) {

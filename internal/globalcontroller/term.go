@@ -184,7 +184,11 @@ func (t *term) restoreLeader(entries map[string]store.Entry, attendance map[stri
 	}
 	t.isAddingShard.Store(entries[store.ShardAdditionKey].Version != 0)
 	_, isRestorePending := entries[store.RestoreHoldKey]
-	t.restoreHold.Store(newRestoreHold(clock.ReadBootTime(), t.replica.environment.GetTopology().GetLongestLease(), store.GetGeneration(t.epoch), state.Nodes, isRestorePending))
+	topology, generation := t.replica.environment.GetTopology(), store.GetGeneration(t.epoch)
+	if hold := newRestoreHold(clock.ReadBootTime(), topology.GetLongestLease(), generation, state.Nodes, isRestorePending); hold != nil {
+		hold.addZones(generation, topology.Zones)
+		t.restoreHold.Store(hold)
+	}
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	state.WallTime = time.Now()
 	t.leader = core.NewLeader(clock.ReadBootTime(), t.replica.environment.GetCluster(), random, state)

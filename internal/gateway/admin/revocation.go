@@ -8,8 +8,10 @@ import (
 	"path"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
@@ -17,7 +19,16 @@ import (
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
+const (
+	// maxRevocationAge bounds how long a gateway accepts a token after its revocation. It outlasts the store's election.
+	maxRevocationAge = 3 * time.Second
+	// revocationWaitTimeout lets a gateway that was paused, or whose store has just returned, confirm its copy.
+	revocationWaitTimeout = time.Second
+)
+
 var (
+	errRevocationsStale   = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the gateway cannot read the revoked tokens from the store; retry, or use another gateway"}
+	errCutoffUndecided    = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the store was just restored, and it is not known yet whether earlier tokens stay valid"}
 	errRevocationsUnknown = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the gateway has not read the revoked tokens from the store yet"}
 	errRevoked            = &signaling.Error{Code: signaling.CodeInvalidToken, Message: "the token was revoked"}
 	errRevokedByRestore   = &signaling.Error{Code: signaling.CodeInvalidToken, Message: "a restore of the store has revoked the token, which was issued before it; issue a new one"}
@@ -71,6 +82,9 @@ type Revocations struct {
 	current atomic.Pointer[revocationSet]
 	// needsRepair is set by each snapshot, which may be that of a restored store.
 	needsRepair atomic.Bool
+	freshness   store.Freshness
+	// hasRestoreEnded is true while the store lacks store.RestoreHoldKey.
+	hasRestoreEnded atomic.Bool
 }
 
 type revocationSet struct {
@@ -100,9 +114,21 @@ func (s *revocationSet) addEntry(entry store.Entry) (err error) {
 	return err
 }
 
-// Follow keeps the copy current until ctx ends. While the store is unavailable, the last copy applies.
+// Follow keeps the copy current until ctx ends.
 func (r *Revocations) Follow(ctx context.Context, client *store.Client) error {
-	return client.Follow(ctx, store.RevocationPrefix, func(update store.Update) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return r.followRevocations(ctx, client) })
+	tasks.Go(func() error {
+		return client.Follow(ctx, store.RestoreHoldKey, func(update store.Update) error {
+			r.hasRestoreEnded.Store(len(update.Entries) == 0 || update.Entries[len(update.Entries)-1].IsDeleted)
+			return nil
+		})
+	})
+	return tasks.Wait()
+}
+
+func (r *Revocations) followRevocations(ctx context.Context, client *store.Client) error {
+	return client.FollowWithFreshness(ctx, store.RevocationPrefix, &r.freshness, func(update store.Update) error {
 		known, next := r.current.Load(), revocationSet{isRevoked: map[revocation]bool{}}
 		if !update.IsSnapshot {
 			next = *known
@@ -140,40 +166,73 @@ func (s *revocationSet) mergePrevious(previous *revocationSet) (writes []clientv
 	return writes
 }
 
-// CheckToken returns an error if the token of caller is revoked, or if that is not known yet.
+// CheckToken returns an error if the token of caller is revoked, or if the copy is not recent enough to tell.
 func (r *Revocations) CheckToken(caller *auth.Caller) error {
-	switch current := r.current.Load(); {
-	case current == nil:
-		return errRevocationsUnknown
-	case current.isRevoked[revocation{tokenID: caller.TokenID}]:
-		return errRevoked
-	case current.cutoffUnixSeconds != 0 && caller.IssuedAt.Unix() < current.cutoffUnixSeconds:
-		return errRevokedByRestore
+	if refusal := r.checkRecentCopy(func(current *revocationSet) *signaling.Error { return current.checkCaller(caller) }); refusal != nil {
+		return refusal
 	}
 	return nil
 }
 
-// CheckMeetingToken is CheckToken for a meeting token. The cutoff of a restore does not apply to
-// a token without the optional iat claim, because it would refuse all later tokens of that portal too.
+// CheckMeetingToken is CheckToken for a meeting token.
 func (r *Revocations) CheckMeetingToken(claims *auth.Claims) *signaling.Error {
+	return r.checkRecentCopy(func(*revocationSet) *signaling.Error { return r.CheckSessionToken(claims) })
+}
+
+// checkRecentCopy returns a refusal of check at any age of the copy, because a revocation is permanent.
+func (r *Revocations) checkRecentCopy(check func(*revocationSet) *signaling.Error) *signaling.Error {
+	if r.current.Load() == nil {
+		return errRevocationsUnknown
+	}
+	isRecent := r.freshness.WaitUntilRecent(maxRevocationAge, revocationWaitTimeout)
+	if refusal := check(r.current.Load()); refusal != nil || isRecent {
+		return refusal
+	}
+	return errRevocationsStale
+}
+
+// CheckSessionToken is CheckMeetingToken with a copy of any age, and never waits. It is only for joins and sessions, which
+// must continue without the global group, and which their meeting's owner ends once it learns of a revocation.
+//
+// The cutoff of a restore does not apply to a token without the optional iat claim, because it would refuse all later tokens of that portal too.
+func (r *Revocations) CheckSessionToken(claims *auth.Claims) *signaling.Error {
 	switch current := r.current.Load(); {
 	case current == nil:
 		return errRevocationsUnknown
 	case current.isRevoked[revocation{tokenID: claims.TokenID}] || current.isRevoked[revocation{claims.MeetingID, claims.TokenID}]:
 		return errRevoked
-	case !claims.IssuedAt.IsZero() && claims.IssuedAt.Unix() < current.getMeetingCutoff():
+	case claims.IssuedAt.IsZero() || claims.IssuedAt.Unix() >= current.getMeetingCutoff():
+		return nil
+	case current.cutoffUnixSeconds != current.replacedCutoff && !r.hasRestoreEnded.Load():
+		// A gateway that has kept running may still replace the cutoff, in mergePrevious.
+		return errCutoffUndecided
+	}
+	return errRevokedByRestore
+}
+
+func (s *revocationSet) checkCaller(caller *auth.Caller) *signaling.Error {
+	switch {
+	case s.isRevoked[revocation{tokenID: caller.TokenID}]:
+		return errRevoked
+	case s.cutoffUnixSeconds != 0 && caller.IssuedAt.Unix() < s.cutoffUnixSeconds:
 		return errRevokedByRestore
 	}
 	return nil
 }
 
-// readRevocations returns a copy that is not kept current.
-func readRevocations(ctx context.Context, client *store.Client) (*Revocations, error) {
+// CheckToken is Revocations.CheckToken at the time at which s was read.
+func (s *revocationSet) CheckToken(caller *auth.Caller) error {
+	if refusal := s.checkCaller(caller); refusal != nil {
+		return refusal
+	}
+	return nil
+}
+
+func readRevocations(ctx context.Context, client *store.Client) (*revocationSet, error) {
 	snapshot, err := client.Read(ctx, store.RevocationPrefix)
-	stored, revocations := &revocationSet{isRevoked: map[revocation]bool{}}, &Revocations{}
+	stored := &revocationSet{isRevoked: map[revocation]bool{}}
 	for _, entry := range snapshot.Entries {
 		err = errors.Join(err, stored.addEntry(entry))
 	}
-	revocations.current.Store(stored)
-	return revocations, err
+	return stored, err
 }

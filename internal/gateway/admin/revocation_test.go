@@ -60,3 +60,37 @@ func TestRestoreDoesNotReviveMeetingToken(t *testing.T) {
 	waitForResult(&latest, auth.Claims{IssuedAt: time.Unix(350, 0)}, nil)
 	require.Equal(t, errRevokedByRestore, latest.CheckMeetingToken(&leaked))
 }
+
+func startRevocationFollower(t *testing.T, client *store.Client) (revocations *Revocations, stop func()) {
+	revocations = &Revocations{}
+	return revocations, nodetest.StartTask(t, func(ctx context.Context) error {
+		_ = revocations.Follow(ctx, client)
+		return nil
+	})
+}
+
+func TestStaleCopyAcceptsOnlySessionTokens(t *testing.T) {
+	t.Parallel()
+	client := storetest.StartMember(t).GetClient()
+	require.NoError(t, writeInOrder(t.Context(), client, revocation{tokenID: "known"}.buildWrite()))
+	revocations, stop := startRevocationFollower(t, client)
+	require.Eventually(t, func() bool { return revocations.CheckToken(&auth.Caller{TokenID: "missed"}) == nil }, time.Minute, time.Millisecond)
+	stop()
+	require.NoError(t, writeInOrder(t.Context(), client, revocation{tokenID: "missed"}.buildWrite()))
+	time.Sleep(maxRevocationAge)
+	require.Equal(t, errRevocationsStale, revocations.CheckToken(&auth.Caller{TokenID: "missed"}))
+	require.Equal(t, errRevocationsStale, revocations.CheckMeetingToken(&auth.Claims{TokenID: "missed"}))
+	require.Equal(t, errRevoked, revocations.CheckToken(&auth.Caller{TokenID: "known"}))
+	require.Nil(t, revocations.CheckSessionToken(&auth.Claims{TokenID: "missed"}))
+}
+
+func TestCutoffOfRestoreIsFinalOnlyAfterItsHold(t *testing.T) {
+	t.Parallel()
+	client, earlier := storetest.StartMember(t).GetClient(), &auth.Claims{IssuedAt: time.Unix(100, 0)}
+	require.NoError(t, writeInOrder(t.Context(), client, clientv3.OpPut(store.TokenCutoffKey, "200"), clientv3.OpPut(store.RestoreHoldKey, "")))
+	revocations, _ := startRevocationFollower(t, client)
+	require.Eventually(t, func() bool { return revocations.CheckSessionToken(earlier) != errRevocationsUnknown }, time.Minute, time.Millisecond)
+	require.Equal(t, errCutoffUndecided, revocations.CheckSessionToken(earlier))
+	require.NoError(t, writeInOrder(t.Context(), client, clientv3.OpDelete(store.RestoreHoldKey)))
+	require.Eventually(t, func() bool { return revocations.CheckSessionToken(earlier) == errRevokedByRestore }, time.Minute, time.Millisecond)
+}

@@ -94,6 +94,8 @@ func NewHandler(services Services) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Cache-Control", "no-store")
 		switch claims, refusal := h.VerifyToken(strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer ")); {
+		case refusal != nil && refusal.Code == signaling.CodeUnavailable:
+			http.Error(writer, refusal.Message, http.StatusServiceUnavailable)
 		case refusal != nil:
 			http.Error(writer, refusal.Message, http.StatusForbidden)
 		case claims.MeetingID != MeetingID:

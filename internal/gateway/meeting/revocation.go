@@ -15,7 +15,7 @@ func (m *Meeting) enforceRevocations() {
 	}
 	refusals := map[*Client]*signaling.Error{}
 	checkClient := func(client *Client) {
-		if refusal := m.services.CheckRevocation(&client.claims); refusal != nil {
+		if refusal := m.findRevocation(&client.claims); refusal != nil {
 			refusals[client] = refusal
 		}
 	}
@@ -53,6 +53,11 @@ func (m *Meeting) checkSessionToken(s *session) *signaling.Error {
 	if token.IssueUnixMs != 0 {
 		claims.IssuedAt = time.UnixMilli(token.IssueUnixMs)
 	}
+	return m.findRevocation(claims)
+}
+
+// findRevocation returns nil also while it is unknown whether claims are revoked.
+func (m *Meeting) findRevocation(claims *auth.Claims) *signaling.Error {
 	if refusal := m.services.CheckRevocation(claims); refusal != nil && refusal.Code == signaling.CodeInvalidToken {
 		return refusal
 	}

@@ -43,7 +43,7 @@ type Services struct {
 	ChatBudget *ChatBudget
 	// InputLimiter limits each participant's large messages.
 	InputLimiter *InputLimiter
-	// CheckRevocation, unless nil, is admin.Revocations.CheckMeetingToken.
+	// CheckRevocation, unless nil, is admin.Revocations.CheckSessionToken.
 	CheckRevocation func(*auth.Claims) *signaling.Error
 	// IsZonePartitioned, unless nil, is membership.Membership.IsZonePartitioned.
 	IsZonePartitioned func() bool

@@ -26,7 +26,7 @@ const (
 // GetStatus returns the leader's view of the fleet, without the leader's name and epoch.
 func (l *Leader) GetStatus(includeMeetings bool) *clusterpb.ClusterStatus {
 	l.restoreAllMeetings()
-	status := &clusterpb.ClusterStatus{Zones: l.listZoneStatuses(), JoinCount: l.joinCount}
+	status := &clusterpb.ClusterStatus{Zones: l.listZoneStatuses(), JoinCount: l.joinCount, IsIncomplete: l.RequireLoaded("") != nil}
 	for _, target := range l.nodes {
 		status.Nodes = append(status.Nodes, target.getStatus())
 	}
