@@ -74,6 +74,9 @@ func (p *pathSelector) recordCheck(now time.Duration, remote netip.AddrPort) {
 		if isRepetition && allocation.isOpen && allocation != checked.allocation {
 			p.sendProbe(now, allocation, remote)
 		}
+		if isRepetition {
+			allocation.verifyConnection(now)
+		}
 	}
 	if checked.allocation != nil || now-checked.unansweredSince >= signaling.DirectPathTimeout || p.host.engine.environment.config.RequireTURN {
 		p.openAllocations(now)

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/logging"
@@ -20,11 +21,14 @@ import (
 
 const (
 	turnHandshakeTimeout = 10 * time.Second
+	// turnResponseTimeout is how long a server has to answer verifyConnection.
+	turnResponseTimeout = signaling.DirectPathTimeout
 	// turnQueueLength holds a keyframe of all layers.
 	turnQueueLength = 256
 )
 
 type outgoingDatagram struct {
+	// remote is the zero value for a message to the TURN server itself.
 	remote  netip.AddrPort
 	content []byte
 }
@@ -37,6 +41,25 @@ type turnAllocation struct {
 	cancel context.CancelFunc
 	// isOpen belongs to the event loop. It is set once the server has granted the allocation.
 	isOpen bool
+	// nextVerificationTime belongs to the event loop.
+	nextVerificationTime time.Duration
+	receivedMessageCount atomic.Uint64
+}
+
+// verifyConnection closes the allocation unless its server sends anything within turnResponseTimeout. After a change of
+// the client's address or a firewall's loss of state, TCP would report the failure only after 15 minutes.
+func (a *turnAllocation) verifyConnection(now time.Duration) {
+	if !a.isOpen || now < a.nextVerificationTime {
+		return
+	}
+	a.nextVerificationTime = now + turnResponseTimeout
+	initialCount := a.receivedMessageCount.Load()
+	a.sendDatagram(netip.AddrPort{}, stun.MustBuild(stun.TransactionID, stun.BindingRequest).Raw)
+	time.AfterFunc(turnResponseTimeout, func() {
+		if a.receivedMessageCount.Load() == initialCount {
+			a.cancel()
+		}
+	})
 }
 
 // sendDatagram drops datagram if the connection is congested.
@@ -109,6 +132,7 @@ func (a *turnAllocation) relayDatagrams(
 			if err != nil {
 				return
 			}
+			a.receivedMessageCount.Add(1)
 			// A message that the library rejects is a lost one.
 			_, _ = session.HandleInbound(buffer[:length], server)
 		}
@@ -134,7 +158,11 @@ func (a *turnAllocation) relayDatagrams(
 		case <-ctx.Done():
 			return ctx.Err()
 		case datagram := <-a.queue:
-			_, _ = relay.WriteTo(datagram.content, net.UDPAddrFromAddrPort(datagram.remote))
+			if datagram.remote.IsValid() {
+				_, _ = relay.WriteTo(datagram.content, net.UDPAddrFromAddrPort(datagram.remote))
+			} else {
+				_, _ = messages.WriteTo(datagram.content, stream.RemoteAddr())
+			}
 		}
 	}
 }

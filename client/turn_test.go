@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/hex"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -85,6 +87,49 @@ func TestRelayMediaThroughTURNAcrossFaults(t *testing.T) {
 	unblockUDP()
 	student.waitUntil(t, "direct UDP is selected again", func() bool { return student.GetTURNURL() == "" })
 	student.waitForMedia(t, 3)
+}
+
+// statefulConn discards the traffic of both directions once firewallGeneration has changed.
+type statefulConn struct {
+	net.Conn
+	generation         int32
+	firewallGeneration *atomic.Int32
+}
+
+func (c statefulConn) Read(buffer []byte) (int, error) {
+	for {
+		if length, err := c.Conn.Read(buffer); err != nil || c.generation == c.firewallGeneration.Load() {
+			return length, err
+		}
+	}
+}
+
+func (c statefulConn) Write(content []byte) (int, error) {
+	if c.generation != c.firewallGeneration.Load() {
+		return len(content), nil
+	}
+	return c.Conn.Write(content)
+}
+
+func TestRelayedMediaResumesAfterFirewallLosesItsState(t *testing.T) {
+	c := startTURNCluster(t, 2, func(*config.Cluster) {})
+	teacher, _ := c.startRelayedClass(t, func(*testMember) {})
+	var firewallGeneration atomic.Int32
+	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: c.RootCAs}, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return statefulConn{connection, firewallGeneration.Load(), &firewallGeneration}, nil
+	}}
+	t.Cleanup(transport.CloseIdleConnections)
+	c.httpClient = &http.Client{Transport: transport}
+	viewer := c.joinMeeting(t, "class", signaling.RoleViewer, client.Config{SlotLayers: []uint32{2}, AudioSlotCount: 1, RequireTURN: true})
+	require.NoError(t, viewer.Subscribe([]client.Subscription{{SourceID: signaling.MakeSourceID(teacher.GetMemberIndex(), signaling.SourceCamera), MaxLayer: 2}}))
+	viewer.waitForMedia(t, 3)
+
+	firewallGeneration.Add(1)
+	viewer.waitForMedia(t, 3)
 }
 
 func TestRelayMediaThroughCoturn(t *testing.T) {

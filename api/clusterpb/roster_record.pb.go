@@ -737,6 +737,7 @@ type ParticipantRecord struct {
 	Room               uint32                           `protobuf:"varint,60,opt,name=room,proto3" json:"room,omitempty"`
 	RoomMoves          []*ParticipantRecord_RoomMove    `protobuf:"bytes,61,rep,name=room_moves,json=roomMoves,proto3" json:"room_moves,omitempty"`
 	Captioner          bool                             `protobuf:"varint,80,opt,name=captioner,proto3" json:"captioner,omitempty"`
+	ScreenAudioOnly    bool                             `protobuf:"varint,90,opt,name=screen_audio_only,json=screenAudioOnly,proto3" json:"screen_audio_only,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -942,6 +943,13 @@ func (x *ParticipantRecord) GetRoomMoves() []*ParticipantRecord_RoomMove {
 func (x *ParticipantRecord) GetCaptioner() bool {
 	if x != nil {
 		return x.Captioner
+	}
+	return false
+}
+
+func (x *ParticipantRecord) GetScreenAudioOnly() bool {
+	if x != nil {
+		return x.ScreenAudioOnly
 	}
 	return false
 }
@@ -1746,7 +1754,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\vrequest_key\x18\x03 \x01(\tR\n" +
 	"requestKey\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x16\n" +
-	"\x06option\x18\x05 \x01(\rR\x06option\"\xd8\x11\n" +
+	"\x06option\x18\x05 \x01(\rR\x06option\"\x84\x12\n" +
 	"\x11ParticipantRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1778,7 +1786,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x04room\x18< \x01(\rR\x04room\x12N\n" +
 	"\n" +
 	"room_moves\x18= \x03(\v2/.galemeet.cluster.v1.ParticipantRecord.RoomMoveR\troomMoves\x12\x1c\n" +
-	"\tcaptioner\x18P \x01(\bR\tcaptioner\x1a\xfc\x06\n" +
+	"\tcaptioner\x18P \x01(\bR\tcaptioner\x12*\n" +
+	"\x11screen_audio_only\x18Z \x01(\bR\x0fscreenAudioOnly\x1a\xfc\x06\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x13connection_sequence\x18\x02 \x01(\rR\x12connectionSequence\x12!\n" +

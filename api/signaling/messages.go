@@ -232,6 +232,8 @@ type Change struct {
 	Microphone *bool `json:"microphone,omitempty"`
 	Camera     *bool `json:"camera,omitempty"`
 	Screen     *bool `json:"screen,omitempty"`
+	// ScreenAudioOnly replaces Member.ScreenAudioOnly if Microphone is set.
+	ScreenAudioOnly bool `json:"screen_audio_only,omitempty"`
 	// Hand raises or lowers the member's hand. See Member.HandOrder.
 	Hand *bool `json:"hand,omitempty"`
 	// Room moves the member. See Rooms.SelfSelect.

@@ -19,6 +19,8 @@ type Member struct {
 	Name  string `json:"name,omitempty"`
 	Role  Role   `json:"role"`
 	MemberState
+	// ScreenAudioOnly says, while Microphone is set, that this source has only the sound of the shared screen.
+	ScreenAudioOnly bool `json:"screen_audio_only,omitempty"`
 	// Permission overrides the role and Settings.MuteAll. See CanSpeak.
 	Permission Permission `json:"permission,omitempty"`
 	// HandOrder is zero while the hand is down. Sorting by it gives the order of the raises.

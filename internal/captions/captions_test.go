@@ -63,3 +63,11 @@ func TestTranscriberRejectsOtherAnswers(t *testing.T) {
 		require.ErrorContains(t, err, expectedError)
 	}
 }
+
+func TestExportNumbersSpeakersWithEqualNames(t *testing.T) {
+	var cues []captions.Cue
+	for index, speaker := range [][2]string{{"Ali", "first"}, {"Ali", "second"}, {"Mia", "third"}, {"Ali", "first"}} {
+		cues = append(cues, captions.Cue{StartMs: int64(index), Speaker: speaker[0], SpeakerID: speaker[1], Text: "text"})
+	}
+	require.Regexp(t, `(?s)<v Ali \(1\)>.*<v Ali \(2\)>.*<v Mia>.*<v Ali \(1\)>`, string(captions.EncodeWebVTT(cues)))
+}

@@ -19,7 +19,7 @@ type textSample struct {
 // listTextSamples splits the timeline at each start and end of a cue, because a timed text track shows one sample at a time.
 // Simultaneous cues get one line each, which starts with the speaker.
 func listTextSamples(cues []Cue) (samples []textSample) {
-	cues = sortCues(cues)
+	cues = arrangeCues(cues)
 	timesMs := []int64{0}
 	for _, cue := range cues {
 		startMs, endMs := cue.getDisplayTimes()

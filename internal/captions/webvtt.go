@@ -26,10 +26,25 @@ type Cue struct {
 	DurationMs int64  `json:"duration_ms"`
 	Speaker    string `json:"speaker,omitempty"`
 	Text       string `json:"text"`
+	// SpeakerID tells speakers with equal names apart. No export contains it, and a recording of b5090c41 lacks it.
+	SpeakerID string `json:"speaker_id,omitempty"`
 }
 
-func sortCues(cues []Cue) []Cue {
-	return slices.SortedStableFunc(slices.Values(cues), func(a, b Cue) int { return cmp.Compare(a.StartMs, b.StartMs) })
+// arrangeCues returns a copy of cues in the order of their starts, in which speakers with equal names are numbered.
+func arrangeCues(cues []Cue) []Cue {
+	cues = slices.SortedStableFunc(slices.Values(cues), func(a, b Cue) int { return cmp.Compare(a.StartMs, b.StartMs) })
+	idsByName := map[string][]string{}
+	for _, cue := range cues {
+		if cue.SpeakerID != "" && !slices.Contains(idsByName[cue.Speaker], cue.SpeakerID) {
+			idsByName[cue.Speaker] = append(idsByName[cue.Speaker], cue.SpeakerID)
+		}
+	}
+	for index, cue := range cues {
+		if ids := idsByName[cue.Speaker]; len(ids) > 1 && cue.SpeakerID != "" {
+			cues[index].Speaker = fmt.Sprintf("%s (%d)", cue.Speaker, slices.Index(ids, cue.SpeakerID)+1)
+		}
+	}
+	return cues
 }
 
 func (c *Cue) getDisplayTimes() (startMs, endMs int64) {
@@ -40,7 +55,7 @@ func (c *Cue) getDisplayTimes() (startMs, endMs int64) {
 // EncodeWebVTT returns cues as a WebVTT file, in the order of their starts.
 func EncodeWebVTT(cues []Cue) []byte {
 	content := []byte("WEBVTT\n")
-	for _, cue := range sortCues(cues) {
+	for _, cue := range arrangeCues(cues) {
 		startMs, endMs := cue.getDisplayTimes()
 		text := escapeText(cue.Text)
 		if speaker := escapeText(cue.Speaker); speaker != "" {

@@ -64,7 +64,7 @@ func TestPortalRunsRoomsChatAndPolls(t *testing.T) {
 	exportPath := fmt.Sprint("/v1/meetings/math/polls.csv?lesson_id=", lessonID)
 	c.callAPI(t, http.StatusNotFound, http.MethodGet, exportPath+"0", "")
 	expected := "\ufeffpoll_number,question,option,vote_count,participant_id,name\r\n" +
-		"1,\"1, or -1?\",1,0,,\r\n1,\"1, or -1?\",'-1,1,,\r\n2,\"1, or -1?\",'-1,1,student,'=Zoë\r\n2,\"1, or -1?\",1,0,,\r\n"
+		"1,\"1, or -1?\",1,0,,\r\n1,\"1, or -1?\",-1,1,,\r\n2,\"1, or -1?\",-1,1,student,'=Zoë\r\n2,\"1, or -1?\",1,0,,\r\n"
 	require.Equal(t, expected, c.callAPI(t, http.StatusOK, http.MethodGet, exportPath, ""))
 	postBody(http.StatusOK, "moderation", `{"action": "end"}`)
 	require.Equal(t, 1, strings.Count(c.callAPI(t, http.StatusOK, http.MethodGet, "/v1/meetings/math/audit", ""), `"participant_id":"student"`))
@@ -78,7 +78,7 @@ func TestPortalRunsRoomsChatAndPolls(t *testing.T) {
 	teacher.ParticipantID = "absent-teacher"
 	downloadPolls(issueToken(teacher), http.StatusForbidden)
 	c.runCommand(t, "history", "erase", "student")
-	require.Equal(t, strings.Replace(expected, "'-1,1,student,'=Zoë\r\n2,\"1, or -1?\",1,0,,", "1,0,,\r\n2,\"1, or -1?\",'-1,1,,", 1), c.callAPI(t, http.StatusOK, http.MethodGet, exportPath, ""))
+	require.Equal(t, strings.Replace(expected, "-1,1,student,'=Zoë\r\n2,\"1, or -1?\",1,0,,", "1,0,,\r\n2,\"1, or -1?\",-1,1,,", 1), c.callAPI(t, http.StatusOK, http.MethodGet, exportPath, ""))
 }
 
 func TestRejoinsKeepRoomsVotesAndChatAudiences(t *testing.T) {

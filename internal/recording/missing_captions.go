@@ -40,5 +40,5 @@ func addMissingCaptions(segments []*SegmentHeader, changes Changes, recorded []s
 
 // MakeCue returns an element of SegmentHeader.Captions.
 func MakeCue(caption *signaling.CaptionMessage, startMs int64) captions.Cue {
-	return captions.Cue{ID: caption.ID, StartMs: startMs, DurationMs: caption.DurationMs, Speaker: cmp.Or(caption.Name, caption.SpeakerID), Text: caption.Text}
+	return captions.Cue{ID: caption.ID, StartMs: startMs, DurationMs: caption.DurationMs, Speaker: cmp.Or(caption.Name, caption.SpeakerID), SpeakerID: caption.SpeakerID, Text: caption.Text}
 }

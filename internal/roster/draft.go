@@ -265,7 +265,9 @@ func (d *draft) applyChange(participant *Participant, change *signaling.Change) 
 		return err
 	}
 	member := participant.Member
-	assignIfSet(&member.Microphone, change.Microphone)
+	if change.Microphone != nil {
+		member.Microphone, member.ScreenAudioOnly = *change.Microphone, *change.Microphone && change.ScreenAudioOnly
+	}
 	assignIfSet(&member.Camera, change.Camera)
 	assignIfSet(&member.Screen, change.Screen)
 	if restrictState(&member, d.head.Settings) != member.MemberState {

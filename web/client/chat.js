@@ -5,6 +5,14 @@
 /** Exceeds the messages that one replay can repeat. */
 const MAX_REMEMBERED_KEY_COUNT = 5000;
 
+/** @param {ChatAudience} audience A gateway ignores an empty or unknown property, which would make a private message public. */
+export function validateAudience(audience) {
+  if (typeof audience !== 'object' || audience === null) throw new TypeError(`audience is ${JSON.stringify(audience)}; expected an object with to, all_rooms or room`);
+  const unknownKey = Object.keys(audience).find((key) => !['to', 'all_rooms', 'room'].includes(key));
+  if (unknownKey !== undefined) throw new TypeError(`audience has the property ${unknownKey}; expected to, all_rooms or room`);
+  if ('to' in audience && (typeof audience.to !== 'string' || audience.to === '')) throw new TypeError(`audience.to is ${JSON.stringify(audience.to)}; expected a participant ID`);
+}
+
 /** Turns the gateway's chat messages and replays into events, one per message and gap. */
 export class ChatReceiver {
   /** @type {ChatPosition} Tells the gateway which messages to replay. */

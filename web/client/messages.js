@@ -97,6 +97,7 @@
  * @property {boolean} [microphone]
  * @property {boolean} [camera]
  * @property {boolean} [screen]
+ * @property {boolean} [screen_audio_only] ScreenAudioOnly replaces Member.ScreenAudioOnly if Microphone is set.
  * @property {boolean} [hand] Hand raises or lowers the member's hand. See Member.HandOrder.
  * @property {number} [room] Room moves the member. See Rooms.SelfSelect.
  * @property {number} [roster_version] RosterVersion, unless it is zero, is the version that the client had when the participant chose this state. The change is refused with CodeForbidden if it would undo a later action of a teacher.
@@ -299,6 +300,7 @@
  * @property {boolean} [microphone]
  * @property {boolean} [camera]
  * @property {boolean} [screen]
+ * @property {boolean} [screen_audio_only] ScreenAudioOnly says, while Microphone is set, that this source has only the sound of the shared screen.
  * @property {Permission} [permission] Permission overrides the role and Settings.MuteAll. See CanSpeak.
  * @property {number} [hand_order] HandOrder is zero while the hand is down. Sorting by it gives the order of the raises.
  * @property {boolean} [asked_to_speak] AskedToSpeak is set from ActionAllowToSpeak until the member switches its microphone, sends Change.Hand or loses PermissionSpeak.

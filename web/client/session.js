@@ -6,7 +6,7 @@
 /** @import { SourceKind, TileRequest } from './sources.js' */
 
 import { buildCaption, CaptionReceiver } from './captions.js';
-import { ChatReceiver } from './chat.js';
+import { ChatReceiver, validateAudience } from './chat.js';
 import { GatewayConnection } from './connection.js';
 import { validateGatewayURLs } from './gateway_list.js';
 import { probeGateway } from './gateway_probe.js';
@@ -326,18 +326,20 @@ export class MeetingSession extends SessionEventTarget {
    * Publishes a track, or stops with null. It may be called before join().
    * @param {SourceKind} kind
    * @param {MediaStreamTrack | null} track
-   * @param {{isNewChoice?: boolean}} [options] After a reload, a source that a teacher has stopped since is refused, unless isNewChoice is true.
+   * @param {{isNewChoice?: boolean, isScreenAudioOnly?: boolean}} [options] After a reload, a source that a teacher has stopped since is refused, unless isNewChoice is true.
    *   That is the default after 10 s, once the page has had a click or key press.
+   *   isScreenAudioOnly says that a `microphone` track has only a shared screen's sound. It sets `screen_audio_only` until the session ends.
    * @returns {Promise<void>} Rejected with a SignalingError if the member may not publish it.
    */
-  async publish(kind, track, { isNewChoice } = {}) {
+  async publish(kind, track, { isNewChoice, isScreenAudioOnly } = {}) {
     validateSource(kind, track);
     if (this.state === 'idle') {
       this.#publications.tracks.set(kind, track);
       return this.#media.setLocalTrack(kind, track);
     }
     // The request is queued at once, so that the calls take effect in their order.
-    const request = this.#connection.sendRequest({ change: this.#publications.beginChange(kind, track, this.#seenVersion, isNewChoice) }).finally(() => {
+    const change = { ...this.#publications.beginChange(kind, track, this.#seenVersion, isNewChoice), ...(isScreenAudioOnly && { screen_audio_only: true }) };
+    const request = this.#connection.sendRequest({ change }).finally(() => {
       this.#publications.finishChange(kind);
       this.#stopDeniedSources();
     });
@@ -359,6 +361,7 @@ export class MeetingSession extends SessionEventTarget {
    * @returns {Promise<void>} Resolved once the message is stored and the members have been sent it. Messages keep their order.
    */
   async sendChat(text, audience = this.self ? { room: this.room } : {}) {
+    validateAudience(audience);
     await this.#connection.sendRequest({ chat: { text, ...audience } });
   }
 

@@ -10,6 +10,7 @@ import { PathProber, RefusalError } from './path_prober.js';
 
 /** @typedef {'good' | 'warning' | 'bad' | 'pending'} State */
 /** @typedef {{purpose: keyof typeof PURPOSE_TEXTS, ports: string, hosts: string[]}} FirewallRule */
+/** @typedef {{token: string, rules: FirewallRule[], down_turn_urls?: string[]}} Run */
 
 const NETWORK_CHECKS = ['gateway', 'udp', 'tcp', 'turn', 'bandwidth'];
 const PURPOSE_TEXTS = defineMessages({ gateway: 'Sign-in and chat (WebSocket)', udp: 'Media over UDP', tcp: 'Media over TCP', turn: 'Media over TLS' });
@@ -57,41 +58,83 @@ function renderRules(rules) {
 }
 
 /**
- * @param {string} id
- * @param {(() => ReturnType<PathProber['probePath']>)[]} probes One for each server.
- * @returns {Promise<boolean>} True if any of them connects.
+ * Also shows the servers that run now.
+ * @param {string} token That of the link.
+ * @returns {Promise<Run>} Rejected unless the gateway and the leader work.
  */
-async function checkPath(id, probes) {
-  renderCheck(id, 'pending', translate('Testing…'));
-  const results = [];
-  for (const probe of probes) results.push(await probe());
+async function startRun(token) {
+  const response = await fetch('/connection-test/start', { method: 'POST', headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(START_TIMEOUT_MS) });
+  if (!response.ok) throw new RefusalError(`the start of a run has the status ${response.status}`, { cause: response.status });
+  const run = await response.json();
+  renderRules(run.rules);
+  return run;
+}
+
+/**
+ * @param {PathProber} prober
+ * @param {'udp' | 'tcp'} protocol
+ */
+async function checkDirectPath(prober, protocol) {
+  renderCheck(protocol, 'pending', translate('Testing…'));
+  return renderPath(protocol, [await prober.probePath(protocol)]);
+}
+
+/**
+ * @param {PathProber} prober
+ * @param {string} token That of the link.
+ * @returns {Promise<boolean | undefined>} Undefined if all the service's TURN servers are down.
+ */
+async function checkTURN(prober, token) {
+  if (!prober.turn) {
+    renderCheck('turn', 'warning', translate('The service has no TURN server.'));
+    return false;
+  }
+  renderCheck('turn', 'pending', translate('Testing…'));
+  const probes = [];
+  for (const url of prober.turn.urls) probes.push({ url, result: await prober.probePath('udp', url) });
+  const { down_turn_urls: downURLs = [] } = probes.every(({ result }) => result) ? {} : await startRun(token);
+  const results = probes.filter(({ url, result }) => result || !downURLs.includes(url)).map(({ result }) => result);
+  if (results.length > 0) return renderPath('turn', results);
+  renderCheck('turn', 'warning', translate('Not tested, because the service’s TURN servers are down.'));
+  return undefined;
+}
+
+/**
+ * @param {string} id
+ * @param {Awaited<ReturnType<PathProber['probePath']>>[]} results One for each server.
+ * @returns {boolean} True if any of them connects.
+ */
+function renderPath(id, results) {
   const [first, ...others] = results.filter((result) => result !== null);
   if (!first) renderCheck(id, 'bad', translate('Blocked'));
-  else if (others.length + 1 < probes.length) renderCheck(id, 'warning', translate('Servers that answer: {count} of {total}', { count: others.length + 1, total: probes.length }));
+  else if (others.length + 1 < results.length) renderCheck(id, 'warning', translate('Servers that answer: {count} of {total}', { count: others.length + 1, total: results.length }));
   else renderCheck(id, 'good', first.roundTripMs === undefined ? translate('Works') : translate('Works, with a round trip of {count} ms', { count: Math.max(1, Math.round(first.roundTripMs)) }));
   return first !== undefined;
 }
 
 /**
- * @param {string} token That of the run.
+ * @param {string} token That of the link.
  * @param {number} [attemptCount] A gateway that restarts or stalls also closes its WebSockets.
- * @returns {Promise<'udp' | 'other' | null>} The best path that works.
+ * @returns {Promise<'udp' | 'other' | 'unknown' | null>} The best path that works. Rejected after a failure of the service.
  */
 async function checkPaths(token, attemptCount = MAX_ATTEMPT_COUNT) {
+  const run = await startRun(token);
   const prober = new PathProber();
   try {
     renderCheck('gateway', 'pending', translate('Testing…'));
-    await prober.join(token);
+    await prober.join(run.token);
     renderCheck('gateway', 'good', translate('Works'));
-    const hasUDP = await checkPath('udp', [() => prober.probePath('udp')]);
-    const hasTCP = await checkPath('tcp', [() => prober.probePath('tcp')]);
-    if (!prober.turn) renderCheck('turn', 'warning', translate('The service has no TURN server.'));
-    const hasTURN = prober.turn && (await checkPath('turn', prober.turn.urls.map((url) => () => prober.probePath('udp', url))));
+    const hasUDP = await checkDirectPath(prober, 'udp');
+    const hasTCP = await checkDirectPath(prober, 'tcp');
+    const hasTURN = await checkTURN(prober, token);
     if (hasUDP) return 'udp';
-    return hasTCP || hasTURN ? 'other' : null;
+    if (hasTCP || hasTURN) return 'other';
+    return hasTURN === undefined ? 'unknown' : null;
   } catch (error) {
     if (attemptCount > 1) return sleep(RETRY_DELAY_MS).then(() => checkPaths(token, attemptCount - 1));
     if (error instanceof RefusalError) throw error;
+    // Only a gateway that still answers over HTTP shows that the network blocks its WebSocket.
+    await startRun(token);
     renderCheck('gateway', 'bad', translate('Blocked'));
     return null;
   } finally {
@@ -122,11 +165,8 @@ async function checkBandwidth(token) {
  * @returns {Promise<[State, keyof typeof VERDICT_TEXTS]>}
  */
 async function checkNetwork(token) {
-  const response = await fetch('/connection-test/start', { method: 'POST', headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(START_TIMEOUT_MS) });
-  if (!response.ok) return ['bad', response.status === 403 ? 'invalidLink' : 'unavailable'];
-  const run = await response.json();
-  renderRules(run.rules);
-  const bestPath = await checkPaths(run.token);
+  const bestPath = await checkPaths(token);
+  if (bestPath === 'unknown') return ['bad', 'unavailable'];
   const studentCount = await checkBandwidth(token);
   if (!bestPath) return ['bad', 'blocked'];
   if (bestPath !== 'udp') return ['warning', 'withoutUDP'];
@@ -179,7 +219,7 @@ startButton.addEventListener('click', async () => {
   resetChecks(NETWORK_CHECKS);
   renderCheck('verdict', 'pending', translate('Testing…'));
   for (const kind of DEVICE_KINDS) if (!devices.isRequested(kind)) devices.toggle(kind);
-  const [state, verdict] = await checkNetwork(token).catch(() => /** @type {const} */ (['bad', 'unavailable']));
+  const [state, verdict] = await checkNetwork(token).catch((error) => /** @type {const} */ (['bad', error.cause === 403 ? 'invalidLink' : 'unavailable']));
   resetChecks(NETWORK_CHECKS.filter((id) => findElement(`#${id}`, HTMLElement).dataset.state === 'pending'));
   const isSupported = findElement('#unsupported', HTMLElement).hidden;
   renderCheck('verdict', isSupported ? state : 'bad', isSupported ? translate(VERDICT_TEXTS[verdict]) : translate('This browser cannot join a class.'));

@@ -37,6 +37,17 @@ export class PathProber {
    * @returns {Promise<{roundTripMs: number | undefined} | null>} Null if the path is blocked.
    */
   async probePath(protocol, turnURL) {
+    const { result, forwarder } = await this.#runProbe(protocol, turnURL);
+    // The meeting leaves a forwarder that has failed, and also one that its members cannot reach, so only the next one tells.
+    return result ?? (await this.#runProbe(protocol, turnURL, forwarder)).result;
+  }
+
+  /**
+   * @param {'udp' | 'tcp'} protocol
+   * @param {string | undefined} turnURL
+   * @param {number} [failedForwarder] This incarnation is not probed again.
+   */
+  async #runProbe(protocol, turnURL, failedForwarder) {
     const peerConnection = new RTCPeerConnection(turnURL ? { iceTransportPolicy: 'relay', iceServers: [{ ...this.turn, urls: turnURL }] } : {});
     try {
       peerConnection.addTransceiver('audio', { direction: 'recvonly' });
@@ -44,7 +55,8 @@ export class PathProber {
       const { answer } = await this.#sendRequest({ offer: { transport_id: ++this.#lastTransportID, sdp: peerConnection.localDescription?.sdp } });
       const sdp = answer?.sdp.replaceAll(/^a=candidate:\S+ \d+ (\w+) .*\r\n/gm, (line, candidateProtocol) => (candidateProtocol === protocol ? line : ''));
       await peerConnection.setRemoteDescription({ type: 'answer', sdp });
-      const isConnected = await new Promise((resolve) => {
+      const forwarder = answer?.forwarder;
+      const isConnected = forwarder !== failedForwarder && await new Promise((resolve) => {
         setTimeout(resolve, CONNECT_TIMEOUT_MS, false);
         peerConnection.onconnectionstatechange = () => peerConnection.connectionState === 'connected' && resolve(true);
       });
@@ -52,8 +64,8 @@ export class PathProber {
       (await peerConnection.getStats()).forEach((entry) => {
         if (entry.type === 'candidate-pair' && entry.state === 'succeeded' && entry.currentRoundTripTime !== undefined) roundTripMs = entry.currentRoundTripTime * 1000;
       });
-      this.#socket.send(JSON.stringify({ close_transport: { transport_id: this.#lastTransportID, forwarder: answer?.forwarder } }));
-      return isConnected ? { roundTripMs } : null;
+      this.#socket.send(JSON.stringify({ close_transport: { transport_id: this.#lastTransportID, forwarder } }));
+      return { forwarder, result: isConnected ? { roundTripMs } : null };
     } finally {
       peerConnection.close();
     }

@@ -53,7 +53,7 @@ export class LessonView {
       meeting_prefix: prefix, participant_id: participantID, from: date, to: date, time_zone: Intl.DateTimeFormat().resolvedOptions().timeZone, limit: String(MAX_LESSON_COUNT),
     }));
     if (!page) return;
-    if (page.lessons.length === 0) return setText('#lesson-message', 'No lesson matches.');
+    if (page.lessons.length === 0) return setText('#lesson-message', prefix ? 'No lesson matches. A part of a meeting ID must end before a separator, as north does in north.math.' : 'No lesson matches.');
     [this.#lessons, this.#participantID] = [page.lessons, participantID];
     this.#selection.replaceChildren(...page.lessons.map((lesson) => new Option(describeLesson(lesson))));
     setText('#lesson-choice span', page.next_page_token ? `The first ${MAX_LESSON_COUNT} lessons; a longer meeting ID finds the others` : formatQuantity(page.lessons.length, 'lesson'));

@@ -22,6 +22,8 @@ export class ActionTracker extends EventTarget {
     return row;
   });
   #owner;
+  /** That of the actions, or zero before any join. */
+  #lessonID;
 
   /** @param {string} owner Identifies the link, because the tab may open another one. */
   constructor(owner) {
@@ -29,7 +31,15 @@ export class ActionTracker extends EventTarget {
     this.#owner = owner;
     const stored = readItem(STORAGE_KEY);
     this.#actions = stored?.owner === owner ? stored.actions : [];
+    this.#lessonID = stored?.lessonID ?? 0;
     this.#setActions(this.#actions.map((action) => ({ problem: describeUnconfirmedAction(), ...action })));
+  }
+
+  /** @param {number} lessonID Another lesson's reports are removed, because they name its participants and quote its captions. */
+  enterLesson(lessonID) {
+    const previousID = this.#lessonID;
+    this.#lessonID = lessonID;
+    if (previousID !== 0 && previousID !== lessonID) this.#setActions(this.#actions.filter(({ problem }) => !problem));
   }
 
   /** @param {string} keyPrefix */
@@ -58,7 +68,7 @@ export class ActionTracker extends EventTarget {
   #setActions(actions) {
     this.#actions = actions;
     // A tab that crashes has no pagehide event.
-    writeItem(STORAGE_KEY, actions.length > 0 ? { owner: this.#owner, actions } : null);
+    writeItem(STORAGE_KEY, actions.length > 0 ? { owner: this.#owner, lessonID: this.#lessonID, actions } : null);
     const failures = new Map(actions.filter(({ problem }) => problem).map((action) => [action.key, action]));
     this.#rows.render([...failures.values()], (row, { label, name = '', problem = '' }) => {
       setText('.label', label, row);

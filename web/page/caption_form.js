@@ -3,9 +3,12 @@
 /** @import { ActionTracker } from './actions.js' */
 
 import { MAX_CAPTION_BYTES } from '../client/galemeet.js';
+import { MAX_CAPTION_DURATION_MS } from '../client/protocol.js';
 import { findElement, KeyedList, showNotice } from './dom.js';
 import { translate } from './localization.js';
 import { getDisplayName } from './names.js';
+
+/** @typedef {{text: string, origin?: {room: number, startUnixMs: number}, speakerID?: string}} SavedCaptionDraft */
 
 /** In an assembly, the list has the teachers and those whose microphones are on first. */
 const MAX_LISTED_COUNT = 100;
@@ -18,14 +21,18 @@ export class CaptionForm {
   #options = new KeyedList(this.#select, (/** @type {Member} */ { id }) => id, ({ id }) => new Option('', id));
   /** @type {{room: number, startUnixMs: number} | undefined} Where and when the draft was begun. */
   #draft;
+  /** @type {string | undefined} The selection until the list has been rendered. */
+  #restoredSpeakerID;
   #wasCaptioner = false;
   #session;
 
   /**
    * @param {MeetingSession} session
    * @param {ActionTracker} actions
+   * @param {SavedCaptionDraft} [saved]
    */
-  constructor(session, actions) {
+  constructor(session, actions, saved = { text: '' }) {
+    [this.#input.value, this.#draft, this.#restoredSpeakerID] = [saved.text, saved.origin, saved.speakerID];
     this.#session = session;
     this.#input.addEventListener('input', () => {
       this.#draft = this.#input.value ? (this.#draft ?? { room: session.room, startUnixMs: Date.now() }) : undefined;
@@ -34,10 +41,25 @@ export class CaptionForm {
     });
     this.#form.addEventListener('submit', (event) => {
       event.preventDefault();
-      const [text, options] = [this.#input.value.trim(), { ...this.#draft, speakerID: this.#select.value }];
+      const durationMs = Math.min(Math.max(Date.now() - (this.#draft?.startUnixMs ?? Infinity), 0), MAX_CAPTION_DURATION_MS);
+      const [text, options] = [this.#input.value.trim(), { ...this.#draft, durationMs, speakerID: this.#select.value }];
       [this.#input.value, this.#draft] = ['', undefined];
       if (text) actions.runAction({ key: `caption ${text}`, label: translate('Caption'), name: text }, () => session.sendCaption(text, options));
     });
+  }
+
+  /** @returns {SavedCaptionDraft} */
+  getSavedDraft() {
+    return { text: this.#input.value, origin: this.#draft, speakerID: this.#getSelectedID() };
+  }
+
+  clearLesson() {
+    [this.#input.value, this.#draft, this.#restoredSpeakerID] = ['', undefined, undefined];
+    this.#options.render([], () => {});
+  }
+
+  #getSelectedID() {
+    return this.#select.length > 0 ? this.#select.value : this.#restoredSpeakerID;
   }
 
   render() {
@@ -46,7 +68,7 @@ export class CaptionForm {
     this.#wasCaptioner = Boolean(self?.captioner);
     this.#form.hidden = self?.role !== 'teacher' && !self?.captioner;
     if (this.#form.closest('[hidden]')) return;
-    const selectedID = this.#select.length > 0 ? this.#select.value : undefined;
+    const selectedID = this.#getSelectedID();
     const members = this.#session.roomMembers;
     const getRank = (/** @type {Member} */ member) => [member.id === selectedID, member.role === 'teacher', Boolean(member.microphone), true].indexOf(true);
     const listed = new Set([...members].sort((first, second) => getRank(first) - getRank(second)).slice(0, MAX_LISTED_COUNT));

@@ -3,7 +3,7 @@
 /** @import { MeetingSession } from '../client/session.js' */
 
 import { MAX_CHAT_BYTES, SignalingError } from '../client/galemeet.js';
-import { createMessageElement } from './chat_message.js';
+import { createMessageElement, describeAudience } from './chat_message.js';
 import { RecipientPicker } from './chat_recipient.js';
 import { cloneTemplate, findElement, handleClick, setText, setVisible, showNotice } from './dom.js';
 import { describeError } from './errors.js';
@@ -14,14 +14,14 @@ const MAX_SHOWN_MESSAGE_COUNT = 2000;
 /** A reader who is further than this from the end is not scrolled to a new message. */
 const FOLLOW_DISTANCE_PIXELS = 40;
 
-/** @typedef {{text: string, audience?: ChatAudience}} UnsentMessage */
+/** @typedef {{text: string, audience: ChatAudience, recipientName?: string}} UnsentMessage */
 
 /**
  * @typedef {object} SavedChat
- * @property {number} lessonID Zero before the first join.
  * @property {string} draft
  * @property {number} [draftRoom]
  * @property {LobbyParticipant} [recipient]
+ * @property {string} [privateSenderID]
  * @property {(UnsentMessage & {chatID: string})[]} outbox chatID is empty unless the message may have been stored.
  * @property {number} readUnixMs The time of the newest message that was shown.
  */
@@ -38,11 +38,12 @@ export class ChatPanel {
   #unsentMessages = new Map();
   /** @type {number | undefined} The room in which the draft was begun. */
   #draftRoom;
+  /** @type {string | undefined} The sender of a private message that has arrived since the user last chose or confirmed the recipient. */
+  #privateSenderID;
   #recipientPicker;
   #unreadCount = 0;
   #newestUnixMs = 0;
   #readUnixMs;
-  #lessonID;
   /** Only the reader's scrolling changes it. The log's height also changes with the outbox and the window. */
   #isFollowing = true;
   #lastScrollTop = 0;
@@ -53,13 +54,13 @@ export class ChatPanel {
    * @param {MeetingSession} session
    * @param {SavedChat} [saved] The result of getSavedChat before a reload.
    */
-  constructor(session, { lessonID, draft, draftRoom, recipient, outbox, readUnixMs } = { lessonID: 0, draft: '', outbox: [], readUnixMs: 0 }) {
+  constructor(session, { draft, draftRoom, recipient, privateSenderID, outbox, readUnixMs } = { draft: '', outbox: [], readUnixMs: 0 }) {
     this.#session = session;
-    this.#lessonID = lessonID;
+    this.#privateSenderID = privateSenderID;
     this.#input.value = draft;
     this.#readUnixMs = readUnixMs;
     this.#draftRoom = draftRoom;
-    this.#recipientPicker = new RecipientPicker(session, () => this.render(), recipient);
+    this.#recipientPicker = new RecipientPicker(session, () => this.#acceptRecipient(), recipient);
     for (const { chatID, ...message } of outbox) this.#markUnsent(this.#addOutboxRow(message), message, chatID, translate('Not sent.'));
     this.#log.addEventListener('scroll', () => this.#observeScrolling());
     handleClick('#chat-unread', () => {
@@ -82,17 +83,31 @@ export class ChatPanel {
   /** @param {LobbyParticipant} recipient Gets the next messages privately. */
   writeTo({ id, name }) {
     this.#recipientPicker.selected = { id, name };
-    this.render();
+    this.#acceptRecipient();
     this.#input.focus();
+  }
+
+  #acceptRecipient() {
+    this.#privateSenderID = undefined;
+    this.#checkLength();
+    this.render();
+  }
+
+  /** Keeps the entries that have arrived with the new lesson's join. */
+  clearLesson() {
+    [this.#input.value, this.#draftRoom] = ['', undefined];
+    this.#recipientPicker.clearSelection();
+    for (const row of [...this.#unsentMessages.keys()]) this.#removeRow(row);
+    this.#log.replaceChildren();
+    this.#unreadCount = Math.min(this.#unreadCount, this.#newEntries.length);
+    if (!this.#newEntries.some((message) => message?.to && message.participant_id === this.#privateSenderID)) this.#privateSenderID = undefined;
+    this.#checkLength();
   }
 
   /** @returns {SavedChat} */
   getSavedChat() {
-    // A scheduled lesson keeps its ID when it is restarted.
-    const { error } = this.#session;
-    const draft = error instanceof SignalingError && error.code === 'meeting_ended' ? '' : this.#input.value;
-    const outbox = this.#listOutbox().map(({ text, audience, chatID }) => ({ text, audience, chatID }));
-    return { lessonID: this.#lessonID, draft, draftRoom: draft ? this.#draftRoom : undefined, recipient: this.#recipientPicker.selected, outbox, readUnixMs: this.#readUnixMs };
+    const outbox = this.#listOutbox().map(({ text, audience, recipientName, chatID }) => ({ text, audience, recipientName, chatID }));
+    return { draft: this.#input.value, draftRoom: this.#draftRoom, recipient: this.#recipientPicker.selected, privateSenderID: this.#privateSenderID, outbox, readUnixMs: this.#readUnixMs };
   }
 
   #listOutbox() {
@@ -103,12 +118,7 @@ export class ChatPanel {
   }
 
   render() {
-    const { self, settings, lessonID } = this.#session;
-    if (self && lessonID !== this.#lessonID) {
-      [this.#lessonID, this.#input.value, this.#draftRoom] = [lessonID, '', undefined];
-      this.#log.replaceChildren();
-      this.#unreadCount = Math.min(this.#unreadCount, this.#newEntries.length);
-    }
+    const { self, settings } = this.#session;
     const isDisabled = Boolean(settings.chat_disabled) && self?.role !== 'teacher';
     this.#input.disabled = findElement('#chat-form button', HTMLButtonElement).disabled = isDisabled;
     this.#input.placeholder = isDisabled ? translate('The chat is turned off') : translate('Write a message');
@@ -137,12 +147,18 @@ export class ChatPanel {
   }
 
   #submitDraft() {
-    const message = { text: this.#input.value, audience: this.#recipientPicker.getAudience() };
+    const message = { text: this.#input.value, audience: this.#recipientPicker.getAudience(), recipientName: this.#recipientPicker.selected.name };
     if (!message.text.trim() || !this.#checkLength()) return;
     const { room } = message.audience;
     const hasMoved = room !== undefined && room !== (this.#draftRoom ?? room);
     this.#draftRoom = hasMoved ? room : undefined;
     if (hasMoved) return setText('#chat-problem', translate('You began this message in another room. Send it again if it is for this room.'));
+    const isMisdirected = this.#privateSenderID !== undefined && this.#privateSenderID !== message.audience.to;
+    this.#privateSenderID = undefined;
+    if (isMisdirected) {
+      this.#draftRoom = this.#session.room;
+      return setText('#chat-problem', translate('You got a private message, but this one is addressed to “{recipient}”. Press Reply privately, or send it again.', { recipient: this.#recipientPicker.describeSelection() }));
+    }
     this.#input.value = '';
     this.#sendRow(this.#addOutboxRow(message), message);
   }
@@ -150,7 +166,9 @@ export class ChatPanel {
   /** @param {UnsentMessage} message */
   #addOutboxRow(message) {
     const row = cloneTemplate('#chat-outbox-template');
+    setText('.audience', describeAudience({ ...message.audience, to_name: message.recipientName }, undefined) || translate('To everyone'), row);
     setText('.text', message.text, row);
+    row.classList.toggle('private', message.audience.to !== undefined);
     // Both buttons disappear with their click.
     findElement('.choices', HTMLElement, row).addEventListener('click', () => (this.#input.disabled ? this.#log : this.#input).focus());
     handleClick('.resend', () => this.#sendRow(row, message), row);
@@ -173,10 +191,19 @@ export class ChatPanel {
       await this.#session.sendChat(message.text, message.audience);
       this.#removeRow(row);
     } catch (error) {
-      const { room } = this.#session;
-      const refusalText = (message.audience?.room ?? room) === room ? `${translate('Not sent.')} ${describeError(error)}` : translate('Not sent, because you are now in another room.');
-      this.#markUnsent(row, message, error instanceof SignalingError ? error.chatID : '', refusalText);
+      this.#markUnsent(row, message, error instanceof SignalingError ? error.chatID : '', this.#describeRefusal(message.audience, error));
     }
+  }
+
+  /**
+   * @param {ChatAudience} audience
+   * @param {unknown} error
+   */
+  #describeRefusal(audience, error) {
+    const { self, room, members } = this.#session;
+    if ((audience.room ?? room) !== room) return translate('Not sent, because you are now in another room.');
+    if (self && audience.to && !members.some(({ id }) => id === audience.to)) return translate('Not sent, because the recipient has left the meeting.');
+    return `${translate('Not sent.')} ${describeError(error)}`;
   }
 
   /**
@@ -203,6 +230,7 @@ export class ChatPanel {
     this.#newestUnixMs = Math.max(this.#newestUnixMs, message.unix_ms);
     if (message.unix_ms > this.#readUnixMs && message.participant_id !== this.#session.self?.id) {
       this.#unreadCount++;
+      if (message.to && !message.participant_id.startsWith('api/')) this.#privateSenderID = message.participant_id;
       // The notice omits a private message's sender and text, because the screen may be shared.
       if (this.#panel.hidden && message.to) showNotice(translate('You have a new private message in the chat.'));
       if (this.#panel.hidden && message.all_rooms && this.#session.rooms) showNotice(translate('Message to all rooms: {text}', { text: message.text }));

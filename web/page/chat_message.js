@@ -26,10 +26,10 @@ export function createMessageElement(message, selfID, onReply) {
 }
 
 /**
- * @param {ChatMessage} message
+ * @param {Pick<ChatMessage, 'to' | 'to_name' | 'all_rooms' | 'room'>} message
  * @param {string | undefined} selfID
  */
-function describeAudience({ to, to_name: name, all_rooms: isForAllRooms, room }, selfID) {
+export function describeAudience({ to, to_name: name, all_rooms: isForAllRooms, room }, selfID) {
   if (to) return to === selfID ? translate('Privately to you') : translate('Privately to {name}', { name: getDisplayName({ id: to, name }) });
   if (isForAllRooms) return translate('To all rooms');
   return room ? getRoomName(room) : '';

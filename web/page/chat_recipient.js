@@ -36,6 +36,14 @@ export class RecipientPicker {
     });
   }
 
+  clearSelection() {
+    this.selected = OWN_ROOM;
+  }
+
+  describeSelection() {
+    return describeRecipient(this.selected, this.#session.rooms !== undefined);
+  }
+
   /** @returns {ChatAudience} */
   getAudience() {
     if (this.selected.id === OWN_ROOM.id) return { room: this.#session.room };

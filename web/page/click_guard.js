@@ -8,6 +8,8 @@ export const REACTION_TIME_MS = 800;
 const DOUBLE_CLICK_INTERVAL_MS = 500;
 const DOUBLE_CLICK_DISTANCE_PIXELS = 10;
 const CONTROL_SELECTOR = 'button, label, summary';
+/** Toggles and steps, on which each click of a quick series is intended. */
+const REPEATABLE_SELECTOR = '[aria-pressed], label, summary, .zoom button, #paging button';
 
 /** @type {{control: Element, bounds: DOMRect, timeMs: number}[]} The previous bounds of controls that have moved or disappeared. */
 let displacements = [];
@@ -44,7 +46,7 @@ function checkClick(event) {
   const control = /** @type {Element} */ (event.target).closest(CONTROL_SELECTOR);
   // A click from the keyboard has no count. It goes to the focus, which moves with its control.
   const hasPointer = event.detail > 0;
-  const isRepeated = hasPointer && isDoubleClickOnOtherControl(event, control);
+  const isRepeated = hasPointer && (isDoubleClickOnOtherControl(event, control) || (event.detail > 1 && control === previousClick?.control && control?.matches(REPEATABLE_SELECTOR) === false));
   const isOutdated = control !== null && (isRecent(stateChangeTimes.get(control), event) || (hasPointer && hasReplacedOtherControl(event, control)));
   if (isRepeated || isOutdated) {
     event.preventDefault();

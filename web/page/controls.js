@@ -11,7 +11,9 @@ import { SOURCE_KINDS } from '../client/sources.js';
 import { recordStateChange } from './click_guard.js';
 import { openChoiceDialog } from './dialog.js';
 import { findElement, handleClick, renderToggle, setText, setVisible } from './dom.js';
+import { listPresenters } from './layout.js';
 import { formatNumber, translate } from './localization.js';
+import { getDisplayName } from './names.js';
 import { phoneQuery } from './stage.js';
 
 /** The buttons below the stage. */
@@ -52,6 +54,7 @@ export class Controls {
       if (this.#renderedSelf?.[kind] && session.self && canPublish(session.self, kind, session.settings)) recordStateChange(findElement(`#${kind}`, Element));
     });
     handleClick('#leave', () => {
+      if (teacherControls.confirmFinalLeave(() => session.leave())) return;
       // A finger easily hits the button next to the intended one.
       if (!phoneQuery.matches && !matchMedia('(pointer: coarse)').matches) return session.leave();
       const choice = { value: 'leave', label: translate('Leave'), isDestructive: role !== 'teacher', onSelect: () => session.leave() };
@@ -74,6 +77,8 @@ export class Controls {
       findElement(`#${kind}`, HTMLButtonElement).disabled = !isOn && !isPermitted;
     }
     setVisible('#sharing', this.#devices.tracks.screen !== null && Boolean(self?.screen));
+    const [presenter = self] = self?.screen ? listPresenters(this.#session.roomMembers) : [];
+    setText('#sharing span', presenter && presenter !== self ? translate('Your screen is a thumbnail while {name} shares one.', { name: getDisplayName(presenter) }) : translate('You are sharing your screen.'));
     setVisible('#devices', self !== undefined && (self.role !== 'viewer' || self.permission === 'speak'));
     setText('#hand span', self?.room ? translate('Ask for help') : translate('Raise hand'));
     renderToggle('#hand', this.#isHandShown(), this.#actions.isPending('hand'));

@@ -56,17 +56,18 @@ async function fetchFile(name, token, { lessonID, gatewayURLs }) {
 
 /** Offers the downloads in the panels, and on the screen that follows the meeting. */
 export class Downloads {
-  #hasCaptions = false;
+  #hasCaptions;
   #session;
 
   /**
    * @param {MeetingSession} session
    * @param {string} token
    * @param {string} meetingID
+   * @param {() => boolean} hasCaptions
    */
-  constructor(session, token, meetingID) {
+  constructor(session, token, meetingID, hasCaptions) {
     this.#session = session;
-    session.addEventListener('caption', () => (this.#hasCaptions = true));
+    this.#hasCaptions = hasCaptions;
     const downloadFile = async (/** @type {string} */ name) => {
       const href = URL.createObjectURL(await fetchFile(name, token, session));
       // This locale has the ISO order.
@@ -81,9 +82,9 @@ export class Downloads {
     const { self, poll } = this.#session;
     // The buttons stay when the roster entry has gone.
     if (self?.role !== 'teacher') return;
-    // A page that was reloaded has not received the earlier captions, so the panel always offers them.
+    // A teacher who joined late has not received the earlier captions, so the panel always offers them.
     setVisible('#download-captions', true);
-    const names = Object.entries({ attendance: true, polls: poll, captions: this.#hasCaptions }).filter(([, isOffered]) => isOffered).map(([name]) => name);
+    const names = Object.entries({ attendance: true, polls: poll, captions: this.#hasCaptions() }).filter(([, isOffered]) => isOffered).map(([name]) => name);
     for (const selector of names.flatMap(listButtonSelectors)) setVisible(selector, true);
   }
 }

@@ -11,6 +11,7 @@ import { getSourceID } from '../client/sources.js';
  * @property {string[]} pinnedKeys
  * @property {string[]} dismissedKeys The screens and spotlights that existed when the gallery was chosen. Any other interrupts it.
  * @property {boolean} isSideEnlarged
+ * @property {import('./zoom.js').SavedZoom & {key: string}} [zoom] That of the main screen before a reload.
  */
 
 /**
@@ -55,10 +56,10 @@ export const MAX_FEATURED_COUNT = 4;
 
 /**
  * @param {ScreenLimits} limits
- * @returns {{slotLayers: number[], maxSlotCount: number}} Options of a MeetingSession.
+ * @returns {{slotLayers: number[], maxSlotCount: number}} Options of a MeetingSession. A narrow window can be enlarged later.
  */
 export function getSlotOptions(limits) {
-  return { slotLayers: [limits.mainLayer, ...Array(limits.reservedTileCount - 1).fill(0)], maxSlotCount: limits.gallerySize };
+  return { slotLayers: [limits.mainLayer, ...Array(limits.reservedTileCount - 1).fill(0)], maxSlotCount: LAPTOP_LIMITS.gallerySize };
 }
 
 /**
@@ -151,6 +152,31 @@ function getGridLayer(tileCount) {
   return tileCount <= 4 ? 1 : 0;
 }
 
+/** @param {Member} member A shared screen's sound uses the source `microphone` too. */
+export function hasMicrophoneOn(member) {
+  return Boolean(member.microphone) && !member.screen_audio_only;
+}
+
+/**
+ * @param {Member[]} members
+ * @returns {Member[]} Those who share a screen, teachers first. The first one has the stage of a member without a pinned screen.
+ */
+export function listPresenters(members) {
+  return members.filter((member) => member.screen).sort((first, second) => Number(second.role === 'teacher') - Number(first.role === 'teacher'));
+}
+
+/**
+ * @param {string[]} pinnedKeys
+ * @param {string} key
+ * @param {Member[]} members
+ * @returns {string[]} Beyond MAX_FEATURED_COUNT, key replaces the oldest pin without a tile, or else the oldest.
+ */
+export function addPin(pinnedKeys, key, members) {
+  const presentKeys = new Set(listCandidates(members, undefined, []).map((tile) => tile.key));
+  const replacedKey = pinnedKeys.length < MAX_FEATURED_COUNT ? undefined : (pinnedKeys.find((other) => !presentKeys.has(other)) ?? pinnedKeys[0]);
+  return [...pinnedKeys.filter((other) => other !== replacedKey), key];
+}
+
 /** @param {Member} member */
 export function hasTile(member) {
   return member.role !== 'viewer' || Boolean(member.camera || member.microphone || member.spotlighted);
@@ -166,8 +192,7 @@ export function hasTile(member) {
 function listCandidates(members, self, pinnedKeys) {
   /** @type {(member: Member, kind: 'camera' | 'screen') => StageTile} */
   const createTile = (member, kind) => ({ key: getTileKey(member, kind), member, kind, sourceID: getSourceID(member, kind), maxLayer: 0, isSelf: member === self });
-  const screens = members.filter((member) => member.screen).map((member) => createTile(member, 'screen'));
-  screens.sort((first, second) => Number(second.member.role === 'teacher') - Number(first.member.role === 'teacher'));
+  const screens = listPresenters(members).map((member) => createTile(member, 'screen'));
   /** @type {StageTile[][]} */
   const camerasByRank = [[], [], [], []];
   for (const tile of members.filter(hasTile).map((member) => createTile(member, 'camera'))) camerasByRank[getRank(tile, pinnedKeys)].push(tile);

@@ -3,7 +3,7 @@
 /** @import { RecordingScope } from '../client/messages.js' */
 /** @import { SavedState } from './reload.js' */
 
-import { MeetingSession } from '../client/galemeet.js';
+import { MeetingSession, SignalingError } from '../client/galemeet.js';
 import { SOURCE_KINDS } from '../client/sources.js';
 import { ActionTracker } from './actions.js';
 import { Activities } from './activities.js';
@@ -89,15 +89,21 @@ async function runMeeting(token, devices, picker, saved, { meeting: meetingID, r
     panels.showPanel('chat');
     chatPanel.writeTo(member);
   });
-  const stage = new Stage(session, devices, requestRender, saved?.view);
+  const stage = new Stage(session, devices, requestRender, saved?.lesson?.view);
   const panels = new Panels(session, requestRender, saved?.panelName);
-  const chatPanel = new ChatPanel(session, saved?.chat);
+  const chatPanel = new ChatPanel(session, saved?.lesson?.chat);
+  const activities = new Activities(session, panels, teacherControls, actions, meetingID, saved?.lesson?.activities);
+  const captionsCheckbox = findElement('#show-captions', HTMLInputElement);
+  captionsCheckbox.checked = !saved?.areCaptionsHidden;
   let selectedLessonID = 0;
-  const timetableView = new TimetableView(session, meetingID, (lessonID) => {
+  /** @param {number} lessonID */
+  const changeLesson = (lessonID) => {
     selectedLessonID = lessonID;
     session.leave();
-  });
+  };
+  const timetableView = new TimetableView(session, meetingID, (lessonID) => teacherControls.confirmFinalLeave(() => changeLesson(lessonID)) || changeLesson(lessonID));
   const recordingView = new RecordingView(session, teacherControls, devices, announcedScope);
+  const peoplePanel = new PeoplePanel(session, stage, teacherControls);
   const views = [
     timetableView,
     new Sound(session),
@@ -105,14 +111,21 @@ async function runMeeting(token, devices, picker, saved, { meeting: meetingID, r
     new Controls(session, devices, picker, teacherControls, role, actions),
     new SpeakingRequest(session, devices),
     stage,
-    new PeoplePanel(session, stage, teacherControls),
+    peoplePanel,
     chatPanel,
     teacherControls,
     recordingView,
-    new Activities(session, panels, teacherControls, actions, meetingID),
+    activities,
     new AutomaticCaptions(session, devices),
-    new Downloads(session, token, meetingID),
+    new Downloads(session, token, meetingID, () => activities.hasCaptions()),
   ];
+  let shownLessonID = saved?.lesson?.id ?? 0;
+  session.addEventListener('change', () => {
+    if (session.state !== 'joined' || session.lessonID === shownLessonID) return;
+    shownLessonID = session.lessonID;
+    for (const view of [stage, peoplePanel, chatPanel, activities]) view.clearLesson();
+  });
+  session.addEventListener('change', () => session.state === 'joined' && actions.enterLesson(session.lessonID));
   const render = () => {
     // After the end, the flag stays set and nothing is rendered again.
     if (session.state === 'ended') return endMeeting();
@@ -123,21 +136,29 @@ async function runMeeting(token, devices, picker, saved, { meeting: meetingID, r
       for (const view of views) view.render();
     });
   };
-  const getRetainedState = () => ({ chat: chatPanel.getSavedChat(), view: stage.view, panelName: panels.openName, gatewayURLs: session.gatewayURLs });
+  const getRetainedState = () => {
+    // A scheduled lesson keeps its ID when it is restarted.
+    const isLessonOver = session.error instanceof SignalingError && session.error.code === 'meeting_ended';
+    const lesson = isLessonOver ? undefined : { id: shownLessonID, chat: chatPanel.getSavedChat(), view: stage.getSavedView(), activities: activities.getSavedState() };
+    return { lesson, panelName: panels.openName, areCaptionsHidden: !captionsCheckbox.checked, gatewayURLs: session.gatewayURLs };
+  };
+  const suspendMeeting = () => {
+    if (selectedLessonID) return { session: null, lessonID: selectedLessonID };
+    if (session.isLeaving || session.state === 'ended') return undefined;
+    // The session knows its lesson only from a gateway's answer.
+    const lessonID = session.lessonID || session.timetable.lesson ? undefined : saved?.meeting?.lessonID;
+    return { session: session.suspend(), lessonID, announcedScope: recordingView.announcedScope };
+  };
   const endMeeting = () => {
     const preferences = devices.getPreferences();
-    suspendPage = () => ({ devices: preferences, ...getRetainedState(), meeting: selectedLessonID ? { session: null, lessonID: selectedLessonID } : undefined });
+    suspendPage = () => ({ devices: preferences, ...getRetainedState(), meeting: suspendMeeting() });
     if (selectedLessonID) return location.reload();
     for (const kind of SOURCE_KINDS) devices.stop(kind);
     for (const dialog of document.querySelectorAll('dialog')) dialog.close();
     const { text, canRejoin } = describeEnd(session.error, isWaiting);
     showEnd(text, canRejoin ? translate('Join again') : '');
   };
-  suspendPage = () => ({
-    devices: devices.getPreferences(),
-    ...getRetainedState(),
-    meeting: session.isLeaving || session.state === 'ended' ? undefined : { session: session.suspend(), announcedScope: recordingView.announcedScope },
-  });
+  suspendPage = () => ({ devices: devices.getPreferences(), ...getRetainedState(), meeting: suspendMeeting() });
   for (const model of [session, devices, actions]) model.addEventListener('change', requestRender);
   render();
   showScreen('meeting');

@@ -9,7 +9,7 @@ import { openChoiceDialog } from './dialog.js';
 import { cloneTemplate, findElement, handleClick, KeyedList, setText, setVisible, showNotice } from './dom.js';
 import { hasTile } from './layout.js';
 import { defineMessages, translate } from './localization.js';
-import { getDisplayName, getRoomName } from './names.js';
+import { describeRoomEntry, getDisplayName, getRoomName } from './names.js';
 
 /** Each setting, with the actions that turn it on and off. */
 const SETTING_ACTIONS = /** @type {const} */ ([
@@ -67,6 +67,8 @@ const ACTION_LABELS = defineMessages({
   disable_automatic_captions: 'Turn off automatic captions',
 });
 const DESTRUCTIVE_ACTIONS = ['remove', 'ban', 'end'];
+/** A repetition of these would shuffle the groups again, extend the timer again, or replace the poll. */
+const UNREPEATABLE_ACTIONS = ['open_rooms', 'set_room_timer', 'open_poll'];
 const KEY_PREFIX = 'moderate';
 
 /** A teacher's settings, lobby and actions on members. The servers enforce them. */
@@ -156,7 +158,7 @@ export class TeacherControls {
     if (!member) return;
     const canModerate = member.role !== 'teacher';
     const availability = {
-      allow_to_speak: canModerate && (!member.microphone || member.hand_order),
+      allow_to_speak: canModerate && member.permission !== 'muted' && (!member.microphone || member.hand_order),
       stop_audio: canModerate && (member.microphone || member.permission === 'speak'),
       lower_hand: member.hand_order,
       spotlight: hasTile(member) && !member.spotlighted,
@@ -170,9 +172,35 @@ export class TeacherControls {
       ban: canModerate,
     };
     const choices = Object.entries(availability).filter(([, isAvailable]) => isAvailable).map(([action]) => this.createChoice(action, member));
+    const callChoice = choices.find(({ value }) => value === 'allow_to_speak');
+    if (callChoice) callChoice.onSelect = () => this.callOn(memberID);
+    if (callChoice && (member.room ?? 0) !== this.#session.room) callChoice.label = translate('Join and call on');
     if (canModerate && this.#session.rooms) choices.unshift({ ...this.createChoice('move_to_room'), onSelect: () => this.openRoomChoices(member) });
     if (member !== this.#session.self) choices.unshift({ value: 'message', label: translate('Send a private message'), isDestructive: false, onSelect: () => this.#writeTo(member) });
     openChoiceDialog(getDisplayName(member), choices);
+  }
+
+  /** @param {string} memberID The teacher enters that member's room first. */
+  async callOn(memberID) {
+    const session = this.#session;
+    const findMember = () => session.members.find(({ id }) => id === memberID);
+    const room = findMember()?.room ?? 0;
+    if (findMember() && room !== session.room && !(await this.#actions.runAction({ key: 'room', label: describeRoomEntry(room) }, () => session.enterRoom(room)))) return;
+    const participant = findMember();
+    // allow_to_speak would replace the block, which another teacher may just have set.
+    if (participant?.permission === 'muted') showNotice(translate('The microphone of {name} is blocked. Unblock it first.', { name: getDisplayName(participant) }));
+    else if (participant) await this.moderate('allow_to_speak', { participant });
+  }
+
+  /**
+   * @param {() => unknown} leaveMeeting
+   * @returns {boolean} True if leaving would end the meeting for other members, in which case a dialog has opened.
+   */
+  confirmFinalLeave(leaveMeeting) {
+    const { self, members, settings } = this.#session;
+    if (self?.role !== 'teacher' || settings.teacher_absence !== 'end' || members.length === 1 || members.some((member) => member !== self && member.role === 'teacher')) return false;
+    openChoiceDialog(translate('You are the last teacher. If you leave, the meeting ends for everyone.'), [{ value: 'leave', label: translate('Leave'), isDestructive: true, onSelect: leaveMeeting }]);
+    return true;
   }
 
   /** @param {Member} member */
@@ -207,16 +235,21 @@ export class TeacherControls {
 
   /**
    * @param {string} action
-   * @param {{participant?: LobbyParticipant} & ActionParameters} [parameters]
+   * @param {{participant?: LobbyParticipant, label?: string} & ActionParameters} [parameters]
    * @returns {Promise<boolean>} True once the action is enforced.
    */
-  async moderate(action, { participant, ...parameters } = {}) {
+  async moderate(action, { participant, label = translate(ACTION_LABELS[action]), ...parameters } = {}) {
     if (action === 'spotlight' && this.#session.members.filter((member) => member.spotlighted).length >= MAX_SPOTLIGHT_COUNT) {
       showNotice(translate('The spotlight holds {count} people. Remove one of them first.', { count: MAX_SPOTLIGHT_COUNT }));
       return false;
     }
-    const description = { key: `${KEY_PREFIX} ${action} ${participant?.id ?? ''}`, label: translate(ACTION_LABELS[action]), name: participant && getDisplayName(participant) };
-    return this.#actions.runAction(description, () => this.#session.moderate(/** @type {Action} */ (action), { participantID: participant?.id, ...parameters }));
+    const description = { key: `${KEY_PREFIX} ${action} ${participant?.id ?? ''}`, label, name: participant && getDisplayName(participant) };
+    if (UNREPEATABLE_ACTIONS.includes(action) && this.#actions.isPending(description.key)) return false;
+    const isEnforced = await this.#actions.runAction(description, () => this.#session.moderate(/** @type {Action} */ (action), { participantID: participant?.id, ...parameters }));
+    if (isEnforced && action === 'unban' && this.#session.settings.locked) {
+      showNotice(translate('The ban is lifted, but {name} cannot return while the meeting is locked.', { name: description.name ?? '' }));
+    }
+    return isEnforced;
   }
 }
 

@@ -4,7 +4,11 @@ import { translate } from './localization.js';
 
 const AVATAR_COLOR_COUNT = 8;
 /** @type {Record<string, string>} The letters that Unicode does not decompose, as an English keyboard types them. */
-const LETTER_FOLDINGS = { ł: 'l', ø: 'o', đ: 'd', ð: 'd', ħ: 'h', ı: 'i', ŧ: 't', ß: 'ss', æ: 'ae', œ: 'oe', þ: 'th', ς: 'σ' };
+const LETTER_FOLDINGS = {
+  ł: 'l', ø: 'o', đ: 'd', ð: 'd', ħ: 'h', ı: 'i', ŧ: 't', ß: 'ss', æ: 'ae', œ: 'oe', þ: 'th', ς: 'σ',
+  // Arabic is commonly typed without hamza and elongation, and with these final letters.
+  '\u0653': '', '\u0654': '', '\u0655': '', '\u0640': '', 'ء': '', 'ٱ': 'ا', 'ة': 'ه', 'ى': 'ي',
+};
 
 /** @typedef {{id: string, name?: string}} Participant */
 
@@ -26,6 +30,11 @@ export function getDisplayName({ id, name }) {
 /** @param {number} room */
 export function getRoomName(room) {
   return room === 0 ? translate('Main room') : translate('Room {room}', { room });
+}
+
+/** @param {number} room */
+export function describeRoomEntry(room) {
+  return room === 0 ? translate('Join the main room') : translate('Join room {room}', { room });
 }
 
 /** @param {string} text Loses its case, diacritics, punctuation and white space. */

@@ -4,7 +4,7 @@
 /** @import { Stage } from './stage.js' */
 
 import { cloneTemplate, findElement, handleClick, KeyedList, setPressed, setText, setVisible } from './dom.js';
-import { getTileKey, hasTile } from './layout.js';
+import { getTileKey, hasMicrophoneOn, hasTile } from './layout.js';
 import { defineMessages, translate } from './localization.js';
 import { getDisplayName, getRoomName, renderAvatar, searchNames } from './names.js';
 
@@ -37,6 +37,10 @@ export class PeoplePanel {
     this.#search.addEventListener('input', () => this.render());
   }
 
+  clearLesson() {
+    this.#search.value = '';
+  }
+
   render() {
     if (this.#panel.hidden) return;
     const { members } = this.#session;
@@ -53,7 +57,7 @@ export class PeoplePanel {
   #createRow(member) {
     const row = cloneTemplate('#person-template');
     handleClick('.actions', () => this.#teacherControls.openMemberActions(member.id), row);
-    handleClick('.call-on', () => this.#teacherControls.moderate('allow_to_speak', { participant: member }), row);
+    handleClick('.call-on', () => this.#teacherControls.callOn(member.id), row);
     handleClick('.mute-member', () => this.#teacherControls.moderate('stop_audio', { participant: member }), row);
     // Both buttons disappear with their effect.
     for (const selector of ['.call-on', '.mute-member']) handleClick(selector, () => findElement('.actions', HTMLElement, row).focus(), row);
@@ -80,6 +84,7 @@ export class PeoplePanel {
       translate(ROLE_TEXTS[member.role]),
       member.room && getRoomName(member.room),
       handRank > 0 && translate('Hand {rank}', { rank: handRank }),
+      member.microphone && member.screen_audio_only && translate('Shares the screen’s sound'),
       member.spotlighted && translate('In the spotlight'),
       member.captioner && translate('Types captions'),
       member.permission && translate(PERMISSION_TEXTS[member.permission]),
@@ -87,14 +92,18 @@ export class PeoplePanel {
     setText('.detail', details.filter(Boolean).join(' · '), row);
     const isTeacher = this.#session.self?.role === 'teacher';
     const canModerate = isTeacher && member.role !== 'teacher';
-    setVisible('.raised-hand', handRank > 0 && !canModerate, row);
+    const canCallOn = canModerate && handRank > 0 && member.permission !== 'muted';
+    setVisible('.raised-hand', handRank > 0 && !canCallOn, row);
     setVisible('.has-camera', Boolean(member.camera) && handRank === 0, row);
-    setVisible('.has-microphone', Boolean(member.microphone) && !canModerate, row);
+    setVisible('.has-microphone', hasMicrophoneOn(member) && !canModerate, row);
+    const isInOwnRoom = (member.room ?? 0) === room;
     /** @type {(selector: string, isVisible: boolean, label: string) => unknown} */
     const renderButton = (selector, isVisible, label) => Object.assign(findElement(selector, HTMLElement, row), { hidden: !isVisible, ariaLabel: label });
-    renderButton('.call-on', canModerate && handRank > 0, translate('Call on {name}', { name }));
-    renderButton('.mute-member', canModerate && Boolean(member.microphone), translate('Mute {name}', { name }));
-    renderButton('.pin-member', hasTile(member) && (member.room ?? 0) === room, translate('Pin to the stage: {name}', { name }));
+    renderButton('.call-on', canCallOn, isInOwnRoom ? translate('Call on {name}', { name }) : translate('Join and call on {name}', { name }));
+    setText('.call-on', isInOwnRoom ? translate('Call on') : translate('Join and call on'), row);
+    renderButton('.mute-member', canModerate && Boolean(member.microphone || member.permission === 'speak'), member.microphone ? translate('Mute {name}', { name }) : translate('End the turn of {name}', { name }));
+    findElement('.mute-member', HTMLElement, row).classList.toggle('silent', !hasMicrophoneOn(member));
+    renderButton('.pin-member', hasTile(member) && isInOwnRoom, translate('Pin to the stage: {name}', { name }));
     renderButton('.actions', isTeacher, translate('Actions for {name}', { name }));
     setPressed('.pin-member', isPinned, row);
   }

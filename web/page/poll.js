@@ -33,6 +33,7 @@ export class PollView {
     });
     this.#ballot.addEventListener('submit', (event) => {
       event.preventDefault();
+      if (actions.isPending('vote') || session.poll?.voted) return;
       const [pollID, option] = [this.#shownPoll?.id ?? 0, Number(new FormData(this.#ballot).get('option'))];
       question.focus();
       actions.runAction({ key: 'vote', label: translate('Vote') }, () => session.vote(pollID, option));

@@ -3,12 +3,15 @@
 /** @import { TeacherControls } from './moderation.js' */
 
 import { MAX_POLL_OPTION_BYTES, MAX_POLL_OPTION_COUNT, MAX_POLL_QUESTION_BYTES } from '../client/protocol.js';
-import { findElement, setText } from './dom.js';
+import { findElement, setText, showNotice } from './dom.js';
 import { translate } from './localization.js';
 
 /** A teacher's next poll. */
 export class PollForm {
   #form = findElement('#poll-form', HTMLFormElement);
+  #question = findElement('#poll-text', HTMLInputElement);
+  /** @type {{question: string, previousID?: number} | undefined} This teacher's poll, until the page has seen it closed or replaced. */
+  #ownPoll;
   #session;
 
   /**
@@ -17,7 +20,7 @@ export class PollForm {
    */
   constructor(session, teacherControls) {
     this.#session = session;
-    const [question, button] = [findElement('#poll-text', HTMLInputElement), findElement('#open-poll', HTMLButtonElement)];
+    const [question, button] = [this.#question, findElement('#open-poll', HTMLButtonElement)];
     this.#form.addEventListener('submit', async (event) => {
       event.preventDefault();
       const options = findElement('#poll-options', HTMLTextAreaElement).value.split('\n').map((line) => line.trim()).filter(Boolean);
@@ -27,14 +30,22 @@ export class PollForm {
       if (problem) return;
       findElement('#poll-section summary', HTMLElement).focus();
       button.disabled = true;
-      if (await teacherControls.moderate('open_poll', { poll })) question.value = '';
+      const previousID = session.poll?.id;
+      if (await teacherControls.moderate('open_poll', { poll })) [question.value, this.#ownPoll] = ['', { question: poll.question, previousID }];
       button.disabled = false;
+      this.render();
     });
   }
 
   render() {
     const { self, poll } = this.#session;
     this.#form.hidden = self?.role !== 'teacher' || (poll !== undefined && !poll.closed);
+    if (!this.#ownPoll || !poll || poll.id === this.#ownPoll.previousID) return;
+    const { question } = this.#ownPoll;
+    if (poll.closed || poll.question !== question) this.#ownPoll = undefined;
+    if (poll.question === question) return;
+    this.#question.value = question;
+    showNotice(translate('Another poll has replaced yours. Your question is in the form again when that poll ends.'));
   }
 }
 

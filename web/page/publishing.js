@@ -32,8 +32,10 @@ export function publishDevices(session, devices) {
     const tracks = { ...devices.tracks, microphone: mixer.mixTracks([devices.tracks.microphone, devices.screenAudioTrack].filter((track) => track !== null)) };
     for (const kind of SOURCE_KINDS.filter((kind) => tracks[kind] !== publishedTracks[kind])) {
       const track = (publishedTracks[kind] = tracks[kind]);
-      session.publish(kind, track, { isNewChoice: devices.chosenKinds.has(track && track === devices.screenAudioTrack ? 'screen' : kind) }).catch((error) => {
-        if (!track || publishedTracks[kind] !== track) return;
+      const isScreenAudioOnly = track !== null && track === devices.screenAudioTrack;
+      session.publish(kind, track, { isNewChoice: devices.chosenKinds.has(isScreenAudioOnly ? 'screen' : kind), isScreenAudioOnly }).catch((error) => {
+        // The end screen has the cause of a session's end.
+        if (!track || publishedTracks[kind] !== track || session.state === 'ended') return;
         devices.stopPublishedSource(kind);
         showNotice(describeError(error));
       });
@@ -41,6 +43,16 @@ export function publishDevices(session, devices) {
   };
   publishChanges();
   devices.addEventListener('change', publishChanges);
+  let memberIndex = 0;
+  session.addEventListener('change', () => {
+    const { self } = session;
+    if (!self || self.index === memberIndex) return;
+    memberIndex = self.index;
+    // A replacement session starts with the sources, but without screen_audio_only.
+    if (!self.microphone || !devices.screenAudioTrack || publishedTracks.microphone !== devices.screenAudioTrack) return;
+    publishedTracks.microphone = null;
+    publishChanges();
+  });
   let problems = { ...devices.problems };
   devices.addEventListener('change', () => {
     for (const kind of SOURCE_KINDS.filter((kind) => problems[kind] !== devices.problems[kind])) withdrawNotice(problems[kind]);

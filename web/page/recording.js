@@ -106,7 +106,7 @@ export class RecordingView {
       onSelect: () => teacherControls.moderate('start_recording', { scope }),
     }));
     handleClick('#start-recording', () => openChoiceDialog(translate('Record this lesson'), choices));
-    handleClick('#resume-recording', () => teacherControls.moderate('start_recording'));
+    handleClick('#resume-recording', () => teacherControls.moderate('start_recording', { label: translate('Resume recording') }));
     handleClick('#pause-recording', () => teacherControls.moderate('pause_recording'));
     handleClick('#stop-recording', () => teacherControls.moderate('stop_recording'));
   }

@@ -2,6 +2,7 @@
 
 /** @import { RecordingScope } from '../client/messages.js' */
 /** @import { SuspendedSession } from '../client/session.js' */
+/** @import { SavedActivities } from './activities.js' */
 /** @import { SavedChat } from './chat.js' */
 /** @import { DevicePreferences } from './devices.js' */
 /** @import { View } from './layout.js' */
@@ -13,9 +14,9 @@ import { readItem, writeItem } from './storage.js';
 /**
  * @typedef {object} SavedState
  * @property {DevicePreferences} devices
- * @property {SavedChat} [chat]
- * @property {View} [view]
+ * @property {{id: number, chat: SavedChat, view: View, activities: SavedActivities}} [lesson] What belongs to one lesson. The join of another one discards it.
  * @property {string} [panelName]
+ * @property {boolean} [areCaptionsHidden]
  * @property {string[]} [gatewayURLs] Those of the last session, because the link's gateway may be down.
  * @property {{session: SuspendedSession | null, lessonID?: number, announcedScope?: RecordingScope}} [meeting] Absent unless the participant was past the device check.
  */

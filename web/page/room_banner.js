@@ -1,6 +1,7 @@
 /** @import { MeetingSession } from '../client/session.js' */
 
 import { handleClick, setText, setVisible, showNotice } from './dom.js';
+import { hasMicrophoneOn } from './layout.js';
 import { formatNumber, translate } from './localization.js';
 
 const TIMER_INTERVAL_MS = 1000;
@@ -10,6 +11,7 @@ const WARNING_MS = 60_000;
 export class RoomBanner {
   /** @type {number | undefined} */
   #announcedRoom;
+  #wasSharing = false;
   #lastRemainingMs = 0;
   #timer = 0;
   #session;
@@ -24,13 +26,16 @@ export class RoomBanner {
   }
 
   render() {
-    const { self, room, rooms } = this.#session;
+    const { self, room, rooms, members } = this.#session;
     if (!self) return;
     setVisible('#room-banner', rooms !== undefined);
     setText('#room-name', room === 0 ? translate('You are in the main room.') : translate('You are in room {room}.', { room }));
     setText('#show-rooms', rooms?.self_select && self.role !== 'teacher' ? translate('Choose a room') : translate('Show rooms'));
-    if (room !== (this.#announcedRoom ?? room)) showNotice(describeMove(room, Boolean(self.microphone)));
-    this.#announcedRoom = room;
+    const unassignedCount = self.role === 'teacher' && room !== 0 ? members.filter((member) => !member.room && member.role === 'student').length : 0;
+    setVisible('#main-room-count', unassignedCount > 0);
+    setText('#main-room-count', translate('Students in the main room: {count}', { count: unassignedCount }));
+    if (room !== (this.#announcedRoom ?? room)) showNotice(describeMove(room, hasMicrophoneOn(self), this.#wasSharing));
+    [this.#announcedRoom, this.#wasSharing] = [room, Boolean(self.screen)];
     this.#renderTimer();
   }
 
@@ -51,8 +56,9 @@ export class RoomBanner {
 /**
  * @param {number} room
  * @param {boolean} hasMicrophone
+ * @param {boolean} wasSharing
  */
-function describeMove(room, hasMicrophone) {
+function describeMove(room, hasMicrophone, wasSharing) {
   const text = room === 0 ? translate('You are back in the main room.') : translate('You are now in room {room}.', { room });
-  return hasMicrophone ? text : `${text} ${translate('Your microphone is off.')}`;
+  return [text, !hasMicrophone && translate('Your microphone is off.'), wasSharing && translate('Your screen is no longer shared.')].filter(Boolean).join(' ');
 }

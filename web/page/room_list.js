@@ -5,7 +5,7 @@
 
 import { cloneTemplate, findElement, handleClick, KeyedList, setText, setVisible } from './dom.js';
 import { formatNumber, translate } from './localization.js';
-import { getDisplayName, getRoomName } from './names.js';
+import { describeRoomEntry, getDisplayName, getRoomName } from './names.js';
 
 const ADDED_SECONDS = 300;
 /** Bounds the rendering cost in an assembly. */
@@ -45,13 +45,17 @@ export class RoomList {
     setVisible('#room-controls', isTeacher && rooms !== undefined);
     setText('#extend-rooms', rooms?.end_unix_ms ? translate('Add 5 minutes') : translate('Close in 5 minutes'));
     const roomNumbers = rooms ? [...Array(rooms.count + 1).keys()] : [];
+    // One line of names for each room keeps a student's buttons in view and in place while others choose.
+    findElement('#room-list', HTMLElement).classList.toggle('compact', !isTeacher && Boolean(rooms?.self_select));
+    const maxListedCount = members.length <= MAX_ROW_COUNT ? MAX_ROW_COUNT : Math.ceil(MAX_ROW_COUNT / roomNumbers.length);
     this.#rooms.render(roomNumbers, (element, room) => {
       const present = members.filter((member) => (member.room ?? 0) === room);
       setText('.count', `(${formatNumber(present.length)})`, element);
       setVisible('.help', isTeacher && room !== 0 && present.some((member) => member.hand_order), element);
       setVisible('.enter-room', room !== ownRoom && (isTeacher || Boolean(rooms?.self_select)), element);
       element.ariaCurrent = String(room === ownRoom);
-      this.#memberLists.get(element)?.render(present.slice(0, Math.ceil(MAX_ROW_COUNT / roomNumbers.length)), (row, member) => {
+      setText('.overflow', present.length > maxListedCount ? translate('Not listed: {count}', { count: present.length - maxListedCount }) : '', element);
+      this.#memberLists.get(element)?.render(present.slice(0, maxListedCount), (row, member) => {
         const name = getDisplayName(member);
         setText('.name', name, row);
         setVisible('.raised-hand', Boolean(member.hand_order), row);
@@ -63,7 +67,7 @@ export class RoomList {
   /** @param {number} room */
   #createRoom(room) {
     const element = cloneTemplate('#room-template');
-    const label = room === 0 ? translate('Join the main room') : translate('Join room {room}', { room });
+    const label = describeRoomEntry(room);
     element.dataset.room = String(room);
     setText('.room-name', getRoomName(room), element);
     findElement('.enter-room', HTMLElement, element).ariaLabel = label;

@@ -28,7 +28,9 @@ export class SpeakingRequest {
     const { asked_to_speak: isAsked = false, spotlighted: isSpotlighted = false } = this.#session.self ?? {};
     setVisible('#speaking-request', isAsked);
     setVisible('#accept-speaking', !this.#devices.isRequested('microphone'));
-    if (isSpotlighted && !this.#wasSpotlighted) showNotice(translate('You are in the spotlight. Everyone sees you large.'));
+    if (isSpotlighted && !this.#wasSpotlighted) {
+      showNotice(this.#session.rooms ? translate('You are in the spotlight. Everyone in your room sees you large.') : translate('You are in the spotlight. Everyone sees you large.'));
+    }
     this.#wasSpotlighted = isSpotlighted;
   }
 }

@@ -4,7 +4,7 @@
 
 import { findElement, handleClick, setBounds, setPressed, setText, setVisible, showNotice } from './dom.js';
 import { arrangeTiles } from './geometry.js';
-import { applyCPULimit, computeLayout, DEFAULT_VIEW, LAPTOP_LIMITS, MAX_FEATURED_COUNT, PHONE_LIMITS } from './layout.js';
+import { addPin, applyCPULimit, computeLayout, DEFAULT_VIEW, hasMicrophoneOn, LAPTOP_LIMITS, PHONE_LIMITS } from './layout.js';
 import { formatNumber, translate } from './localization.js';
 import { getDisplayName } from './names.js';
 import { TileList } from './tiles.js';
@@ -19,8 +19,8 @@ export function getScreenLimits() {
 export class Stage {
   /** @type {View} */
   view;
-  /** Chosen at the join, as the slots are. */
-  #limits = getScreenLimits();
+  /** Those of a large window, with the reservation of the window's size at the join. */
+  #limits = { ...LAPTOP_LIMITS, reservedTileCount: getScreenLimits().reservedTileCount };
   /** The forwarder has refused a gallery beyond the reservation. The next choice of the gallery tries again. */
   #isGalleryLimited = false;
   #container = findElement('#tiles', HTMLElement);
@@ -40,7 +40,7 @@ export class Stage {
     this.view = view;
     this.#requestRender = requestRender;
     this.#session = session;
-    this.#tiles = new TileList(session, devices, this);
+    this.#tiles = new TileList(session, devices, this, view.zoom);
     handleClick('#gallery', () => {
       this.#isGalleryLimited = false;
       this.#updateView({ mode: this.#layout?.mode === 'gallery' ? 'speaker' : 'gallery', pageIndex: 0, dismissedKeys: this.#layout?.presentedKeys ?? [] });
@@ -54,15 +54,25 @@ export class Stage {
     new ResizeObserver(() => this.render()).observe(this.#container);
   }
 
+  /** @returns {View} */
+  getSavedView() {
+    return { ...this.view, zoom: this.#tiles.getSavedZoom() };
+  }
+
+  clearLesson() {
+    this.view = DEFAULT_VIEW;
+    this.#tiles.clearZoom();
+  }
+
   /** @param {string} key */
   isPinned(key) {
     return this.view.pinnedKeys.includes(key);
   }
 
-  /** @param {string} key A pin beyond MAX_FEATURED_COUNT replaces the oldest. */
+  /** @param {string} key */
   togglePin(key) {
     const { pinnedKeys } = this.view;
-    this.#updateView(this.isPinned(key) ? { pinnedKeys: pinnedKeys.filter((other) => other !== key) } : { mode: 'speaker', pinnedKeys: [...pinnedKeys, key].slice(-MAX_FEATURED_COUNT) });
+    this.#updateView(this.isPinned(key) ? { pinnedKeys: pinnedKeys.filter((other) => other !== key) } : { mode: 'speaker', pinnedKeys: addPin(pinnedKeys, key, this.#session.roomMembers) });
   }
 
   toggleSideSize() {
@@ -110,7 +120,7 @@ export class Stage {
   #renderHiddenSpeaker(tiles) {
     const { roomMembers: members, self, audibleSpeakerIndex } = this.#session;
     const isShown = audibleSpeakerIndex === self?.index || tiles.some((tile) => tile.kind === 'camera' && tile.member.index === audibleSpeakerIndex);
-    const member = isShown ? undefined : members.find(({ index, microphone }) => index === audibleSpeakerIndex && microphone);
+    const member = isShown ? undefined : members.find((other) => other.index === audibleSpeakerIndex && hasMicrophoneOn(other));
     setVisible('#hidden-speaker', member !== undefined);
     setText('#hidden-speaker .name', member ? getDisplayName(member) : '');
   }

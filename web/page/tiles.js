@@ -4,6 +4,8 @@
 /** @import { Layout, StageTile, View } from './layout.js' */
 
 import { attachTrack, cloneTemplate, findElement, handleClick, KeyedList, setBounds, setPressed, setText, setVisible } from './dom.js';
+import { FreezeMonitor } from './freeze_monitor.js';
+import { hasMicrophoneOn } from './layout.js';
 import { translate } from './localization.js';
 import { getDisplayName, renderAvatar } from './names.js';
 import { Zoom } from './zoom.js';
@@ -13,15 +15,23 @@ export class TileList {
   #list;
   /** @type {WeakMap<HTMLElement, Zoom>} */
   #zooms = new WeakMap();
+  /** @type {{key: string, zoom: Zoom} | undefined} */
+  #mainScreen;
+  /** Waits for its tile. */
+  #restoredZoom;
+  #freezeMonitor;
   #session;
   #devices;
 
   /**
    * @param {MeetingSession} session
    * @param {LocalDevices} devices
-   * @param {{togglePin: (key: string) => void, toggleSideSize: () => void}} stage
+   * @param {{togglePin: (key: string) => void, toggleSideSize: () => void, render: () => void}} stage
+   * @param {View['zoom']} restoredZoom
    */
-  constructor(session, devices, stage) {
+  constructor(session, devices, stage, restoredZoom) {
+    this.#restoredZoom = restoredZoom;
+    this.#freezeMonitor = new FreezeMonitor(session, () => stage.render());
     this.#session = session;
     this.#devices = devices;
     this.#list = new KeyedList(findElement('#tiles', HTMLElement), (/** @type {StageTile} */ tile) => tile.key, ({ key }) => {
@@ -33,6 +43,15 @@ export class TileList {
     });
   }
 
+  /** @returns {View['zoom']} */
+  getSavedZoom() {
+    return this.#mainScreen ? { key: this.#mainScreen.key, ...this.#mainScreen.zoom.getState() } : this.#restoredZoom;
+  }
+
+  clearZoom() {
+    this.#restoredZoom = undefined;
+  }
+
   /**
    * @param {Layout} layout
    * @param {Rectangle[]} rectangles
@@ -40,12 +59,16 @@ export class TileList {
    */
   render({ main, side, others }, rectangles, view) {
     const tiles = [...main, ...side, ...others];
+    this.#mainScreen = undefined;
     this.#list.render(tiles, (element, tile) => {
       const label = getTileLabel(tile);
       setBounds(element, rectangles[tiles.indexOf(tile)]);
       element.classList.toggle('main', main.includes(tile));
       element.classList.toggle('side', side.includes(tile));
-      this.#zooms.get(element)?.setEnabled(tile.kind === 'screen' && main.includes(tile));
+      const [zoom, isMainScreen] = [/** @type {Zoom} */ (this.#zooms.get(element)), tile.kind === 'screen' && main.includes(tile)];
+      zoom.setEnabled(isMainScreen);
+      if (isMainScreen) this.#mainScreen = { key: tile.key, zoom };
+      if (isMainScreen && tile.key === this.#restoredZoom?.key) zoom.restoreState(this.#restoredZoom);
       setText('.name', label, element);
       setPressed('.pin', view.pinnedKeys.includes(tile.key), element);
       findElement('.pin', HTMLElement, element).ariaLabel = translate('Pin {name}', { name: label });
@@ -54,6 +77,7 @@ export class TileList {
       findElement('.enlarge', HTMLElement, element).ariaLabel = translate('Enlarge {name}', { name: label });
       this.#renderSource(element, tile);
     });
+    if (this.#session.self) this.clearZoom();
   }
 
   /**
@@ -68,13 +92,14 @@ export class TileList {
     element.dataset.memberId = member.id;
     element.dataset.kind = kind;
     element.classList.toggle('self', isSelf && isCamera);
-    element.classList.toggle('speaking', isCamera && Boolean(member.microphone) && member.index === session.audibleSpeakerIndex);
+    element.classList.toggle('speaking', isCamera && hasMicrophoneOn(member) && member.index === session.audibleSpeakerIndex);
     attachTrack(findElement('video', HTMLVideoElement, element), track);
     renderAvatar(findElement('.avatar', HTMLElement, element), member);
     setVisible('.placeholder', !track || isSuspended, element);
+    setVisible('.frozen', isCamera && !isSelf && !isSuspended && this.#freezeMonitor.isFrozen(track), element);
     setVisible('.suspended', isSuspended, element);
     setText('.suspended', session.isServerOverloaded ? translate('Video paused while the service is busy') : translate('Video paused to save bandwidth'), element);
-    setVisible('.muted', isCamera && !member.microphone, element);
+    setVisible('.muted', isCamera && !hasMicrophoneOn(member), element);
     setVisible('.raised-hand', isCamera && Boolean(member.hand_order), element);
     setVisible('.spotlighted', isCamera && Boolean(member.spotlighted), element);
   }

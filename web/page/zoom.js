@@ -1,6 +1,8 @@
 import { findElement, handleClick, setText, setVisible } from './dom.js';
 import { formatNumber } from './localization.js';
 
+/** @typedef {{factorIndex: number, scrollLeft: number, scrollTop: number}} SavedZoom */
+
 const ZOOM_FACTORS = [1, 1.5, 2, 3, 4];
 
 /** Magnifies the screen in a main tile. Its viewport scrolls by wheel, touch, arrow keys and dragging. */
@@ -18,6 +20,17 @@ export class Zoom {
     this.#viewport.addEventListener('mousemove', ({ buttons, movementX, movementY, target }) => {
       if (buttons === 1 && target !== this.#viewport) this.#viewport.scrollBy(-movementX, -movementY);
     });
+  }
+
+  /** @returns {SavedZoom} */
+  getState() {
+    return { factorIndex: this.#factorIndex, scrollLeft: this.#viewport.scrollLeft, scrollTop: this.#viewport.scrollTop };
+  }
+
+  /** @param {SavedZoom} saved */
+  restoreState({ factorIndex, scrollLeft, scrollTop }) {
+    this.#setFactorIndex(factorIndex);
+    this.#viewport.scrollTo(scrollLeft, scrollTop);
   }
 
   /** @param {boolean} isEnabled */

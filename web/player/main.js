@@ -5,6 +5,7 @@
 import { takeToken } from '../page/credential.js';
 import { findElement, setText, setVisible } from '../page/dom.js';
 import { defineMessages, formatTime, localizePage, translate } from '../page/localization.js';
+import { readItem, writeItem } from '../page/storage.js';
 import { startCaptions } from './captions.js';
 import { describeEmptyInterval } from './empty_intervals.js';
 import { Player } from './player.js';
@@ -14,6 +15,7 @@ import { Player } from './player.js';
 
 const GAP_TEXTS = defineMessages({ pause: 'The recording was paused', recorder: 'A part was not recorded', freeze: 'The connection was interrupted' });
 const GAP_NOTICE_DURATION_MS = 3000;
+const POSITION_STORAGE_KEY = 'galemeet.position';
 /** @type {Record<string, string>} By the response's Error-Code header. */
 const ERROR_TEXTS = defineMessages({
   invalid_token: 'This link is incomplete or no longer valid. Ask your teacher for a new one.',
@@ -48,6 +50,27 @@ function renderGaps(gaps, clock) {
   }
 }
 
+/** @param {string} baseURL */
+function fetchManifest(baseURL) {
+  return fetch(`${baseURL}manifest.json`, { cache: 'no-store' }).catch(() => null);
+}
+
+/** @param {Response | null} response */
+function describeFailure(response) {
+  return translate(ERROR_TEXTS[response?.headers.get('Error-Code') ?? ''] ?? ERROR_TEXTS.default);
+}
+
+/**
+ * Continues at the position before a reload.
+ * @param {HTMLAudioElement} clock
+ * @param {string} recordingKey
+ */
+function retainPosition(clock, recordingKey) {
+  const saved = readItem(POSITION_STORAGE_KEY);
+  if (saved?.recordingKey === recordingKey) clock.currentTime = saved.time;
+  addEventListener('pagehide', () => writeItem(POSITION_STORAGE_KEY, { recordingKey, time: clock.currentTime }));
+}
+
 /**
  * @param {Manifest} manifest
  * @param {string} baseURL
@@ -61,14 +84,18 @@ function startPlayer({ title, start_time: startTime, tracks, gaps }, baseURL) {
   const container = findElement('#player', HTMLElement);
   const speedSelect = findElement('#speed', HTMLSelectElement);
   const player = new Player(clock, stage, tracks, ({ name }) => `${baseURL}${name}.webm`);
+  retainPosition(clock, `${title} ${startTime}`);
+  const hasVideo = tracks.some(({ name, spans }) => !name.startsWith('audio') && spans?.length);
+  const defaultState = hasVideo ? '' : translate('This recording has only sound.');
   player.addEventListener('change', () => {
     player.speed = Number(speedSelect.value);
     const timeMs = Math.round(1000 * clock.currentTime);
     const gap = gaps.findLast(({ time_ms: gapTimeMs }) => gapTimeMs <= timeMs && timeMs < gapTimeMs + GAP_NOTICE_DURATION_MS);
-    setText('#state', player.isBuffering ? translate('Loading…') : gap ? describeGap(gap) : describeEmptyInterval(tracks, timeMs));
+    setText('#state', player.isBuffering ? translate('Loading…') : gap ? describeGap(gap) : describeEmptyInterval(tracks, timeMs) || defaultState);
   });
   stage.addEventListener('click', () => (clock.paused ? clock.play().catch(() => {}) : clock.pause()));
-  container.addEventListener('error', () => setText('#problem', translate(ERROR_TEXTS.default)), { capture: true });
+  // A media element does not reveal the response that made it fail.
+  container.addEventListener('error', async () => setText('#problem', describeFailure(await fetchManifest(baseURL))), { capture: true });
   setVisible('#full-screen', document.fullscreenEnabled);
   findElement('#full-screen', HTMLElement).addEventListener('click', () => (document.fullscreenElement ? document.exitFullscreen() : container.requestFullscreen()));
   startCaptions(clock, `${baseURL}captions.vtt`);
@@ -83,8 +110,8 @@ async function loadRecording() {
   if (!token) return translate('Open the complete link to the recording that your school gave you.');
   if (!document.createElement('video').canPlayType('video/webm; codecs="vp9,opus"')) return translate('This browser cannot play recordings. Use a current Chrome, Edge or Firefox.');
   const baseURL = `/playback/${token}/`;
-  const response = await fetch(`${baseURL}manifest.json`).catch(() => null);
-  if (!response?.ok) return translate(ERROR_TEXTS[response?.headers.get('Error-Code') ?? ''] ?? ERROR_TEXTS.default);
+  const response = await fetchManifest(baseURL);
+  if (!response?.ok) return describeFailure(response);
   startPlayer(await response.json(), baseURL);
   return '';
 }

@@ -97,7 +97,7 @@ export class Player extends EventTarget {
       else this.#followers[track.name === 'screen' ? 'unshift' : 'push'](new Follower(track, getURL(track)));
     }
     stage.append(...this.#followers.map(({ element }) => element));
-    for (const type of ['play', 'pause', 'seeking', 'waiting', 'playing']) clock.addEventListener(type, () => this.#synchronizeElements(type === 'seeking'));
+    for (const type of ['play', 'pause', 'seeking', 'waiting', 'playing', 'volumechange']) clock.addEventListener(type, () => this.#synchronizeElements(type === 'seeking'));
     setInterval(() => this.#synchronizeElements(false), UPDATE_INTERVAL_MS);
   }
 
@@ -112,6 +112,7 @@ export class Player extends EventTarget {
     const mainFollower = followers.find(({ isVideo, element }) => isVideo && !element.hidden);
     for (const follower of this.#followers) {
       follower.followClock(clock.currentTime, clock.paused || this.isBuffering || !followers.includes(follower) ? 0 : this.speed);
+      if (!follower.isVideo) Object.assign(follower.element, { muted: clock.muted, volume: clock.volume });
       follower.element.classList.toggle('main', follower === mainFollower);
     }
     this.dispatchEvent(new Event('change'));

@@ -11,6 +11,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/captions"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
+	"github.com/galewood-learning/galemeet/internal/recording"
 )
 
 // maxExportedCaptionCount bounds the memory of ListCues. It is 2 hours of continuous speech in each of 100 rooms.
@@ -59,7 +60,7 @@ func (c *Client) ListCues(ctx context.Context, meetingID string, lessonID int64,
 	})
 	for _, caption := range stored {
 		if caption.Room == room {
-			cues = append(cues, captions.Cue{StartMs: caption.StartUnixMs - originUnixMs, DurationMs: caption.DurationMs, Speaker: cmp.Or(caption.Name, caption.SpeakerID), Text: caption.Text})
+			cues = append(cues, recording.MakeCue(&caption, caption.StartUnixMs-originUnixMs))
 		}
 	}
 	return cues, err

@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"io"
+	"regexp"
 	"strconv"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -36,6 +37,16 @@ func (c *Client) ListTeacherPolls(ctx context.Context, claims *auth.Claims, less
 	return c.ListPolls(ctx, claims.MeetingID, lessonID)
 }
 
+var signedNumberPattern = regexp.MustCompile(`^[+-][0-9]+([.,][0-9]+)?$`)
+
+// escapeOption keeps a signed number, which is no formula.
+func escapeOption(text string) string {
+	if signedNumberPattern.MatchString(text) {
+		return text
+	}
+	return escapeFormula(text)
+}
+
 // WritePollsCSV writes one row per named vote, and one for each option's other votes, so that vote_count sums to each option's total.
 // The result is safe to open in a spreadsheet.
 func WritePollsCSV(output io.Writer, polls []*signaling.Poll) error {
@@ -43,7 +54,7 @@ func WritePollsCSV(output io.Writer, polls []*signaling.Poll) error {
 	for pollIndex, poll := range polls {
 		addRow := func(option int, voteCount, participantID, name string) {
 			rows = append(rows, []string{
-				strconv.Itoa(pollIndex + 1), escapeFormula(poll.Question), escapeFormula(poll.Options[option]), voteCount, escapeFormula(participantID), escapeFormula(name),
+				strconv.Itoa(pollIndex + 1), escapeFormula(poll.Question), escapeOption(poll.Options[option]), voteCount, escapeFormula(participantID), escapeFormula(name),
 			})
 		}
 		namedCounts := make([]uint32, len(poll.Options))

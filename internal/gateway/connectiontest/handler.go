@@ -53,6 +53,8 @@ type Run struct {
 	// Token admits a viewer to a meeting of its own.
 	Token string         `json:"token"`
 	Rules []FirewallRule `json:"rules"`
+	// DownTURNURLs has the cluster's own TURN servers that do not report to the leader. Rules omits them.
+	DownTURNURLs []string `json:"down_turn_urls,omitempty"`
 }
 
 // FirewallRule lists the destinations of one role that have the same ports.
@@ -123,9 +125,19 @@ func (h *handler) startRun(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 		return
 	}
+	run := Run{Token: token}
+	var turnServers []config.TURNServer
+	for _, server := range h.TURNServers {
+		if server.Name == "" || slices.ContainsFunc(directory.GetTurnServers(), func(load *clusterpb.TurnLoad) bool { return load.GetName() == server.Name }) {
+			turnServers = append(turnServers, server)
+		} else {
+			run.DownTURNURLs = append(run.DownTURNURLs, server.URL)
+		}
+	}
+	run.Rules = buildRules(h.ListGatewayURLs(), directory.GetForwarders(), turnServers)
 	writer.Header().Set("Content-Type", "application/json")
 	// A failed write means that the client has gone.
-	_ = json.NewEncoder(writer).Encode(Run{Token: token, Rules: buildRules(h.ListGatewayURLs(), directory.GetForwarders(), h.TURNServers)})
+	_ = json.NewEncoder(writer).Encode(run)
 }
 
 // transferBytes discards the request's body, and responds with as many bytes as the parameter download_bytes says.

@@ -144,6 +144,8 @@ func convertParticipant(participant *roster.Participant) *clusterpb.ParticipantR
 		LessonNumber: participant.LessonNumber,
 		Stops:        convertStops(participant.Stops),
 
+		ScreenAudioOnly: participant.ScreenAudioOnly,
+
 		LobbySessionId: participant.LobbyEntry.SessionID,
 		LobbyVersion:   participant.LobbyEntry.Version,
 		LobbyRejoin:    participant.LobbyEntry.IsRejoin,
@@ -191,6 +193,8 @@ func decodeParticipant(participantID string, value []byte, version uint64) (*ros
 			Spotlighted:  record.Spotlighted,
 			Captioner:    record.Captioner,
 			Room:         uint8(record.Room),
+
+			ScreenAudioOnly: record.ScreenAudioOnly,
 		},
 		Session:      restoreSession(record.Session),
 		IsAdmitted:   record.Admitted,

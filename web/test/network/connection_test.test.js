@@ -53,6 +53,13 @@ test('the connection test tells what each network permits', async (context) => {
     await checkAccessibility(schoolPage);
   }
 
+  await context.test("dead TURN servers are not blamed on the school's firewall", async () => {
+    for (const address of TURN_ADDRESSES) site.killTURNServer(address, 'SIGKILL');
+    assert.equal((await runTest(schoolPage)).turn, 'warning');
+    assert.match(await getText(schoolPage, '#verdict'), /The service cannot run the test/);
+    assert.doesNotMatch(await getText(schoolPage, '#firewall'), /turn-1/);
+  });
+
   const lessonPage = await openPage(home, `${site.gatewayURL}/connection-test.html#token=${site.createToken({ id: 'emma' })}`);
   assert.equal((await runTest(lessonPage)).gateway, 'pending');
   assert.match(await getText(lessonPage, '#verdict'), /This link is incomplete or has expired/);

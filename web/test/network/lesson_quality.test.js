@@ -31,6 +31,9 @@ async function startLesson(site, meeting, teacherBrowser, studentBrowser, linksB
 }
 
 async function findCauses(dashboard, meeting, expectedSessionCount) {
+  await dashboard.locator('#lesson-meeting').fill(meeting.slice(0, 2));
+  await dashboard.click('#lesson-search button');
+  await dashboard.waitForFunction(() => document.querySelector('#lesson-message').textContent.includes('must end before a separator'));
   await dashboard.locator('#lesson-meeting').fill(meeting);
   await dashboard.click('#lesson-search button');
   await dashboard.waitForSelector('#lesson-report', { visible: true });

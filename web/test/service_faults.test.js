@@ -1,0 +1,95 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { launchChromium, openPage, waitForText, waitUntil } from './support/browser.js';
+import { getText } from './support/class_pages.js';
+import { startCluster } from './support/cluster.js';
+
+const SAMPLE_RATE = 8000;
+const DURATION_S = 60;
+
+// Runs in a page. The first answer waits for resumeProbe, so that its forwarder can be killed before the handshake.
+function holdFirstAnswer() {
+  const { setRemoteDescription } = RTCPeerConnection.prototype;
+  RTCPeerConnection.prototype.setRemoteDescription = async function (description) {
+    if (!globalThis.heldSDP) await new Promise((resolve) => Object.assign(globalThis, { heldSDP: description.sdp, resumeProbe: resolve }));
+    return setRemoteDescription.call(this, description);
+  };
+}
+
+// Returns a WAV file of silence.
+function createSound() {
+  const file = Buffer.alloc(44 + SAMPLE_RATE * DURATION_S, 0x80);
+  file.write('RIFF....WAVEfmt ');
+  file.write('data', 36);
+  for (const [offset, value] of [[4, file.length - 8], [16, 16], [20, 0x10001], [24, SAMPLE_RATE], [28, SAMPLE_RATE], [32, 0x80001], [40, file.length - 44]]) file.writeUInt32LE(value, offset);
+  return file;
+}
+
+test('the connection test and the player name the true cause of a failure', async (context) => {
+  const [cluster, browser] = await Promise.all([startCluster(context, ['--turn-servers', '0']), launchChromium(context, [], 5)]);
+
+  // A recording of two overlapping voices, whose link works until isRevoked is set.
+  const openPlayer = async (subtest, link = { isRevoked: false }) => {
+    const createTrack = (name) => ({ name, offset_ms: 0, duration_ms: 1000 * DURATION_S, spans: [{ start_ms: 0, end_ms: 1000 * DURATION_S }] });
+    const manifest = { title: 'Cells', start_time: '2030-09-02T08:00:00Z', gaps: [], tracks: ['audio-1', 'audio-2'].map(createTrack) };
+    const page = await openPage(browser, `${cluster.gateway_urls[0]}/playback.html#token=a.b.c`, async (page) => {
+      await page.setRequestInterception(true);
+      page.on('request', (request) => {
+        if (!request.url().includes('/playback/')) return request.continue();
+        if (link.isRevoked) return request.respond({ status: 403, headers: { 'Error-Code': 'invalid_token' } });
+        if (request.url().endsWith('.json')) return request.respond({ body: JSON.stringify(manifest) });
+        return request.respond(request.url().endsWith('.vtt') ? { body: 'WEBVTT\n' } : { contentType: 'audio/wav', headers: { 'Accept-Ranges': 'bytes' }, body: createSound() });
+      });
+    });
+    subtest.after(() => page.close());
+    await page.waitForFunction(() => document.querySelector('#clock').duration > 0);
+    return page;
+  };
+
+  await context.test("the player's volume applies to every voice", async (subtest) => {
+    const page = await openPlayer(subtest);
+    await page.$eval('#clock', (clock) => Object.assign(clock, { muted: true, volume: 0.5 }));
+    await page.waitForFunction(() => [...document.querySelectorAll('audio')].every(({ muted, volume }) => muted && volume === 0.5), { polling: 50 });
+  });
+
+  await context.test('the player keeps its position across a reload, and explains a recording without video', async (subtest) => {
+    const page = await openPlayer(subtest);
+    await page.$eval('#clock', (clock) => (clock.currentTime = 20));
+    await page.reload();
+    await page.waitForFunction(() => document.querySelector('#clock').duration > 0);
+    assert.equal(await page.$eval('#clock', (clock) => clock.currentTime), 20);
+    await waitForText(page, '#state', 'only sound');
+  });
+
+  await context.test('the player names a link that was revoked during the playback', async (subtest) => {
+    const link = { isRevoked: false };
+    const page = await openPlayer(subtest, link);
+    link.isRevoked = true;
+    await page.$eval('#clock', (clock) => (clock.src += '?uncached'));
+    await page.waitForSelector('#problem:not(:empty)');
+    assert.match(await getText(page, '#problem'), /no longer valid/);
+  });
+
+  const runTestWithFault = async (injectFault) => {
+    const page = await openPage(browser, cluster.runCommand('connection-test-link', cluster.gateway_urls[0]), (page) => page.evaluateOnNewDocument(holdFirstAnswer));
+    await page.waitForSelector('#gateway[data-state]');
+    await page.click('#start');
+    const sdp = await waitUntil('the first probe has its answer', () => page.evaluate(() => globalThis.heldSDP));
+    injectFault(sdp.match(/^a=candidate:\S+ \d+ udp \d+ (\S+)/m)[1]);
+    await page.evaluate(() => globalThis.resumeProbe());
+    return page;
+  };
+
+  await context.test("a probe is repeated after its forwarder's crash", async () => {
+    const page = await runTestWithFault(cluster.killForwarder);
+    await page.waitForSelector('#udp:not([data-state="pending"])');
+    assert.match(await getText(page, '#udp span'), /Works/);
+    await page.close();
+  });
+
+  await context.test("a gateway's crash is not blamed on the network", async () => {
+    const page = await runTestWithFault(cluster.killFirstGateway);
+    await page.waitForSelector('#start[aria-disabled="false"]');
+    assert.match(await getText(page, '#verdict'), /The service cannot run the test/);
+  });
+});
