@@ -38,6 +38,9 @@ func (c *Controller) HandleFeedback(now time.Duration, packet []byte) error {
 		return nil // Reordered or duplicated feedback.
 	}
 	c.delay.isQueueLikely = now < c.loss.ignoreUntil || c.getState(now) == stateCollapsed || c.isContended(now) || c.loss.meanShare > queueLossShare
+	if c.IsFeedbackOverdue(now) {
+		c.protection.stallEnd = now
+	}
 	r := c.readStatuses(now, &parser)
 	c.history.updateOldestSendTime(now)
 	c.hasDefaultEstimate = false

@@ -9,6 +9,8 @@ const protectionDuration = 30 * time.Second
 // packets that the path has delivered, so only transport-wide feedback is evidence of loss.
 type protection struct {
 	lateRepairExpiry, lossExpiry time.Duration
+	// stallEnd is when feedback last arrived overdue. A stall of either end, not the round trip, delays the repairs of earlier packets.
+	stallEnd time.Duration
 }
 
 func (p *protection) observeLoss(now time.Duration, r report) {
@@ -20,7 +22,7 @@ func (p *protection) observeLoss(now time.Duration, r report) {
 // ObserveRepair notes that the receiver has requested a packet that was ready to send age ago. If one
 // more request for it would miss the picture's deadline, the transport needs protection.
 func (c *Controller) ObserveRepair(now, age time.Duration) {
-	if age-c.delay.ownQueueDelay+c.roundTripTime > lateQueueDelay && !c.IsRecovering(now) {
+	if now-age > c.protection.stallEnd && age-c.delay.ownQueueDelay+c.roundTripTime > lateQueueDelay && !c.IsRecovering(now) {
 		c.protection.lateRepairExpiry = now + protectionDuration
 	}
 }

@@ -32,3 +32,19 @@ func TestLateRepairWithoutLossStartsNoProtection(t *testing.T) {
 	path.controller.ObserveRepair(path.now, lateQueueDelay)
 	require.False(t, path.controller.NeedsProtection(path.now))
 }
+
+// A forwarder that stalls overflows its socket, and requests the lost packets late. Copies would double its input.
+func TestStalledForwarderStartsNoProtection(t *testing.T) {
+	path := newTestPath(5000)
+	path.exchangeBursts(t, 20)
+	lossTime := path.now
+	path.losePackets(3)
+	path.now += lateQueueDelay
+	path.exchangeBursts(t, 1)
+	path.controller.ObserveRepair(path.now, path.now-lossTime)
+	require.False(t, path.controller.NeedsProtection(path.now))
+
+	path.exchangeBursts(t, 40)
+	path.controller.ObserveRepair(path.now, lateQueueDelay)
+	require.True(t, path.controller.NeedsProtection(path.now), "a late repair of a later packet")
+}
