@@ -59,3 +59,5 @@ The freeze of 2,134 ms on an unloaded veth forwarder did not recur with its seed
 | A link counts as narrow until the keyframe of its shed layers, so that it keeps its priority and gets no deferral | e3fb0dcc | No gain. On an overloaded, stalling loop with 40% narrow links, 4 instead of 1 of 120 simulated seeds broke check 9, and main tiles froze for 7.0 instead of 6.9 s per hour |
 
 **Test.** `TestSheddingLoopPadsWithinEachLinksCapacity`, `TestDeferredViewerKeepsItsVideoThroughALossBurstOnItsUplink`. The open part: `TestKnownBugsOfOverloadAndFailover/address-changes-on-loaded-forwarder`.
+
+**Later.** [Admission now leaves the survivors idle time](admission-leaves-no-margin.md), and no service waits for a third picture. A forwarder that its host throttles still has the first kind of freeze.

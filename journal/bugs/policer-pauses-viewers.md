@@ -11,3 +11,5 @@
 **Limits.** A camera at over six times the limit can reach the stop before its keyframe. A screen has no early switch, because one of its keyframes can be 1 s ahead.
 
 **Test.** `TestViewerOfExcessivePublisherSwitchesLayersBeforeThePolicerBlocksThem`.
+
+**Later.** Simulated cameras at 17 and 18 times the nominal rate, which is about seven times the limit, paused no viewer in 24 runs at round trips of 30 and 200 ms.

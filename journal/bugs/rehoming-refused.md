@@ -27,3 +27,5 @@
 Of 500 seeds from 9200000 on `7be9ebe`, 11 break check 8, all beyond the reserve. In the four that were traced, the forwarder that refused used about 70 to 85% of its cores. In two of them it had just restarted, with an uncalibrated cost factor. Seed 9200430 has no camera surge, and was not traced.
 
 **Test.** `TestSurvivorCarriesMembersBeyondTheReserve`, `TestCameraSurgeBeyondTheReserveSparesUnaffectedViewers`, `TestReservedTilesPreemptTheNewestPreemptibleTransport`. 
+
+**Later.** With [the lower admission](admission-leaves-no-margin.md), none of 60 seeds of `random-overload` from 9200000 breaks check 8, which the earlier rate of 11 in 500 would also allow. Six break check 9. The 30 s after a starvation remain: a single real forwarder that was paused four times for 400 ms broke check 8 330 times.

@@ -18,6 +18,8 @@ Real processes on 4 shared vCPUs, one run each: 80 publishers at a round trip of
 
 The pauses cover 6.7% of the time, so the rest is about what retransmitting the dropped packets takes. It still exceeds check 6's 1%, which does not count the forwarder's socket as a part of the link.
 
+It also [makes fewer downshifts late](late-downshifts-regressed.md).
+
 **Failed attempts.** The simulator's stalls lose no packets, and with a round trip of 20 ms these pauses started no copies.
 
 **Cost.** A distant lossy link starts its copies one late repair later after a gap in its feedback.

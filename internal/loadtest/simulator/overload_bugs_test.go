@@ -45,6 +45,23 @@ meeting_groups: [{name: classes, meeting_count: 4, size: [15, 15, 15], publisher
 faults: [{at_s: 7, type: cpu_throttle, target: forwarder_with_most_viewers, fraction_of_recent_usage: 0.95, duration_s: 8}]`,
 		},
 		{
+			name: "moves-off-throttled-forwarder", knownBug: "loaded-moves", failurePattern: "migration_freeze_p99_ms .* FAIL",
+			options: simulator.Options{CPUFactor: 8}, seedCount: 20, scenario: buildFleet(3, "downlink_kbps: 40000, rtt_ms: [20, 100]") + `
+duration_s: 16
+meeting_groups: [{name: classes, meeting_count: 6, size: [12, 12, 12], publisher_share: 0.3, layout_shares: {speaker_with_strip: 1}, arrival_cdf: [[0, 0], [2, 1]]}]
+faults: [{at_s: 7, type: cpu_throttle, target: forwarder_with_most_viewers, fraction_of_recent_usage: 0.3, duration_s: 9}]
+pass_criteria: {max_migration_freeze_p99_ms: 300}`,
+		},
+		{
+			name: "screen-above-rate-limit", knownBug: "policer-still-pauses", failurePattern: "timely_screen_share .* FAIL",
+			scenario: buildFleet(1, wideLinkFields) + `
+duration_s: 20
+media: {screen_kbps: 5000}
+meeting_groups: [{name: classes, meeting_count: 1, size: [4, 4, 4], publisher_share: 0.01, layout_shares: {speaker_only: 1}, arrival_cdf: [[0, 0], [1, 1]]}]
+events: [{at_s: 4, type: share_screen, duration_s: 15}]
+pass_criteria: {min_timely_screen_share: 0.95}`,
+		},
+		{
 			name: "tcp-retransmissions-outlast-join-deadline", knownBug: "join-unanswered-on-lossy-path", failurePattern: "neither an acceptance nor an error code",
 			seedCount: 20, scenario: buildFleet(1, "downlink_kbps: 40000, rtt_ms: 600, loss_rate: 0.08") + `
 duration_s: 10
