@@ -31,6 +31,7 @@ type sessionTest struct {
 	headers   []*recording.SegmentHeader
 
 	isGatewayUnreachable bool
+	closeCause           error
 }
 
 func runSessionTest(t *testing.T, run func(*sessionTest)) {
@@ -50,9 +51,10 @@ func (s *sessionTest) CheckSession(check signaling.SessionCheck) { s.checks <- c
 
 func (s *sessionTest) ReadEvent(ctx context.Context) (client.Event, error) {
 	select {
-	case event := <-s.events:
-		if closed, isClosed := event.(client.ClosedEvent); isClosed {
-			return nil, closed.Cause
+	case event, isOpen := <-s.events:
+		// Like client.Client, it repeats the cause, which a session may first get together with the end of its interval.
+		if !isOpen {
+			return nil, s.closeCause
 		}
 		return event, nil
 	case <-ctx.Done():
@@ -79,7 +81,8 @@ func (s *sessionTest) advanceTime(duration time.Duration, hasSpeech bool) {
 }
 
 func (s *sessionTest) endSession(cause error) error {
-	s.events <- client.ClosedEvent{Cause: cause}
+	s.closeCause = cause
+	close(s.events)
 	return <-s.results
 }
 
