@@ -49,7 +49,7 @@ I expected about 4 s for the forwarder that cannot send. A client reports once, 
 ## Costs
 
 - The minority of a partitioned class is a second group for about 1 s longer, because a reconnection replaces the pause. Deleting the pause without that redirection would have left it one for 5 to 11 s.
-- A primary whose own relay port is blocked is left only after its second fallback has failed, 30 s later. It used to be fenced after 5 s. That affects only members who do not reach it.
+- A primary whose own relay port is blocked is left only after its second fallback has failed, 30 s later. It used to be fenced after 5 s. That affects only members who do not reach it. [The wait is gone](bugs/fallback-strands-member.md).
 - The forwarder still counts members who never complete a handshake (`unconnected_members.go`), and the leader counts reports if the owner is lost. The owner has one function for the rest.
 
 ## Several fallbacks

@@ -35,7 +35,7 @@ The start of a member rebuilds its database, and used to derive the members from
 | A file that moves all three controllers names none that runs | The command and the new members ask the zone controllers |
 | After a crash of all members, the file of either side lacks some voters | Each member records the others' addresses in its data directory |
 
-Without a leader, a start counts the voters of the highest log. Between the commit and the application of a change, the previous voters can still commit. A total crash in those milliseconds, with four voters, one of them absent and another on a stale disk, is outside the tolerance.
+Without a leader, a start counts the voters of the highest log. Between the commit and the application of a change, the previous voters can still commit. A total crash in those milliseconds, with four voters, one of them absent and another on a stale disk, could lose a write, so [a start now needs all four](bugs/crash-during-member-change.md).
 
 The provisioner's commands stay in the file. Gateways can write to the store, and would otherwise choose what a global controller executes.
 

@@ -59,8 +59,10 @@ type RosterHeadRecord struct {
 	TeacherPeriod        *RecordedPeriodRecord `protobuf:"bytes,74,opt,name=teacher_period,json=teacherPeriod,proto3" json:"teacher_period,omitempty"`
 	StudentPeriod        *RecordedPeriodRecord `protobuf:"bytes,75,opt,name=student_period,json=studentPeriod,proto3" json:"student_period,omitempty"`
 	AutomaticCaptions    bool                  `protobuf:"varint,80,opt,name=automatic_captions,json=automaticCaptions,proto3" json:"automatic_captions,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Absent before store format 4, whose upgrade restarts every forwarder.
+	HasUnenforcedRestriction bool `protobuf:"varint,90,opt,name=has_unenforced_restriction,json=hasUnenforcedRestriction,proto3" json:"has_unenforced_restriction,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *RosterHeadRecord) Reset() {
@@ -334,6 +336,13 @@ func (x *RosterHeadRecord) GetStudentPeriod() *RecordedPeriodRecord {
 func (x *RosterHeadRecord) GetAutomaticCaptions() bool {
 	if x != nil {
 		return x.AutomaticCaptions
+	}
+	return false
+}
+
+func (x *RosterHeadRecord) GetHasUnenforcedRestriction() bool {
+	if x != nil {
+		return x.HasUnenforcedRestriction
 	}
 	return false
 }
@@ -1651,7 +1660,7 @@ var File_galemeet_cluster_v1_roster_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
-	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xd8\v\n" +
+	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\x96\f\n" +
 	"\x10RosterHeadRecord\x12\x1f\n" +
 	"\vindex_limit\x18\x01 \x01(\rR\n" +
 	"indexLimit\x12&\n" +
@@ -1692,7 +1701,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x12recording_disabled\x18I \x01(\bR\x11recordingDisabled\x12P\n" +
 	"\x0eteacher_period\x18J \x01(\v2).galemeet.cluster.v1.RecordedPeriodRecordR\rteacherPeriod\x12P\n" +
 	"\x0estudent_period\x18K \x01(\v2).galemeet.cluster.v1.RecordedPeriodRecordR\rstudentPeriod\x12-\n" +
-	"\x12automatic_captions\x18P \x01(\bR\x11automaticCaptionsJ\x04\b\x0f\x10\x12J\x04\b\x1f\x10 J\x04\b!\x10$J\x04\b'\x10.\"\x7f\n" +
+	"\x12automatic_captions\x18P \x01(\bR\x11automaticCaptions\x12<\n" +
+	"\x1ahas_unenforced_restriction\x18Z \x01(\bR\x18hasUnenforcedRestrictionJ\x04\b\x0f\x10\x12J\x04\b\x1f\x10 J\x04\b!\x10$J\x04\b'\x10.\"\x7f\n" +
 	"\x14RecordedPeriodRecord\x12#\n" +
 	"\rstart_version\x18\x01 \x01(\x04R\fstartVersion\x12\"\n" +
 	"\rstart_unix_ms\x18\x02 \x01(\x03R\vstartUnixMs\x12\x1e\n" +

@@ -37,8 +37,8 @@
 //     global controllers, the leader resigns instead.
 //
 // Media continues while no gateway reaches any forwarder. The exception is a mute or removal that stays unconfirmed for
-// 5 s, which gets its forwarder fenced. A meeting's new owner assumes that one is unconfirmed. Other fences and
-// demotions come in one batch per role and zone in 10 s. Such a node gets no meetings until 30 s after its last
+// 5 s, which gets its forwarder fenced. The roster tells a meeting's new owner whether one is unconfirmed. Other fences
+// and demotions come in one batch per role and zone in 10 s. Such a node gets no meetings until 30 s after its last
 // failure, doubling up to 8 minutes.
 //
 // These failures complete the table of docs/guarantees.md:

@@ -24,7 +24,11 @@ func (f *Fleet) AddFallback(now time.Duration, meeting *Meeting, memberCount int
 }
 
 // replaceFallback withdraws a fallback whose relay fails. Within the backoff, the successor is left to AddFallback.
+// A meeting's first such successor does not wait, because only a second failed relay shows that the fault is the primary's.
 func (f *Fleet) replaceFallback(failed *Share) {
+	if meeting := failed.Meeting; !meeting.hasReplacedFallback {
+		meeting.hasReplacedFallback, meeting.fallbackBackoff = true, backoff{}
+	}
 	f.withdrawFallback(failed)
 	f.attachFallback(failed.Meeting, max(failed.reportedMemberCount, 1))
 }
@@ -43,7 +47,12 @@ func (f *Fleet) ServeUnreachedMembers(now time.Duration, meeting *Meeting, repor
 		meeting.recordUnconnectedMembers(memberIndexes)
 		return false
 	}
-	if now < meeting.unreachedFallbackBackoff.endTime || !slices.ContainsFunc(memberIndexes, unreached.hasFailedElsewhere) {
+	// The backoff applies only to members who have tried each zone, so that one who reaches none delays no other.
+	isDue := func(memberIndex uint32) bool {
+		return unreached.hasFailedElsewhere(memberIndex) &&
+			(now >= meeting.unreachedFallbackBackoff.endTime || meeting.fallbackAttemptCounts[memberIndex] < len(f.listOtherHomeZones(meeting)))
+	}
+	if !slices.ContainsFunc(memberIndexes, isDue) {
 		return false
 	}
 	untriedZones := slices.DeleteFunc(f.listOtherHomeZones(meeting), func(zone *Zone) bool {
@@ -61,8 +70,18 @@ func (f *Fleet) ServeUnreachedMembers(now time.Duration, meeting *Meeting, repor
 	}
 	if isAllotted {
 		meeting.unreachedFallbackBackoff.recordChange(now, minFallbackBackoff)
+		meeting.countFallbackAttempts(memberIndexes)
 	}
 	return isAllotted
+}
+
+func (m *Meeting) countFallbackAttempts(memberIndexes []uint32) {
+	if m.fallbackAttemptCounts == nil {
+		m.fallbackAttemptCounts = map[uint32]int{}
+	}
+	for _, memberIndex := range memberIndexes {
+		m.fallbackAttemptCounts[memberIndex]++
+	}
 }
 
 func (m *Meeting) recordUnconnectedMembers(memberIndexes []uint32) {

@@ -41,6 +41,9 @@ type Meeting struct {
 	nextDrainAt time.Duration
 	// fallbackBackoff paces attachFallback, and unreachedFallbackBackoff paces ServeUnreachedMembers.
 	fallbackBackoff, unreachedFallbackBackoff backoff
+	// fallbackAttemptCounts has, by member index, how many fallbacks ServeUnreachedMembers has added for that member.
+	fallbackAttemptCounts map[uint32]int
+	hasReplacedFallback   bool
 	// relayRepairBackoff paces separateShares.
 	relayRepairBackoff backoff
 	// failedFallbacks has the forwarders that withdrawFallback has withdrawn.

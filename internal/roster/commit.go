@@ -102,7 +102,8 @@ type pendingCommit struct {
 	// isPriorityRaised is set until TakeRaisedPriority.
 	isPriorityRaised bool
 	// isContinuation is set if an earlier commit has left its action unfinished.
-	isContinuation bool
+	isContinuation   bool
+	mayRestrictMedia bool
 	// expiringIDs has the members that the commit expires. unconfirmedIDs becomes presence.confirmedIDs. Both are sorted.
 	expiringIDs, unconfirmedIDs []string
 }
@@ -112,7 +113,7 @@ type pendingCommit struct {
 // version guard has failed, no earlier attempt can apply. The caller paces such retries.
 func (r *Roster) BeginCommit(wallTime time.Time) *Commit {
 	if r.pending == nil && (len(r.queue) > 0 || len(r.presence.expiredIDs) > 0 || len(r.lobby.expiredIDs) > 0 || r.chat.isGapUnwritten || r.hasLessonChange() || r.hasUnfinishedAction() ||
-		r.head.isRoomTimerDue(wallTime.UnixMilli())) {
+		r.enforcement.isWriteDue || r.head.isRoomTimerDue(wallTime.UnixMilli())) {
 		r.pending = r.buildCommit(wallTime)
 	}
 	if r.pending == nil || r.pending.isInFlight {
@@ -158,6 +159,7 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 	d.updateRecording()
 	d.logRecordingEvents()
 	d.recordEmptiness()
+	pending.mayRestrictMedia = d.recordEnforcement(pending.isContinuation)
 	pending.commit = Commit{ExpectedVersion: r.version, Events: d.events, MemberCount: d.memberCount}
 	d.addChatWrites(&pending.commit)
 	d.recordDeletedChat(pending.commit.FirstChatID)
@@ -224,7 +226,7 @@ func mayRestrictMedia(event Event) bool {
 func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version uint64) Update {
 	commit := &pending.commit
 	update := Update{Outcomes: pending.outcomes, HasModeration: slices.ContainsFunc(commit.Events, func(event Event) bool { return event.Kind == EventModerated })}
-	update.MayRestrictMedia, update.Captions = slices.ContainsFunc(commit.Events, mayRestrictMedia), commit.Captions
+	update.MayRestrictMedia, update.Captions = pending.mayRestrictMedia, commit.Captions
 	r.presence.confirmedIDs = pending.unconfirmedIDs
 	if !commit.IsReadOnly() {
 		r.version = version
@@ -233,6 +235,9 @@ func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version 
 	if commit.Head != nil {
 		r.head, r.chat.isGapUnwritten = *commit.Head, false
 		r.head.Version = version
+	}
+	if pending.mayRestrictMedia || !r.head.HasUnenforcedRestriction {
+		r.enforcement = enforcement{}
 	}
 	for _, written := range commit.Participants {
 		// A simulated store may keep the written record, so the versions are set in a copy.
@@ -250,7 +255,7 @@ func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version 
 	r.polls.applyCommit(commit, version)
 	r.captions = commit.ApplyCaptions(r.captions)
 	if slices.ContainsFunc(update.Changes, RecordChange.IsRoomChange) {
-		update.HasModeration, update.MayRestrictMedia = true, true
+		update.HasModeration = true
 	}
 	for _, participantID := range commit.DeletedIDs {
 		r.deleteRecord(participantID)

@@ -47,9 +47,10 @@ type Roster struct {
 	// isEndRequested and isCloseRequested hold for one commit.
 	isEndRequested, isCloseRequested bool
 	// isRevived is set from a restore of the store until the running lesson ends or a member connects.
-	isRevived bool
-	chat      chatLog
-	polls     pollLog
+	isRevived   bool
+	enforcement enforcement
+	chat        chatLog
+	polls       pollLog
 	// captions has the stored captions, in the order of their commits.
 	captions []Caption
 	// roomParticipantCount is the number of records in breakout rooms.

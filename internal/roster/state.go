@@ -61,6 +61,8 @@ type Head struct {
 	Stops StopVersions
 	// TeacherPeriod and StudentPeriod select the captions for the recording. Viewers count as students.
 	TeacherPeriod, StudentPeriod RecordedPeriod
+	// HasUnenforcedRestriction is set from a commit that may restrict media until every forwarder has confirmed it.
+	HasUnenforcedRestriction bool
 	// PrunedVersion is the newest version of any deleted record. No delta can start before it.
 	PrunedVersion uint64
 	// Version is the version of the commit that last wrote the head.

@@ -1,6 +1,7 @@
 package meeting
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -26,4 +27,24 @@ func TestOnlyARestrictionOfMediaIsReportedAsUnenforced(t *testing.T) {
 		c.advance(3 * time.Second)
 		require.Contains(t, c.failedPaths, lease.Path{Kind: lease.PathEnforcement, Target: 1})
 	})
+}
+
+func TestTakeoverReportsOnlyAnUnconfirmedRestrictionAsUnenforced(t *testing.T) {
+	for _, isConfirmed := range []bool{true, false} {
+		runMeeting(t, func(t *testing.T, c *fakeCluster) {
+			teacher := c.addTeacher()
+			c.addMember("a", signaling.RoleStudent, signaling.MemberState{Microphone: true})
+			c.update(func() { c.forwarders[1].isSilent = !isConfirmed })
+			teacher.moderate(signaling.ActionMute, "a")
+			c.advance(6 * time.Second)
+			c.update(func() { c.forwarders[1].isSilent = true })
+			// The second owner passes on what the first has stored.
+			for range 2 {
+				c.replaceOwner()
+				c.update(func() { c.failedPaths = nil })
+				c.advance(3 * time.Second)
+				require.Equal(t, !isConfirmed, slices.Contains(c.failedPaths, lease.Path{Kind: lease.PathEnforcement, Target: 1}))
+			}
+		})
+	}
 }

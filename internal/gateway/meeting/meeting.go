@@ -144,6 +144,9 @@ func (m *Meeting) flush() {
 	m.media.SetRecordingScope(m.roster.GetSettings().Recording.Scope)
 	m.forwarders.flush()
 	m.flushAssignment()
+	if !m.media.IsEnforcing() {
+		m.roster.ConfirmEnforcement(m.now)
+	}
 	m.beginCommit()
 	m.flushNotices()
 	m.broadcast.flush()
@@ -191,7 +194,7 @@ func (m *Meeting) restoreState(state roster.State) {
 	m.broadcast = &broadcaster{executor: m.executor, services: m.services, roster: m.roster, clients: m.clients, chat: m.chat, speakers: map[uint8]speakerHistory{}}
 	if len(members) > 0 {
 		// The previous owner may have committed a moderation that no forwarder has confirmed.
-		m.beginEnforcement(true)
+		m.beginEnforcement(m.roster.HasUnenforcedRestriction())
 		m.recordQualityEvent(quality.KindTakeover, m.services.GatewayName, 0)
 	}
 	m.restoreTimeouts()

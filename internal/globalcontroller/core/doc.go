@@ -23,6 +23,7 @@
 // and then while others have room. Fewer members who keep retrying try each of the meeting's forwarders in turn. A
 // meeting on one forwarder gets a fallback for them, in another home zone if one has room. The other members stay where
 // they are. A fallback that a member does not reach either is replaced, or joined by another if somebody uses it. Such
-// changes are at least 30 s apart, doubling up to 10 minutes. A drained or lost fallback with members gets a successor
+// changes are at least 30 s apart, doubling up to 10 minutes, once that member has tried each other home zone.
+// A drained or lost fallback with members gets a successor
 // at once.
 package core

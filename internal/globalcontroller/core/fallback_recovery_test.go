@@ -87,3 +87,18 @@ func TestUnreachedFallbackWithoutASuccessorIsKept(t *testing.T) {
 	leader.reportClassMembers(fallback, 1, 7)
 	require.Equal(t, []string{"north", "south fallback"}, leader.describeClassForwarders())
 }
+
+func TestBackoffOfOneMemberDoesNotDelayTheFallbackOfAnother(t *testing.T) {
+	leader, primary, fallback := startClassWithFallback(t, 2, 20)
+	reportUnconnected := func(memberIndexes ...uint32) []uint64 {
+		leader.now += time.Second
+		leader.reportClassMembers(primary, 20, memberIndexes...)
+		leader.reportClassMembers(fallback, 1, memberIndexes...)
+		return listIncarnations(leader.assignments["class"])
+	}
+	incarnations := reportUnconnected(7)
+	leader.confirmStopped(leader.assignments["class"], fallback)
+	fallback = incarnations[2]
+	require.Len(t, reportUnconnected(7), 2)
+	require.Len(t, reportUnconnected(7, 8), 3)
+}

@@ -10,7 +10,11 @@ import (
 func TestFallbackWithFailedRelayIsWithdrawn(t *testing.T) {
 	leader, primary, fallback := startClassWithFallback(t, 2, 20)
 	leader.reportFailedRelay(fallback, primary)
-	require.Equal(t, []string{"north", "south leaving"}, leader.describeClassForwarders())
+	require.Equal(t, []string{"north", "south leaving", "north fallback"}, leader.describeClassForwarders(), "the first successor does not wait")
+	leader.confirmStopped(leader.assignments["class"], fallback)
+	fallback = listIncarnations(leader.assignments["class"])[1]
+	leader.reportFailedRelay(fallback, primary)
+	require.Equal(t, []string{"north", "north leaving"}, leader.describeClassForwarders())
 	leader.confirmStopped(leader.assignments["class"], fallback)
 
 	leader.now += 30 * time.Second

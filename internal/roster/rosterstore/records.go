@@ -50,6 +50,8 @@ func convertHead(head *roster.Head, generation uint64) *clusterpb.RosterHeadReco
 		RecordingDisabled:    head.Lesson.IsRecordingDisabled,
 		TeacherPeriod:        convertRecordedPeriod(head.TeacherPeriod),
 		StudentPeriod:        convertRecordedPeriod(head.StudentPeriod),
+
+		HasUnenforcedRestriction: head.HasUnenforcedRestriction,
 	}
 }
 
@@ -74,6 +76,8 @@ func decodeHead(value []byte, version uint64) (roster.Head, uint64, error) {
 		Rooms:             signaling.Rooms{Count: uint8(record.RoomCount), SelfSelect: record.RoomsSelfSelect, EndUnixMs: record.RoomsEndUnixMs},
 		TeacherPeriod:     restoreRecordedPeriod(record.TeacherPeriod),
 		StudentPeriod:     restoreRecordedPeriod(record.StudentPeriod),
+
+		HasUnenforcedRestriction: record.HasUnenforcedRestriction,
 		Lesson: roster.Lesson{
 			ID:              record.LessonId,
 			LostID:          record.LostLessonId,

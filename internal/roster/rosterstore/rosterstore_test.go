@@ -85,7 +85,7 @@ func TestNewOwnerLoadsEveryFieldAndFencesOldOwner(t *testing.T) {
 	require.Equal(t, r.GetSnapshot(), roster.New(state, roster.Options{}, 0).GetSnapshot())
 	stops := state.Head.Stops
 	require.IsIncreasing(t, []uint64{r.FindParticipant("b").Version, stops.Microphone, stops.Camera, stops.Screen, r.GetVersion()})
-	require.Equal(t, roster.Head{Settings: r.GetSettings(), Stops: stops, Lesson: r.GetLesson(), IndexLimit: 65, LastHandOrder: 1, Version: r.GetVersion()}, state.Head)
+	require.Equal(t, roster.Head{Settings: r.GetSettings(), Stops: stops, Lesson: r.GetLesson(), IndexLimit: 65, LastHandOrder: 1, HasUnenforcedRestriction: true, Version: r.GetVersion()}, state.Head)
 
 	_, err = loadState(s, oldEpoch)
 	require.ErrorIs(t, err, ErrOwnerChanged)

@@ -130,7 +130,8 @@ func decideStart(own memberStatus, others []memberStatus, memberCount int, allow
 		maxTerm = max(maxTerm, status.currentTerm)
 	}
 	// minDataCount members intersect every quorum. One more allows for a stale disk.
-	minDataCount := memberCount - memberCount/2
+	// Four voters exist only during a change, and until that is applied, two of them can be a quorum of the previous voters.
+	minDataCount := memberCount/2 + 1
 	answerCount, unusableErr := len(statuses), checkNoUnusableStore(statuses)
 	switch {
 	case allowsBootstrap && unusableErr == nil && own.last == position{} && highest.last.hasNeverHadLeader():

@@ -14,6 +14,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 func TestStartDecision(t *testing.T) {
@@ -48,6 +50,8 @@ func TestStartDecision(t *testing.T) {
 		"two of three":                 {[]memberStatus{highest, highest}, 3, false, decision{}, "2 of the 3 required"},
 		"four of five":                 {[]memberStatus{empty, long, long, highest}, 5, false, decision{actionCopyHighestLog, highest, 8}, ""},
 		"three of five":                {[]memberStatus{long, long, highest}, 5, false, decision{}, "3 of the 4 required"},
+		"three of four":                {[]memberStatus{long, long, highest}, 4, false, decision{}, "3 of the 4 required"},
+		"four of four":                 {[]memberStatus{empty, long, long, highest}, 4, false, decision{actionCopyHighestLog, highest, 8}, ""},
 		"two empty disks":              {[]memberStatus{empty, empty, highest}, 3, true, decision{}, "run galemeet restore"},
 		"restored":                     {[]memberStatus{empty, empty, restored}, 3, false, decision{action: actionCopyRestore, source: restored}, ""},
 		"restore on a minority":        {[]memberStatus{restored, empty, empty}, 3, false, decision{}, "has not copied"},
@@ -71,6 +75,15 @@ func TestStartDecision(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A new shard starts as a restore, so the meetings that move to it wait for this decision.
+func TestNewShardStartsWithoutItsThirdMember(t *testing.T) {
+	knownbug.ExpectFailure(t, "shard-add-blocks-joins", "2 of the 3 required", func(t *testing.T) {
+		seeded := memberStatus{name: "seeded", last: position{1 << generationTermShift, 9}, currentTerm: 1 << generationTermShift, restoreID: 9}
+		_, err := decideStart(seeded, []memberStatus{seeded}, 3, true)
+		require.NoError(t, err)
+	})
 }
 
 func TestLogEntriesAreKeptOnlyIfTheyContinueTheSnapshot(t *testing.T) {

@@ -1,0 +1,67 @@
+package recovery
+
+import (
+	"context"
+	"encoding/binary"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/galewood-learning/galemeet/internal/knownbug"
+)
+
+// startStoreWithoutCheckpoints returns a store whose members read uncheckedEntries from their files, and never verify them.
+func startStoreWithoutCheckpoints(t *testing.T) *testStore {
+	s := startTestStore(t, 3, (*testStore).disableCheckpoints)
+	s.putUncheckedEntries()
+	// The later keys keep a member from rewriting that page.
+	s.writeKeys(200)
+	s.waitForDatabaseFiles()
+	return s
+}
+
+func (s *testStore) readUncheckedEntries(member int) (actual map[string]string, _ error) {
+	actual = map[string]string{}
+	return actual, s.memberClients[member].Attempt(s.ctx, func(ctx context.Context, etcd *clientv3.Client) error {
+		response, err := etcd.Get(ctx, "unchecked/", clientv3.WithPrefix())
+		for index := 0; err == nil && index < len(response.Kvs); index++ {
+			actual[string(response.Kvs[index].Key)] = string(response.Kvs[index].Value)
+		}
+		return err
+	})
+}
+
+func TestRunningMemberServesNoFlippedKey(t *testing.T) {
+	knownbug.ExpectFailure(t, "corrupt-key-read-until-checkpoint", "has served a corrupt key", func(t *testing.T) {
+		s := startStoreWithoutCheckpoints(t)
+		s.flipBit(0, "revocation")
+		if actual, err := s.readUncheckedEntries(0); err == nil {
+			require.Equal(t, uncheckedEntries, actual, "the member has served a corrupt key")
+		}
+	})
+}
+
+func TestRunningMemberSurvivesCyclicBranchPage(t *testing.T) {
+	knownbug.ExpectFailure(t, "page-cycle-crashes-running-member", "stack overflow", func(t *testing.T) {
+		s := startStoreWithoutCheckpoints(t)
+		content, err := os.ReadFile(s.getDatabasePath(0))
+		require.NoError(t, err)
+		file, err := os.OpenFile(s.getDatabasePath(0), os.O_WRONLY, 0)
+		require.NoError(t, err)
+		defer file.Close()
+		const pageIDBytes = 8
+		for offset := 0; offset < len(content); offset += os.Getpagesize() {
+			if page := content[offset:]; binary.NativeEndian.Uint16(page[8:]) == branchPageType {
+				_, err := file.WriteAt(page[:pageIDBytes], int64(offset+pageHeaderBytes+8))
+				require.NoError(t, err)
+			}
+		}
+		_, _ = s.readUncheckedEntries(0) // An error is a correct answer.
+		require.NoError(t, s.memberClients[0].Attempt(s.ctx, func(ctx context.Context, etcd *clientv3.Client) error {
+			_, err := etcd.MemberList(ctx)
+			return err
+		}), "the member has exited")
+	})
+}
