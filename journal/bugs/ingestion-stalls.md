@@ -10,6 +10,6 @@
 
 **Rejected.** On paper: halving only after a timeout, which the next gateway's term would forget.
 
-**Cost.** The peak rate lacks the side transactions.
+**Cost.** A catch-up of 360,000 events into an empty PostgreSQL ran at 29,400 and 28,400 events/s, against 33,300 and 36,800 with b5090c41. Those are two alternations of `BenchmarkStoreThroughDatabaseOutage -outage.bells 1` with `GOGC=400`, on 4 vCPUs of a busy machine; another process shared them for most of the first. The rate with 50 million sessions was not measured again.
 
 **Test.** `TestCatchUpCompletesOnDatabaseThatFailsLargeBatches`, `TestLargeBatchesOfManyShardsNeedOneConnectionEach`, `TestTermEndsAtRestoreThatReplacesOutboxID`, `TestWatermarksOutlastTerm`.
