@@ -198,7 +198,7 @@ type ResolveMeetingRequest struct {
 	ResolveLesson bool `protobuf:"varint,13,opt,name=resolve_lesson,json=resolveLesson,proto3" json:"resolve_lesson,omitempty"`
 	// With resolve_lesson, it selects the lesson with this ID if that is stored or assigned, else the meeting's
 	// unscheduled assignment if that exists, else the call fails with NOT_FOUND. Zero selects by lesson.Resolve
-	// and lesson.KeepsUnscheduled; if that lesson has no members, lookup_only prefers the meeting's assignment with the most.
+	// and lesson.ComputeUnscheduledEnd; if that lesson has no members, lookup_only prefers the meeting's assignment with the most.
 	LessonId int64 `protobuf:"varint,14,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
 	// With resolve_lesson and no lesson_id: a teacher starts an unscheduled lesson if the meeting's last lesson is deleted and has ended.
 	IsTeacher bool `protobuf:"varint,15,opt,name=is_teacher,json=isTeacher,proto3" json:"is_teacher,omitempty"`

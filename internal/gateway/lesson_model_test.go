@@ -38,7 +38,12 @@ const (
 
 // TestLessonsMatchModelUnderFaults compares what each client sees, and the attendance events, with lessonModel.
 func TestLessonsMatchModelUnderFaults(t *testing.T) {
-	for seed := *modelFirstSeed; seed < *modelFirstSeed+*modelSeedCount; seed++ {
+	// These have failed before: journal/bugs/deleted-lesson-misroutes-joins.md.
+	seeds := []int{9303473, 9304198}
+	for offset := range *modelSeedCount {
+		seeds = append(seeds, *modelFirstSeed+offset)
+	}
+	for _, seed := range seeds {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			t.Parallel()
 			runWithModel(t, uint64(seed), func(r *modelRun) {

@@ -23,7 +23,7 @@ func (m *Meeting) IsTargetOf(ctx context.Context, claims *auth.Claims, join *sig
 		// The global leader decides whether this teacher starts another lesson.
 		return false
 	}
-	if !needsSession || m.getScheduledID() == 0 && len(m.lessons.Load().all) == 0 {
+	if !needsSession {
 		return m.isOpen()
 	}
 	results, loaded := make(chan bool, 1), m.loaded

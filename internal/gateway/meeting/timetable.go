@@ -147,7 +147,7 @@ func (m *Meeting) redirectLobby() {
 	if !m.roster.IsOver() && !lessons.findOwnLesson().Status.IsRemoved {
 		m.timetable.storedTime = m.now
 	}
-	if len(m.lobby.sessions) == 0 || m.roster.HasTeacher() {
+	if len(m.lobby.sessions) == 0 || m.roster.HasTeacher() || m.isAwaitingRemoval() {
 		return
 	}
 	hasDestination := !m.isOpen() && (m.findOpenLesson() != nil || lessons.hasUnscheduledMembers)
@@ -162,6 +162,14 @@ func (m *Meeting) redirectLobby() {
 			m.refuseJoin(client, ErrNoSuchLesson)
 		}
 	}
+}
+
+// isAwaitingRemoval reports whether the global leader is about to remove this lesson from the timetable, which can open another one.
+func (m *Meeting) isAwaitingRemoval() bool {
+	lessons := m.lessons.Load()
+	status := lessons.findOwnLesson().Status
+	return status.IsDeleted && !status.IsRemoved && m.roster.GetMemberCount() == 0 &&
+		slices.ContainsFunc(lessons.all, func(other lesson.Lesson) bool { return !other.Status.IsDeleted })
 }
 
 // redirectClient makes client repeat its join in the open lesson. If that is this one, the global leader selects another.
