@@ -209,6 +209,17 @@ func TestRestartedMemberRecreatesReserveThatFitsLessThanTwice(t *testing.T) {
 	s.waitForReserve(0)
 }
 
+func TestMemberHasReserveOnceItHasStarted(t *testing.T) {
+	s := startTestStore(t, 3)
+	s.killMembers(0)
+	s.eraseDisk(0)
+	manager := s.newManager(0)
+	defer manager.Close()
+	_, err := manager.StartMember(s.ctx)
+	require.NoError(t, err)
+	require.FileExists(t, filepath.Join(s.getDirectory(0), "reserve"))
+}
+
 func (s *testStore) waitForReserve(member int) (reserveBytes int64) {
 	for reserveBytes == 0 {
 		require.NoError(s.t, waitForPoll(s.ctx), "member %d has no reserve", member)

@@ -172,6 +172,7 @@ func (m *Manager) StartMember(ctx context.Context) (*store.Member, error) {
 			if err := os.RemoveAll(m.directory.getPath(previousDirectory)); err != nil {
 				m.environment.Logger.Error("replaced store data cannot be deleted", "error", err)
 			}
+			m.restoreDiskReserve(member, mode)
 			return member, nil
 		}
 		if unresolvedErr := m.configured.CheckResolved(); unresolvedErr != nil {
@@ -188,6 +189,16 @@ func (m *Manager) StartMember(ctx context.Context) (*store.Member, error) {
 		if err := m.resolvePeers(); err != nil {
 			return nil, err
 		}
+	}
+}
+
+// restoreDiskReserve replaces the reserve that a start releases. That of a new, empty store can wait for the member's maintenance.
+func (m *Manager) restoreDiskReserve(member *store.Member, mode store.StartMode) {
+	if mode == store.StartModeBootstrap {
+		return
+	}
+	if err := member.HoldDiskReserve(); err != nil {
+		m.environment.Logger.Error("store member has no disk reserve", "error", err)
 	}
 }
 
