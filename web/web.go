@@ -27,7 +27,7 @@ var files embed.FS
 const contentSecurityPolicy = "default-src 'self'; connect-src 'self' ws: wss: http://*:*/icon.svg https://*:*/icon.svg http://*:*/v1/signal https://*:*/v1/signal " +
 	"http://*:*/lesson-attendance.csv https://*:*/lesson-attendance.csv http://*:*/lesson-polls.csv https://*:*/lesson-polls.csv " +
 	"http://*:*/lesson-captions.vtt https://*:*/lesson-captions.vtt; " +
-	"img-src 'self' data:; object-src 'none'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'"
+	"img-src 'self' data:; worker-src 'self' blob:; object-src 'none'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'"
 
 // assetPrefix is followed by a build's version, a slash and a file's path.
 const assetPrefix = "assets/"

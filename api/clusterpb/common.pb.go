@@ -1021,8 +1021,10 @@ type MeetingLoad struct {
 	UnconnectedMemberIndexes []uint32 `protobuf:"varint,45,rep,packed,name=unconnected_member_indexes,json=unconnectedMemberIndexes,proto3" json:"unconnected_member_indexes,omitempty"`
 	// A member is connected, or was so recently that it may be reconnecting.
 	HasRecentConnection bool `protobuf:"varint,47,opt,name=has_recent_connection,json=hasRecentConnection,proto3" json:"has_recent_connection,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The part of member_count that belongs to recorders, which are no participants.
+	RecorderCount uint32 `protobuf:"varint,60,opt,name=recorder_count,json=recorderCount,proto3" json:"recorder_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MeetingLoad) Reset() {
@@ -1144,6 +1146,13 @@ func (x *MeetingLoad) GetHasRecentConnection() bool {
 		return x.HasRecentConnection
 	}
 	return false
+}
+
+func (x *MeetingLoad) GetRecorderCount() uint32 {
+	if x != nil {
+		return x.RecorderCount
+	}
+	return 0
 }
 
 type GatewayLoad struct {
@@ -1335,7 +1344,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\bdraining\x18\a \x01(\bR\bdraining\x12<\n" +
 	"\bmeetings\x18\b \x03(\v2 .galemeet.cluster.v1.MeetingLoadR\bmeetings\x12 \n" +
 	"\vunreachable\x18( \x01(\bR\vunreachable\x12#\n" +
-	"\rnever_reached\x18) \x01(\bR\fneverReachedJ\x04\b\x05\x10\x06\"\xc8\x04\n" +
+	"\rnever_reached\x18) \x01(\bR\fneverReachedJ\x04\b\x05\x10\x06\"\xef\x04\n" +
 	"\vMeetingLoad\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x14\n" +
@@ -1353,7 +1362,8 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\x14signaling_only_count\x18+ \x01(\rR\x12signalingOnlyCount\x128\n" +
 	"\x18has_unconnected_majority\x18, \x01(\bR\x16hasUnconnectedMajority\x12<\n" +
 	"\x1aunconnected_member_indexes\x18- \x03(\rR\x18unconnectedMemberIndexes\x122\n" +
-	"\x15has_recent_connection\x18/ \x01(\bR\x13hasRecentConnection\"\xab\x02\n" +
+	"\x15has_recent_connection\x18/ \x01(\bR\x13hasRecentConnection\x12%\n" +
+	"\x0erecorder_count\x18< \x01(\rR\rrecorderCount\"\xab\x02\n" +
 	"\vGatewayLoad\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10connection_count\x18\x02 \x01(\rR\x0fconnectionCount\x12.\n" +

@@ -112,8 +112,11 @@ func (r *registry) collectMeetingLoad(m *meeting, now time.Time, interval time.D
 	intervalMs := uint64(interval.Milliseconds())
 	m.clientKbps = (m.clientKbps + m.usage.ClientBytes.Swap(0)*8/intervalMs) / 2
 	m.relayKbps = (m.relayKbps + m.usage.RelayBytes.Swap(0)*8/intervalMs) / 2
-	var signalingOnlyCount uint32
+	var signalingOnlyCount, recorderCount uint32
 	for key, transport := range m.transports {
+		if transport.isRecorder {
+			recorderCount++
+		}
 		if key.TransportID == 0 {
 			signalingOnlyCount++
 		} else if transport.isCommitted {
@@ -128,7 +131,7 @@ func (r *registry) collectMeetingLoad(m *meeting, now time.Time, interval time.D
 	committedKbps := r.budget.ConvertToKbps(cost)
 	fixedKbps := committedKbps - r.budget.ConvertToKbps(cost.Subtract(m.senders.ComputeFixedCost()))
 	return &clusterpb.MeetingLoad{
-		MeetingId: m.id, Epoch: m.assignment, MemberCount: uint32(len(m.transports)), SignalingOnlyCount: signalingOnlyCount,
+		MeetingId: m.id, Epoch: m.assignment, MemberCount: uint32(len(m.transports)), SignalingOnlyCount: signalingOnlyCount, RecorderCount: recorderCount,
 		CommittedKbps: uint64(committedKbps), FixedKbps: uint64(fixedKbps), MeasuredKbps: measuredKbps,
 	}
 }

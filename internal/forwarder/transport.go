@@ -35,6 +35,7 @@ type transport struct {
 	credentials          ice.Credentials
 	admitTime            time.Time
 	isAdopted            bool
+	isRecorder           bool
 	isCommitted          bool
 	// isPreemptible is false for a transport with a reservation.
 	isPreemptible bool
@@ -92,7 +93,7 @@ func (r *registry) admitTransport(m *meeting, admit *clusterpb.Admit) *clusterpb
 		}
 		r.releaseTransport(m, key)
 	}
-	added := &transport{parameters: admit.Parameters, isAdopted: admit.Adopted != nil, isTeacher: admit.IsTeacher, admitTime: r.system.ReadWallClock()}
+	added := &transport{parameters: admit.Parameters, isAdopted: admit.Adopted != nil, isRecorder: admit.IsRecorder, isTeacher: admit.IsTeacher, admitTime: r.system.ReadWallClock()}
 	if err := r.reserveTransport(m, added, admit); err != nil {
 		return newRefusal(signaling.CodeOverloaded, "the forwarder is full: %v", err)
 	}

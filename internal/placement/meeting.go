@@ -64,6 +64,8 @@ type Share struct {
 	IsFallback bool
 	// SignalingOnlyCount is the number of reported members without media.
 	SignalingOnlyCount int
+	// RecorderCount is the number of reported members that are recorders.
+	RecorderCount int
 
 	// fixedKbps is the part of reportedKbps that does not grow with reportedMemberCount.
 	reportedKbps, fixedKbps int64

@@ -27,6 +27,7 @@ func (f *Fleet) ApplyReport(now time.Duration, forwarder *Forwarder, measuredAt 
 				continue
 			}
 			share.SignalingOnlyCount, share.hasRecentConnection, share.isAwaitingReport = int(entry.SignalingOnlyCount), entry.HasRecentConnection, false
+			share.RecorderCount = int(entry.RecorderCount)
 			f.setFixedKbps(share, int64(entry.FixedKbps))
 			if kbps != share.reportedKbps || memberCount != share.reportedMemberCount {
 				f.setShareReport(share, kbps, memberCount)

@@ -22,12 +22,16 @@ type schedule struct {
 	policy        signaling.LessonPolicy
 	actionDigests string
 	status        lesson.Status
+	title         string
 }
 
 // SetSchedule reports the ID of the roster's scheduled lesson, which never changes, and its current policy and status.
 func (r *Roster) SetSchedule(lessonID int64, policy signaling.LessonPolicy, status lesson.Status) {
-	r.schedule = schedule{lessonID, policy, DigestPolicy(&policy), status}
+	r.schedule = schedule{lessonID, policy, DigestPolicy(&policy), status, r.schedule.title}
 }
+
+// SetTitle reports the title of the roster's scheduled lesson.
+func (r *Roster) SetTitle(title string) { r.schedule.title = title }
 
 // DigestPolicy returns the concatenated digests of the actions of policy. They are part of the store's format.
 func DigestPolicy(policy *signaling.LessonPolicy) string {

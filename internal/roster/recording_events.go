@@ -7,7 +7,7 @@ import (
 )
 
 // EventRecording belongs to neither log. It follows each change of a recording's status or of its recorder's session.
-// Its Detail is the signaling.Recording as JSON, whose Status is empty at the end.
+// Its Detail is the signaling.Recording as JSON, whose Status is empty at the end. Its Name is the lesson's title.
 const EventRecording EventKind = "recording"
 
 // logRecordingEvents runs after updateRecording. It logs at most one event per recording.
@@ -26,5 +26,5 @@ func (d *draft) logRecordingEvents() {
 
 func (d *draft) logRecordingEvent(lessonID int64, recording signaling.Recording) {
 	detail, _ := json.Marshal(recording) // It has only strings and integers.
-	d.events = append(d.events, Event{Kind: EventRecording, UnixMs: d.unixMs, LessonID: lessonID, Detail: string(detail)})
+	d.events = append(d.events, Event{Kind: EventRecording, UnixMs: d.unixMs, LessonID: lessonID, Name: d.roster.schedule.title, Detail: string(detail)})
 }

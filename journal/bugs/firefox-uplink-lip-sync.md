@@ -2,7 +2,7 @@
 
 **Found by** a model tester, with a tone and a gray level that change each second.
 
-**How it shows.** When Firefox's uplink falls to 300 kbps, video is up to 4 s later than the audio, for about 8 s. The tester's bound is 3 seconds with an offset above 500 ms.
+**How it showed.** When Firefox's uplink falls to 300 kbps, video is up to 4 s later than the audio, for about 8 s. The tester's bound is 3 seconds with an offset above 500 ms.
 
 **Cause.** Firefox's statistics show two phases:
 
@@ -24,7 +24,7 @@ The first guess was that the forwarder's NACKs, one per 50 ms, cause the retrans
 
 An earlier attempt without any NACK for the upper encodings had freezes of 2.4 and 3.5 s and 9 and 12 unsynchronized seconds, at a load average of about 100.
 
-**A fix that was removed (3da1686d).** Every attempt above had left one of the two causes of retransmissions in place. When a simulcast sender loses most packets of 300 ms, in several gaps, the forwarder now does three things for 1 s: its transport-wide feedback lists only runs of received packets, it sends no NACK for the camera, and it sends a REMB of 85% of the received rate. The limit then rises by 8% every 500 ms.
+**Fix.** Every attempt above had left one of the two causes of retransmissions in place. When a simulcast sender loses most packets of 300 ms, in several gaps, the forwarder now does three things for 1 s: its transport-wide feedback lists only runs of received packets, it sends no NACK for the camera, and it sends a REMB of 85% of the received rate. The limit then rises by 8% every 500 ms.
 
 Real processes and browsers on four cores of a loaded 32-vCPU VM. The last four rows are one run each, with 16 s under the limit instead of 25.
 
@@ -40,6 +40,8 @@ So Firefox does repeat what the feedback reports as lost. The REMB gained nothin
 
 **Costs.** A false detection costs a keyframe and some seconds of lower layers. In the unit test, ten minutes each of 20% random loss, and of outages of 0.1 to 2 s with 3% loss, cause none. Two short outages within 300 ms can. A successor does not know the limit, so it raises that of every adopted simulcast transport to the maximum.
 
-**Why it was removed.** Firefox reports no estimate of its uplink, so the page's indicator counts NACKs. Without them it can miss the collapse: `indicator.test.js` timed out in 2 of 7 runs, and "poor when sending" took 3.7 to 7.1 s in the others. After the removal it took 2.0 to 3.0 s in 5 of 5.
+**Why its first version (3da1686d) was removed.** Firefox reports no estimate of its uplink, so the page's indicator counts NACKs. Without them it can miss the collapse: `indicator.test.js` timed out in 2 of 7 runs, and "poor when sending" took 3.7 to 7.1 s in the others. After the removal it took 2.0 to 3.0 s in 5 of 5.
 
-**Next idea.** Restore the commit, and have the forwarder tell the client of the overflow, for the indicator and the quality reports.
+**The indicator.** Firefox pauses the upper encodings while its estimate is too low for them. So the client takes the base layer's rate as the estimate while only that one of several active encodings is sent. This needs no message from the forwarder, and lasts as long as the viewers get only 180p: "poor when sending" stays for about 15 s after the link has recovered, because Firefox raises its rate slowly. With both changes the tester's script measured a freeze of 1.7 s, an offset of 0.7 s and 1 unsynchronized second, in one run.
+
+**Tests.** `uplink_overflow_test.go` in the forwarder's engine, and `quality_monitor.test.js` and `network/indicator.test.js` in `web/test`.

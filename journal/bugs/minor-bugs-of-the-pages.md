@@ -14,5 +14,6 @@
 | A window that was narrow at the join kept six tiles | Its limits were fixed | Only its reservation is | `class_controls` |
 | A caption that was typed over 17 s played for 3.9 s | It had no duration | It has that of the typing, up to 30 s | `class_controls` |
 | A reload dropped a playback's position, and nothing explained a recording without video | Neither was implemented | The tab stores the position, and the stage has a text | `service_faults` |
+| The playback showed the meeting ID instead of the schedule's title | The history never got the title | A recording's events carry it, as the default of the metadata entry `title` | `dashboard_recording` |
 | Equal names could not be told apart in exported captions | A cue had only the name | They are numbered | `TestExportNumbersSpeakersWithEqualNames`, in Go |
 | The dashboard's "Meeting ID or its prefix" found nothing for `north.ma` | A prefix ends at a separator, as a token's does | The field and the empty result say so | `lesson_quality` |

@@ -55,11 +55,14 @@ export class CameraEncoder {
     return this.#update;
   }
 
+  listActiveEncodings() {
+    return this.#sender.track ? this.#sender.getParameters().encodings.filter(({ active }) => active) : [];
+  }
+
   /** @returns {number} The rate in bit/s that the current encoding needs, or zero without a track. */
   getRequiredBitrate() {
-    const encodings = this.#sender.track ? this.#sender.getParameters().encodings : [];
     // A page can raise maxBitrate. Probes for such a rate would override the forwarder's REMB limit.
-    return encodings.reduce((sum, { active, maxBitrate = 0 }) => sum + (active ? Math.min(maxBitrate, TOP_LAYER.bitrate) : 0), 0);
+    return this.listActiveEncodings().reduce((sum, { maxBitrate = 0 }) => sum + Math.min(maxBitrate, TOP_LAYER.bitrate), 0);
   }
 
   /** @param {boolean} needsKeyframe */

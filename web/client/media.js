@@ -7,6 +7,7 @@ import { CPUMonitor } from './cpu_monitor.js';
 import { NetworkFrame } from './network_frame.js';
 import { PATH_POLL_INTERVAL_MS, PathMonitor } from './path_monitor.js';
 import { PLANNED_MOVE_TIMEOUT_MS, REHOME_TIMEOUT_MS, RESUMED_PATH_TIMEOUT_MS, TRANSPORT_CONNECT_TIMEOUT_MS, VIEWER_STATUS_PRECEDENCE_MS } from './protocol.js';
+import { PollTimer } from './poll_timer.js';
 import { QualityMonitor } from './quality.js';
 import { QualityReporter } from './quality_reporter.js';
 import { SlotHistory } from './slot_history.js';
@@ -102,13 +103,13 @@ export class MediaConnection {
     this.#slotCount = slotCount;
     this.#listener = listener;
     this.#pollTimer = setInterval(() => this.#pollTransports(), POLL_INTERVAL_MS);
-    this.#pathTimer = setInterval(() => this.#pollPath(), PATH_POLL_INTERVAL_MS);
+    this.#pathTimer = new PollTimer(() => this.#pollPath(), PATH_POLL_INTERVAL_MS);
   }
 
   close() {
     this.#qualityReporter.flushPeriods(performance.now());
     clearInterval(this.#pollTimer);
-    clearInterval(this.#pathTimer);
+    this.#pathTimer.stop();
     for (const transport of this.#getTransports()) transport.close();
     this.#spareTransport?.close();
     this.transport = this.#replacedTransport = this.#spareTransport = null;
@@ -362,7 +363,8 @@ export class MediaConnection {
     const previousQuality = JSON.stringify(this.getQuality());
     const action = monitor.observe(statistics, canReplace);
     // A new relay takes six round trips, so a relayed session does not also wait for the phase of its polls.
-    if (this.#turnPolicy.getServer()) this.#advancePathPoll(monitor.computeInterruptionDelayMs(statistics));
+    const delayMs = this.#turnPolicy.getServer() ? monitor.computeInterruptionDelayMs(statistics) : Infinity;
+    if (delayMs < PATH_POLL_INTERVAL_MS) this.#pathTimer.schedulePoll(delayMs);
     this.#observeQuality(transport, statistics);
     if (JSON.stringify(this.getQuality()) !== previousQuality) queueMicrotask(this.#listener.onChange);
     if (monitor.isInterrupted()) this.#listener.sendWhileResuming({ report_silence: transport.getReference() });
@@ -370,16 +372,6 @@ export class MediaConnection {
     if (action === 'replace' || (this.#isIdleAndLost(transport) && canReplace)) this.#replaceTransport(false);
     else if (action === 'recovered') this.#listener.onPathRecovered();
     else if (action === 'restart') this.#findPath(transport).catch(() => this.#abandonTransport(transport));
-  }
-
-  /** @param {number} delayMs The time of the next poll, from which the later ones count. */
-  #advancePathPoll(delayMs) {
-    if (delayMs >= PATH_POLL_INTERVAL_MS) return;
-    clearInterval(this.#pathTimer);
-    this.#pathTimer = setTimeout(() => {
-      this.#pathTimer = setInterval(() => this.#pollPath(), PATH_POLL_INTERVAL_MS);
-      this.#pollPath();
-    }, delayMs);
   }
 
   /**
@@ -409,6 +401,7 @@ export class MediaConnection {
     const getBitrate = (/** @type {Tile} */ tile) => LAYERS[getSourceKind(tile.source_id) === 'screen' ? 1 : tile.max_layer].bitrate;
     const samples = this.#qualityMonitor.observeStatistics(statistics, {
       timeMs: performance.now(),
+      activeEncodingCount: transport.countActiveEncodings(),
       requiredUplinkKbps: transport.getRequiredUplinkKbps(),
       requiredDownlinkKbps: this.tiles.reduce((sum, tile) => sum + getBitrate(tile) / 1000, 0),
       downlinkKbps: this.estimateKbps,

@@ -10,6 +10,8 @@ import {
 import { continuesInNextSession, Request, RequestQueues } from './requests.js';
 import { createEndedError, SignalingError } from './signaling_error.js';
 
+const BEACON_GATEWAY_COUNT = 3;
+
 /**
  * Performs the I/O of a Membership. No function may call the Membership before it returns.
  * @typedef {object} MembershipHost
@@ -180,7 +182,9 @@ export class Membership {
     }
     this.#counters.connectionSequence++;
     const resume = { request_id: ++this.#counters.lastRequestID, join: { ...this.#buildJoin(), offer: undefined } };
-    this.#host.sendBeacon(this.listGatewayURLs()[0], [resume, { request_id: ++this.#counters.lastRequestID, ...body }]);
+    const messages = [resume, { request_id: ++this.#counters.lastRequestID, ...body }];
+    // The page cannot wait for a failure and try the next gateway. The owner applies a repeated request once.
+    for (const gatewayURL of this.listGatewayURLs().slice(0, BEACON_GATEWAY_COUNT)) this.#host.sendBeacon(gatewayURL, messages);
   }
 
   /** @param {number} nowMs When the host has created the WebSocket, after a probe of the gateway. */

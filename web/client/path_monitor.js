@@ -9,7 +9,7 @@ const REPORT_POLL_COUNT = FLOW_POLL_COUNT + SILENCE_REPORT_TIMEOUT_MS / PATH_POL
 const REPORT_INTERVAL_POLL_COUNT = SILENCE_REPORT_INTERVAL_MS / PATH_POLL_INTERVAL_MS;
 const RESTART_INTERVAL_POLL_COUNT = 4;
 const FAILURE_POLL_COUNT = FLOW_POLL_COUNT + PATH_FAILURE_TIMEOUT_MS / PATH_POLL_INTERVAL_MS;
-/** A browser runs the timers of a hidden page that plays no sound once per second. */
+/** A browser runs the timers of a hidden page that plays no sound once per second, which slows the polls if PollTimer's worker is blocked. */
 const MAX_POLL_WEIGHT = 1000 / PATH_POLL_INTERVAL_MS;
 const PACKET_COUNT_BITS = 26;
 

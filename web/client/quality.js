@@ -1,3 +1,5 @@
+import { LAYERS } from './camera_modes.js';
+
 /** @typedef {'good' | 'fair' | 'poor' | 'none'} Quality */
 /** @typedef {{uplink: Quality, downlink: Quality}} ConnectionQuality */
 
@@ -37,6 +39,19 @@ export function createGrowthGetter(previousEntries) {
   return (entry, name) => Math.max(entry?.[name] - previousEntries.get(entry?.id)?.[name], 0) || 0;
 }
 
+/**
+ * Firefox reports no estimate of its uplink, and a forwarder hides the losses of an overflow from it. But it pauses the
+ * upper encodings of a simulcast camera while its estimate is too low for them.
+ * @param {any[]} statistics
+ * @param {(entry: any, name: string) => number} getGrowth
+ * @param {number} activeEncodingCount
+ * @returns {number} The base layer's rate while no other active encoding is sent, else zero.
+ */
+function estimateSimulcastKbps(statistics, getGrowth, activeEncodingCount) {
+  const sendingCount = statistics.filter((entry) => entry.type === 'outbound-rtp' && entry.rid && getGrowth(entry, 'framesSent') > 0).length;
+  return activeEncodingCount > 1 && sendingCount === 1 ? LAYERS[0].bitrate / 1000 : 0;
+}
+
 /** Rates one direction by its last WINDOW_MS. */
 class LinkWindow {
   /** @type {LinkSample[]} */
@@ -57,7 +72,7 @@ class LinkWindow {
   }
 }
 
-/** Rates both directions of a transport by loss, delay and capacity. Firefox reports no estimate of its uplink. */
+/** Rates both directions of a transport by loss, delay and capacity. */
 export class QualityMonitor {
   /** @type {ConnectionQuality} */
   quality = { uplink: 'good', downlink: 'good' };
@@ -69,14 +84,15 @@ export class QualityMonitor {
 
   /**
    * @param {any[]} statistics The entries of an RTCStatsReport.
-   * @param {{timeMs: number, requiredUplinkKbps: number, requiredDownlinkKbps: number, downlinkKbps: number}} state A rate of zero is unknown.
+   * @param {{timeMs: number, activeEncodingCount: number, requiredUplinkKbps: number, requiredDownlinkKbps: number, downlinkKbps: number}} state A rate of zero is unknown.
    */
-  observeStatistics(statistics, { timeMs, requiredUplinkKbps, requiredDownlinkKbps, downlinkKbps }) {
+  observeStatistics(statistics, { timeMs, activeEncodingCount, requiredUplinkKbps, requiredDownlinkKbps, downlinkKbps }) {
     /** @type {(estimateKbps: number, requiredKbps: number) => LinkSample} */
     const createSample = (estimateKbps, requiredKbps) => ({ timeMs, packetCount: 0, lostCount: 0, roundTripMs: 0, rateShare: estimateKbps && requiredKbps ? estimateKbps / requiredKbps : 1 });
     const getGrowth = createGrowthGetter(this.#previousEntries);
     const entries = new Map(statistics.map((entry) => [entry.id, entry]));
-    const uplink = createSample(statistics.find((entry) => entry.availableOutgoingBitrate)?.availableOutgoingBitrate / 1000, requiredUplinkKbps);
+    const estimateKbps = statistics.find((entry) => entry.availableOutgoingBitrate)?.availableOutgoingBitrate / 1000;
+    const uplink = createSample(estimateKbps || estimateSimulcastKbps(statistics, getGrowth, activeEncodingCount), requiredUplinkKbps);
     const downlink = createSample(downlinkKbps, requiredDownlinkKbps);
     for (const entry of statistics) {
       // An idle stream keeps its last round trip. A repair cancels its loss in packetsLost.

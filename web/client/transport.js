@@ -260,6 +260,11 @@ export class Transport {
     return (this.#camera.getRequiredBitrate() + (screen ? buildScreenEncoding(screen).maxBitrate : 0)) / 1000;
   }
 
+  /** @returns {number} The camera's encodings that should be sent. Only simulcast has several. */
+  countActiveEncodings() {
+    return this.#camera.listActiveEncodings().length;
+  }
+
   async #probeUplink() {
     if (IS_FIREFOX || !this.isConnected() || this.isFenced) return;
     const requiredBitrate = this.#camera.getRequiredBitrate();

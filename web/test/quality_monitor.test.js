@@ -25,3 +25,15 @@ for (const [kind, reportIntervalMs, detectionSecond] of [['video', 1500, 25], ['
     assert.deepEqual([qualities[20], qualities[detectionSecond], qualities[44], qualities[50]], ['good', 'poor', 'poor', 'good']);
   });
 }
+
+test('a simulcast uplink without an estimate or a loss is poor while it sends only the base of its active encodings', () => {
+  const getUplinkQuality = (activeEncodingCount, sendingCount) => {
+    const monitor = new QualityMonitor();
+    for (let timeMs = 0; timeMs < 5000; timeMs += PATH_POLL_INTERVAL_MS) {
+      const statistics = [0, 1, 2].map((index) => ({ id: `${index}`, rid: `${index}`, type: 'outbound-rtp', kind: 'video', framesSent: index < sendingCount ? timeMs / 50 : 0 }));
+      monitor.observeStatistics(statistics, { timeMs, activeEncodingCount, requiredUplinkKbps: [0, 150, 650, 1850][activeEncodingCount], requiredDownlinkKbps: 0, downlinkKbps: 0 });
+    }
+    return monitor.quality.uplink;
+  };
+  assert.deepEqual([[3, 3], [1, 1], [3, 0], [3, 1], [2, 1]].map((counts) => getUplinkQuality(...counts)), ['good', 'good', 'good', 'poor', 'poor']);
+});

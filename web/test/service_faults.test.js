@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { launchChromium, openPage, waitForText, waitUntil } from './support/browser.js';
-import { getText } from './support/class_pages.js';
+import { joinMeeting, launchChromium, openPage, waitForText, waitUntil } from './support/browser.js';
+import { getText, waitForJoin } from './support/class_pages.js';
 import { startCluster } from './support/cluster.js';
 
 const SAMPLE_RATE = 8000;
@@ -16,6 +16,20 @@ function holdFirstAnswer() {
   };
 }
 
+// Runs in a page. It counts the readings of statistics, and runs no timer while areTimersSuspended is set.
+function installTimerSuspension() {
+  globalThis.pollCount = 0;
+  const { getStats } = RTCPeerConnection.prototype;
+  RTCPeerConnection.prototype.getStats = function () {
+    globalThis.pollCount++;
+    return getStats.call(this);
+  };
+  for (const name of ['setTimeout', 'setInterval']) {
+    const startTimer = globalThis[name];
+    globalThis[name] = (callback, ...parameters) => startTimer((...values) => globalThis.areTimersSuspended || callback(...values), ...parameters);
+  }
+}
+
 // Returns a WAV file of silence.
 function createSound() {
   const file = Buffer.alloc(44 + SAMPLE_RATE * DURATION_S, 0x80);
@@ -25,7 +39,7 @@ function createSound() {
   return file;
 }
 
-test('the connection test and the player name the true cause of a failure', async (context) => {
+test('the pages notice a failure and name its true cause', async (context) => {
   const [cluster, browser] = await Promise.all([startCluster(context, ['--turn-servers', '0']), launchChromium(context, [], 5)]);
 
   // A recording of two overlapping voices, whose link works until isRevoked is set.
@@ -68,6 +82,38 @@ test('the connection test and the player name the true cause of a failure', asyn
     await page.$eval('#clock', (clock) => (clock.src += '?uncached'));
     await page.waitForSelector('#problem:not(:empty)');
     assert.match(await getText(page, '#problem'), /no longer valid/);
+  });
+
+  await context.test('a hidden page polls its media path without its own timers', async (subtest) => {
+    const page = await joinMeeting(browser, cluster.createLink({ meeting: 'hidden', id: 'viewer', role: 'viewer' }), (page) => page.evaluateOnNewDocument(installTimerSuspension));
+    subtest.after(() => page.close());
+    await page.waitForFunction(() => globalThis.session?.isMediaConnected);
+    const countPolls = () => page.evaluate(() => globalThis.pollCount);
+    const waitForPolls = async () => {
+      const initialCount = await countPolls();
+      await waitUntil('the page has polled 4 times', async () => (await countPolls()) >= initialCount + 4);
+    };
+    await page.evaluate(() => Object.defineProperty(document, 'hidden', { value: true }));
+    await waitForPolls();
+    await page.evaluate(() => (globalThis.areTimersSuspended = true));
+    await waitForPolls();
+  });
+
+  await context.test("a page that unloads without its WebSocket turns its camera off although its gateway is unreachable", async (subtest) => {
+    const joinAs = (id, preparePage) => joinMeeting(browser, cluster.createLink({ meeting: 'beacon', id }), preparePage);
+    const [viewer, sender] = [await joinAs('viewer'), await joinAs('sender')];
+    subtest.after(() => Promise.all([viewer.close(), sender.close()]));
+    for (const page of [viewer, sender]) await waitForJoin(page);
+    await viewer.waitForFunction(() => session.members.find(({ id }) => id === 'sender')?.camera);
+    await sender.evaluate(() => {
+      const [sendBeacon, ownHost] = [navigator.sendBeacon.bind(navigator), new URL(session.gatewayURLs[0]).host];
+      navigator.sendBeacon = (url, body) => new URL(url).host === ownHost || sendBeacon(url, body);
+      // Firefox has closed the WebSocket before the event pagehide.
+      Object.defineProperty(WebSocket.prototype, 'readyState', { value: WebSocket.CLOSED });
+      session.suspend();
+    });
+    await viewer.waitForFunction(() => !session.members.find(({ id }) => id === 'sender')?.camera);
+    assert.equal(await viewer.evaluate(() => session.members.length), 2, 'the camera was on until the member expired');
   });
 
   const runTestWithFault = async (injectFault) => {

@@ -50,6 +50,9 @@ func (c RecordingCommand) BuildEvent(target *Recording, now time.Time) events.St
 	return event
 }
 
+// titleUpdateVersion orders a schedule's title before every command, so that it is only the default.
+const titleUpdateVersion = 1
+
 // recordingBatch has the events of a Batch that concern recordings. Their effect does not depend on their order.
 type recordingBatch struct {
 	// keysByID has the values of recordingKeyColumns.
@@ -76,7 +79,10 @@ func (b *recordingBatch) addChange(event *events.StoredEvent) error {
 		return fmt.Errorf("decode the event of a recording: %w", err)
 	}
 	b.changeRows = append(b.changeRows, []any{b.addRecording(event, state.StartUnixMs), int64(event.RosterVersion), event.UnixMs, string(state.Status)})
-	return nil
+	if event.Name == "" {
+		return nil
+	}
+	return b.addUpdate(event, titleUpdateVersion, "", &RecordingUpdate{Metadata: map[string]string{"title": event.Name}})
 }
 
 func (b *recordingBatch) addCommand(event *events.StoredEvent) error {
@@ -96,12 +102,17 @@ func (b *recordingBatch) addCommand(event *events.StoredEvent) error {
 		b.deletedIDs = append(b.deletedIDs, recordingID)
 		return nil
 	}
+	return b.addUpdate(event, int64(event.RosterVersion), recordingID, command.Update)
+}
+
+// addUpdate takes an empty recordingID for all recordings of the lesson of event.
+func (b *recordingBatch) addUpdate(event *events.StoredEvent, version int64, recordingID string, update *RecordingUpdate) error {
 	if b.firstUpdateVersions == nil {
 		b.firstUpdateVersions = map[lessonKey]int64{}
 	}
-	lesson, version := lessonKey{event.GetMeetingID(), event.LessonID}, int64(event.RosterVersion)
+	lesson := lessonKey{event.GetMeetingID(), event.LessonID}
 	b.firstUpdateVersions[lesson] = min(version, cmp.Or(b.firstUpdateVersions[lesson], version))
-	updateJSON, err := json.Marshal(command.Update)
+	updateJSON, err := json.Marshal(update)
 	b.updateRows = append(b.updateRows, []any{lesson.meetingID, lesson.lessonID, version, recordingID, string(updateJSON)})
 	return err
 }

@@ -41,6 +41,8 @@ type publishing struct {
 	payloadTypes uplinkPayloadTypes
 	// undeclaredCamera is nil if the offer has all SSRCs.
 	undeclaredCamera *undeclaredCamera
+	// overflow is nil without simulcast.
+	overflow *simulcast.OverflowMonitor
 	// needsReferenceTime adds a receiver reference time to the next RTCP packet. Each of the client's senders
 	// answers it beside its next sender report, and thereby names one of the session's SSRCs.
 	needsReferenceTime bool
@@ -162,6 +164,9 @@ func (p *publishing) handleRTP(datagram []byte, arrivalTime time.Duration) bool 
 	}
 	if header.HasTransportSequence {
 		p.recorder.RecordPacket(arrivalTime, header.TransportSequence)
+		if p.overflow != nil {
+			p.overflow.ObservePacket(arrivalTime, header.TransportSequence, len(datagram)+ipOverheadBytes)
+		}
 		if p.recorder.IsFull() {
 			p.scheduleFeedback(s.loop.now)
 		}
@@ -295,7 +300,11 @@ func (u *uplink) sendRequests() (hasPendingRepairs bool) {
 
 // appendFeedback appends everything that is pending for the publisher.
 func (p *publishing) appendFeedback(compound []byte, loop *Loop) []byte {
-	compound = p.recorder.AppendFeedback(compound, forwarderSSRC, p.uplinks[0].ssrc)
+	if p.overflow == nil {
+		compound = p.recorder.AppendFeedback(compound, forwarderSSRC, p.uplinks[0].ssrc)
+	} else {
+		compound = p.appendSimulcastFeedback(compound, loop.now)
+	}
 	if p.needsReferenceTime {
 		compound = rtcppacket.AppendReferenceTime(compound, p.session.getSSRCBase()+forwarderSSRC, loop.now)
 		p.needsReferenceTime = false

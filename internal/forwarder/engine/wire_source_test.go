@@ -52,6 +52,10 @@ type wireSource struct {
 	// computeDelay, if set, returns the uplink delay of a packet.
 	computeDelay func(stamp wireStamp, isRepair bool) time.Duration
 
+	// transportSequenceID, if set, adds that header extension.
+	transportSequenceID uint8
+	transportSequence   uint16
+
 	packetCount          uint32
 	keyframeRequestCount int
 }
@@ -150,8 +154,9 @@ func (s *wireSource) sendPacket(packet wirePacket, isRepair bool) {
 	if s.computeDelay != nil {
 		delay = s.computeDelay(parseWireStamp(packet.payload), isRepair)
 	}
-	packet.header.SequenceNumber = uint16(packet.index)
-	datagram := append(packet.header.AppendUplink(nil, rtpheader.ExtensionIDs{AudioLevel: wireExtensionIDs.AudioLevel}), packet.payload...)
+	s.transportSequence++
+	packet.header.SequenceNumber, packet.header.TransportSequence = uint16(packet.index), s.transportSequence
+	datagram := append(packet.header.AppendUplink(nil, rtpheader.ExtensionIDs{AudioLevel: wireExtensionIDs.AudioLevel, TransportSequence: s.transportSequenceID}), packet.payload...)
 	s.client.sendDatagram(s.client.cipher.SealRTP(datagram, rtpheader.UplinkBytes, packet.index), delay)
 }
 

@@ -277,7 +277,9 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 	client.send(m.broadcast.addFirstRoster(client, reply))
 	m.chat.replay(client, join.ChatPosition)
 	m.media.Connect(s.index)
-	m.services.Observer.ObserveJoin(m.now-client.joinTime, join.Resume)
+	if client.claims.Role != signaling.RoleRecorder {
+		m.services.Observer.ObserveJoin(m.now-client.joinTime, join.Resume)
+	}
 }
 
 // refuseJoin answers client's join with err. The connection stays open for a retry.

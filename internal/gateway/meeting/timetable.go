@@ -79,6 +79,7 @@ func (m *Meeting) isOpen() bool { return describeLesson(m.findOpenLesson()).ID =
 func (m *Meeting) applySchedule() {
 	own := m.lessons.Load().findOwnLesson()
 	m.roster.SetSchedule(own.ID, own.Policy, own.Status)
+	m.roster.SetTitle(own.Title)
 	m.announceTimetable()
 }
 

@@ -109,7 +109,7 @@ func (n *node) getStatus() *clusterpb.NodeStatus {
 		status.Unreachable = n.suspicion != nil
 		status.MeetingCount = uint32(len(forwarder.GetShares()))
 		for _, share := range forwarder.GetShares() {
-			memberCount := share.GetReportedMemberCount()
+			memberCount := max(share.GetReportedMemberCount()-share.RecorderCount, 0)
 			if !n.hasReported {
 				// A forwarder that failed before this term never reports.
 				memberCount = share.Meeting.GetMemberCount() / len(share.Meeting.Shares)

@@ -73,13 +73,29 @@ func (r *Recorder) IsFull() bool { return r.end-r.first >= maxStatusCount }
 // AppendFeedback appends one RTCP packet of at most MaxFeedbackBytes to buffer, or nothing if no
 // arrival is pending. Call it again while HasPending is true.
 func (r *Recorder) AppendFeedback(buffer []byte, senderSSRC, mediaSSRC uint32) []byte {
-	if !r.HasPending() {
+	return r.appendStatuses(buffer, senderSSRC, mediaSSRC, min(int(r.end-r.first), maxStatusCount))
+}
+
+// AppendArrivals is AppendFeedback for the next run of received packets. The lost ones before it are never reported.
+func (r *Recorder) AppendArrivals(buffer []byte, senderSSRC, mediaSSRC uint32) []byte {
+	for r.HasPending() && r.arrivals[r.first%recorderCapacity] == 0 {
+		r.first++
+	}
+	count := 0
+	for count < min(int(r.end-r.first), maxStatusCount) && r.arrivals[(r.first+uint16(count))%recorderCapacity] != 0 {
+		count++
+	}
+	return r.appendStatuses(buffer, senderSSRC, mediaSSRC, count)
+}
+
+func (r *Recorder) appendStatuses(buffer []byte, senderSSRC, mediaSSRC uint32, maxCount int) []byte {
+	if maxCount == 0 {
 		return buffer
 	}
 	var symbols [maxStatusCount]uint8
 	var deltaStorage [2 * maxStatusCount]byte
 	reference := r.findFirstArrivalTicks() / ticksPerReferenceUnit
-	statusCount, deltas := r.encodeDeltas(reference*ticksPerReferenceUnit, &symbols, deltaStorage[:0])
+	statusCount, deltas := r.encodeDeltas(reference*ticksPerReferenceUnit, symbols[:maxCount], deltaStorage[:0])
 
 	start := len(buffer)
 	buffer = append(buffer, rtcpVersion<<6|Format, PacketType, 0, 0)
@@ -120,9 +136,8 @@ func (r *Recorder) findFirstArrivalTicks() int64 {
 
 // encodeDeltas fills symbols and appends receive deltas, up to the first delta that needs a new
 // reference time. It returns the number of symbols.
-func (r *Recorder) encodeDeltas(previousTicks int64, symbols *[maxStatusCount]uint8, deltas []byte) (int, []byte) {
-	statusCount := min(int(r.end-r.first), maxStatusCount)
-	for index := range statusCount {
+func (r *Recorder) encodeDeltas(previousTicks int64, symbols []uint8, deltas []byte) (int, []byte) {
+	for index := range symbols {
 		ticks, isReceived := r.getArrivalTicks(r.first + uint16(index))
 		if !isReceived {
 			continue
@@ -139,7 +154,7 @@ func (r *Recorder) encodeDeltas(previousTicks int64, symbols *[maxStatusCount]ui
 		}
 		previousTicks = ticks
 	}
-	return statusCount, deltas
+	return len(symbols), deltas
 }
 
 // appendChunks encodes symbols as run-length chunks and two-bit status vector chunks.

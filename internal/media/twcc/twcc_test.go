@@ -185,3 +185,22 @@ func FuzzRecorder(f *testing.F) {
 		}
 	})
 }
+
+func TestArrivalsOmitLostPackets(t *testing.T) {
+	var recorder Recorder
+	for _, sequence := range []uint16{65533, 65535, 0, 1, 9} {
+		recorder.RecordPacket(time.Hour, sequence)
+	}
+	var runs [][]uint16
+	for recorder.HasPending() {
+		packet, sequences := recorder.AppendArrivals(nil, 1, 2), []uint16(nil)
+		for _, status := range parseStatuses(t, packet) {
+			require.True(t, status.IsReceived)
+			sequences = append(sequences, status.Sequence)
+		}
+		require.Len(t, listArrivalsWithPion(t, packet), len(sequences))
+		runs = append(runs, sequences)
+	}
+	require.Equal(t, [][]uint16{{65533}, {65535, 0, 1}, {9}}, runs)
+	require.Empty(t, recorder.AppendArrivals(nil, 1, 2))
+}
