@@ -40,7 +40,7 @@ func TestRecordingGetsTheCaptionsThatItsRecorderLacks(t *testing.T) {
 		index, err := recording.ReadIndex(t.Context(), f.Objects, target.ID, f.findRecording(target).IndexName)
 		require.NoError(t, err)
 		require.Equal(t, []captions.Cue{
-			{ID: "first", StartMs: 1000, Speaker: "teacher", Text: "first"}, {ID: "transcribed after the stop", StartMs: 5000, Speaker: "teacher", Text: "transcribed after the stop"},
+			{ID: "first", StartMs: 1000, Speaker: "teacher", SpeakerID: "teacher", Text: "first"}, {ID: "transcribed after the stop", StartMs: 5000, Speaker: "teacher", SpeakerID: "teacher", Text: "transcribed after the stop"},
 		}, index.Captions)
 	})
 }
