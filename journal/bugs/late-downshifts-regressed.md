@@ -1,6 +1,6 @@
 # late-downshifts-regressed
 
-**Fixed** on the links below; `home-population.yaml` was not compared again. Found by a model that read the journal: without a download, `home-population.yaml` had 54 late downshifts against 36 with the controller of 1bae2d4.
+**Fixed** on the links below; `home-population.yaml` was not compared with 1bae2d4 again. On 30 paired seeds of it, the later changes together leave 42 instead of 47 late downshifts, and 9 instead of 5 violations of check 12. Found by a model that read the journal: without a download, `home-population.yaml` had 54 late downshifts against 36 with the controller of 1bae2d4.
 
 **Tracing.** Simulations in which every weak Wi-Fi and mobile link of that scenario falls repeatedly, on paired unused seeds. Their queues have a size in bytes, so [the emulator's backlog](emulator-drops-backlog.md) has no part in them.
 

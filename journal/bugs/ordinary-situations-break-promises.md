@@ -1,12 +1,14 @@
 # ordinary-situations-break-promises
 
-**Partly fixed.** Found by a model that ran its own scenarios on real processes. The figures below are from the simulator, on paired unused seeds. None of the fixes was run on real processes.
+**Partly fixed.** Found by a model that ran its own scenarios on real processes. The figures below are from the simulator, on paired unused seeds.
 
 ## A downshift during a pause took 6 s
 
 **Cause.** The layers fitted in time, but the viewer was not told of its suspended tiles. That message passes the owner. The forwarder took 4 s to notice a paused gateway, and a joined client ignored its sender reports even then.
 
 **Fix.** A slot whose suspension or frame rate has changed reports that in sender reports, also with an owner. A joined client applies it unless the gateway has sent a status within 1 s. With a paused gateway and a paused forwarder, 12 seeds had 5 late downshifts of 432 instead of 27, and the mean of the runs' longest fell from 4.8 to 2.0 s.
+
+On real processes, a pause of the gateway alone made no downshift late, also on b5090c41: 3 seeds each. So the original case is not confirmed as fixed, and no browser was tested with it.
 
 **Cost.** Three small RTCP packets per change. Earlier clients ignore them.
 
@@ -27,6 +29,8 @@
 | The line of one class of 4 to 20 falls to 800 kbps each | 100 | 66 → 9 | 506 → 28 | 246 → 0 |
 | The line of five viewers falls to 400 kbps each | 100 | 42 → 19 | 156 → 35 | 0 |
 | One class starts downloads together on separate lines | 100 | 8 → 14 | 13 → 20 | 0 |
+
+On real processes, the line of nine members fell to 800 kbps each in 3 seeds. With b5090c41, each run had a downshift that never completed, and 4 to 6 safety violations. Now the longest takes 1.4 s, without a violation. The runs shared their machine, and the bench did not pass them; the last pair was invalid.
 
 **Cost.** The last row, although its main tiles freeze for 4% less time. In the first row, thumbnails freeze for 22 instead of 17 s per hour, and main tiles for 44 instead of 46.
 
