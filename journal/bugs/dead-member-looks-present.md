@@ -8,6 +8,8 @@
 
 **Fix.** A camera's tile says "Video interrupted" after 3 s without a decoded picture.
 
+**Wrong guess.** A track is also idle while its slot has no source, so the first version marked a camera that had just been turned on. The count now starts when a tile shows the track.
+
 **Cost.** One more reading of the statistics per second. A member without a camera gets no mark.
 
 **Test.** `web/test/class_controls.test.js`.

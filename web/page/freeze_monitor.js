@@ -20,6 +20,11 @@ export class FreezeMonitor {
     }, POLL_INTERVAL_MS);
   }
 
+  /** @param {MediaStreamTrack | null} track Has just got a source. It was idle for want of one. */
+  resetTrack(track) {
+    this.#statesByTrackID.delete(track?.id ?? '');
+  }
+
   /** @param {MediaStreamTrack | null} track */
   isFrozen(track) {
     return (this.#statesByTrackID.get(track?.id ?? '')?.idlePollCount ?? 0) >= MAX_IDLE_POLL_COUNT;

@@ -93,7 +93,8 @@ export class TileList {
     element.dataset.kind = kind;
     element.classList.toggle('self', isSelf && isCamera);
     element.classList.toggle('speaking', isCamera && hasMicrophoneOn(member) && member.index === session.audibleSpeakerIndex);
-    attachTrack(findElement('video', HTMLVideoElement, element), track);
+    const hadPlaceholder = !findElement('.placeholder', HTMLElement, element).hidden;
+    if (attachTrack(findElement('video', HTMLVideoElement, element), track) || hadPlaceholder) this.#freezeMonitor.resetTrack(track);
     renderAvatar(findElement('.avatar', HTMLElement, element), member);
     setVisible('.placeholder', !track || isSuspended, element);
     setVisible('.frozen', isCamera && !isSelf && !isSuspended && this.#freezeMonitor.isFrozen(track), element);

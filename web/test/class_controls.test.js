@@ -162,9 +162,12 @@ test('each control does what its label says, once, and the page tells its effect
     assert.equal(await isVisible(student, mark), false);
     await teacher.evaluate(() => devices.tracks.forEach((track) => track.stop()));
     await student.waitForSelector(mark, { visible: true });
-    await reloadPage(teacher);
-    await waitForVideo(student, 'teacher');
+    await teacher.click('#camera');
     await student.waitForSelector(mark, { hidden: true });
+    await student.$eval(mark, (element) => new MutationObserver(() => (globalThis.wasMarked ||= !element.hidden)).observe(element, { attributes: true }));
+    await teacher.click('#camera');
+    await waitForVideo(student, 'teacher');
+    assert.equal(await student.evaluate(() => Boolean(globalThis.wasMarked)), false, 'the camera was marked after its restart');
   });
 
   await testClass("a phone's captions cover no tile and start with their speaker, and its status is complete", async ({ joinAs }) => {
