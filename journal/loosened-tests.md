@@ -36,3 +36,7 @@ A model review of b5090c41 listed 20 such changes. A model that had written none
 | `mixed_class.test.js` waits for the scalability mode | 30097a43 | The mode follows the viewers' demand, and has no deadline. The expected value is the same |
 
 The verdicts rest on the diffs, or for the generator's priorities, emulated TCP and impossible downshifts on the journal and commit messages. The original runs were not repeated.
+
+## Rates of expected failures
+
+An expected failure ends at its first failing seed, so it bounded no rate. Each such case of the simulator now also has a `-regression-limit` test, which bounds the mean of 12 seeds. `knownbug.ExpectExcess` does the same for a single count. The limits of rare bugs are wide: up to five times their mean.

@@ -58,8 +58,8 @@ func main() {
 	}
 	fmt.Println()
 	printSessions(slices.Clone(result.GetSummary().Sessions))
-	for _, seconds := range [][2]time.Duration{{0, 30}, {30, 60}, {60, 65}} {
-		printUsage(usages, reader.Manifest.StartTime, seconds[0]*time.Second, seconds[1]*time.Second)
+	for _, period := range [][2]time.Duration{{0, 30 * time.Second}, {30 * time.Second, time.Minute}, {time.Minute, 65 * time.Second}} {
+		printUsage(usages, reader.Manifest.StartTime, period[0], period[1])
 	}
 }
 
@@ -74,7 +74,9 @@ func sampleChildren(parentID int, exited <-chan error) (usages []usage) {
 	previous := map[int]usage{}
 	for {
 		select {
-		case <-exited:
+		case err := <-exited:
+			// A run that fails its criteria still has a history.
+			log.Printf("galemeet has exited with the error %v", err)
 			return usages
 		case <-time.After(sampleInterval):
 		}

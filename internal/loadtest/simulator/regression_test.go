@@ -29,7 +29,7 @@ type regressionCase struct {
 	// seedCount is the number of consecutive seeds from -seed that must all pass. The default is 1.
 	seedCount uint64
 	// knownBug names an open bug. Some seed must then fail, with a report that matches failurePattern. The seeds
-	// after that one do not run, so a high seedCount makes the case robust and costs no time.
+	// after that one do not run, so a high seedCount makes the case robust and costs no time. It needs an entry in regressionLimits.
 	knownBug, failurePattern string
 	// maxSentLayerShare is the argument of boundSentLayerViolations.
 	maxSentLayerShare float64
@@ -37,6 +37,12 @@ type regressionCase struct {
 
 func runRegressionCases(t *testing.T, cases []regressionCase) {
 	for _, c := range cases {
+		if c.knownBug != "" {
+			t.Run(c.name+"-regression-limit", func(t *testing.T) {
+				t.Parallel()
+				requireNoRegression(t, c)
+			})
+		}
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			runWithKnownBug(t, c.knownBug, c.failurePattern, func(t *testing.T) {
