@@ -51,6 +51,8 @@ type modelDecisions struct {
 	teacherBannedIDs, seenIDs map[string]bool
 	chat                      []string
 	needsTeacher              bool
+	// formerSchedule had adopted the lesson and was deleted. The next one applies like an edit of it.
+	formerSchedule *modelSchedule
 }
 
 type modelLesson struct {
@@ -118,7 +120,7 @@ func (m *lessonModel) addSchedule(schedule modelSchedule) *modelLesson {
 		(!schedule.start.After(m.now) || schedule.start.Sub(running.beginTime) <= modelArrivalLead) {
 		l, m.unscheduled = running, l
 	}
-	l.schedule = &modelSchedule{}
+	l.schedule = cmp.Or(l.formerSchedule, &modelSchedule{})
 	m.editSchedule(l, schedule)
 	return l
 }
@@ -205,10 +207,11 @@ func (m *lessonModel) mustWait(s *modelSession) bool {
 // joinLesson implements rules 2, 3 and 7. named is the lesson of the link or the request, or nil.
 func (m *lessonModel) joinLesson(s *modelSession, named *modelLesson) {
 	l := named
-	if l == nil || l.isRemoved && !s.hasLessonClaim {
+	needsOtherLesson := s.isTeacher && !s.hasLessonClaim && s.rejoinLabel == ""
+	if l == nil || l.isRemoved && !s.hasLessonClaim || l.isOver() && needsOtherLesson {
 		l = m.findOpenLesson()
 	}
-	if l.isOver() && s.isTeacher && !s.hasLessonClaim && s.rejoinLabel == "" {
+	if l.isOver() && needsOtherLesson {
 		l = m.unscheduled
 	}
 	previous := cmp.Or(l.members[s.participantID], l.lobby[s.participantID])
@@ -343,8 +346,8 @@ func (m *lessonModel) applyTimeouts(l *modelLesson) {
 
 // isKeptAfterDeletion applies to a lesson without members.
 func (m *lessonModel) isKeptAfterDeletion(l *modelLesson) bool {
-	hasUnscheduledClass := slices.ContainsFunc(m.lessons, func(other *modelLesson) bool { return !other.beginTime.IsZero() && len(other.members) > 0 })
-	return l.hadStarted && (l.isRunning || l.isEnded || len(l.lobby) > 0) && l.beginTime.IsZero() && !hasUnscheduledClass && !m.hasStoredSchedule()
+	hasOtherClass := slices.ContainsFunc(m.lessons, func(other *modelLesson) bool { return len(other.members) > 0 })
+	return l.hadStarted && (l.isRunning || l.isEnded || len(l.lobby) > 0) && l.beginTime.IsZero() && !hasOtherClass && !m.hasStoredSchedule()
 }
 
 func (m *lessonModel) hasStoredSchedule() bool {
@@ -354,7 +357,7 @@ func (m *lessonModel) hasStoredSchedule() bool {
 func (m *lessonModel) removeSchedule(l *modelLesson) {
 	if l.isDeleted && !l.beginTime.IsZero() {
 		// A lesson that began unscheduled is so again.
-		l.schedule, l.isDeleted, m.unscheduled = nil, false, l
+		l.formerSchedule, l.schedule, l.isDeleted, m.unscheduled = l.schedule, nil, false, l
 	} else {
 		l.isRemoved, l.deletionTime, l.needsTeacher = true, m.now, true
 	}

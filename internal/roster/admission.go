@@ -26,7 +26,7 @@ func (d *draft) checkJoin(origin Origin, join *Join) *signaling.Error {
 		return renewed.EndReason.ToError()
 	case d.isLessonEnded(participant, join):
 		return ReasonMeetingEnded.ToError()
-	case d.isOver() && (join.Member.Role == signaling.RoleTeacher || join.LessonID != 0 || join.TokenLessonID != 0 && !isWaiting):
+	case d.isOver() && (join.Member.Role == signaling.RoleTeacher || (join.LessonID != 0 || join.TokenLessonID != 0) && !isWaiting):
 		return ReasonMeetingEnded.ToError()
 	case participant.isRestrictedAs(RestrictionBan, join.Member.Role), join.IsEarly && participant.isRestrictedAs(RestrictionEarlyJoin, join.Member.Role):
 		return ReasonBanned.ToError()

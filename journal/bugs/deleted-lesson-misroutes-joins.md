@@ -8,6 +8,8 @@
 
 **Fix.** The lobby waits for that removal. Every owner takes such a resume only if its roster knows the session, and otherwise the leader searches the meeting's lessons.
 
+Four of the next 5,000 seeds differed too. In 10400242, a teacher started an unscheduled lesson while the students followed another deleted lesson that had members, so a deleted lesson is now kept only while no other has members. In 10402034, a waiting rejoin was refused without the minute for an import. The other two were the model's errors: it sent a teacher who named an ended lesson past the open one, and repeated a lifted restriction at a second adoption.
+
 **Cost.** The resume of an unknown session without `lesson_id` needs the global leader.
 
-**Test.** Seeds 9303473 and 9304198 of `TestLessonsMatchModelUnderFaults`.
+**Test.** The fixed seeds of `TestLessonsMatchModelUnderFaults`.

@@ -143,9 +143,13 @@ func (l *Leader) isScheduleInUse(schedule *clusterpb.Schedule) bool {
 		return false
 	case target.isRunning() || timetable.IsListed(schedule):
 		return true
-	case !timetable.IsJoinable(schedule) || target.id == schedule.MeetingId || l.findMeeting(schedule.MeetingId).isRunning():
-		// The key of an unscheduled lesson may also belong to an adopted one.
+	case !timetable.IsJoinable(schedule) || target.id == schedule.MeetingId:
 		return false
+	}
+	for _, other := range l.listLessonMeetings(schedule.MeetingId) {
+		if other.isRunning() && (other.id == schedule.MeetingId || l.findOwnSchedule(other) != nil) {
+			return false
+		}
 	}
 	for other := range l.schedules.ScanListed(&clusterpb.ListSchedulesRequest{MeetingId: schedule.MeetingId}) {
 		// A pending write may be a deletion.
