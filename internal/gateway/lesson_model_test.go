@@ -19,6 +19,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/ordered"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
@@ -46,13 +47,23 @@ func TestLessonsMatchModelUnderFaults(t *testing.T) {
 	for _, seed := range seeds {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			t.Parallel()
-			runWithModel(t, uint64(seed), func(r *modelRun) {
-				for startTime := time.Now(); time.Since(startTime) < modelRunDuration; {
-					r.runStep()
-				}
-			})
+			runWithModel(t, uint64(seed), (*modelRun).runSteps)
 		})
 	}
+}
+
+func (r *modelRun) runSteps() {
+	for startTime := time.Now(); time.Since(startTime) < modelRunDuration; {
+		r.runStep()
+	}
+}
+
+func TestTakeoverDoesNotProlongLobbyOfDeletedLesson(t *testing.T) {
+	knownbug.ExpectFailure(t, "takeover-prolongs-cancelled-lobby", `Status:"meeting_ended"`, func(t *testing.T) { runWithModel(t, 11500165, (*modelRun).runSteps) })
+}
+
+func TestModelAgreesOnRemovalOfRedirectedJoin(t *testing.T) {
+	knownbug.ExpectFailure(t, "model-lacks-removal-of-redirected-join", `Status:"removed"`, func(t *testing.T) { runWithModel(t, 11504284, (*modelRun).runSteps) })
 }
 
 // modelRun applies each operation to both the model and the product.
