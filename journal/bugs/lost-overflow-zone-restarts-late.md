@@ -1,6 +1,6 @@
 # lost-overflow-zone-restarts-late
 
-**Found by** a model tester, in one run. A running overflow zone with a boot time of 22 s died, and served again 84 s later, although joins were refused throughout.
+**Seen** in one run on b5090c41, and listed by a model in the review of its bugs. A running overflow zone with a boot time of 22 s died, and served again 84 s later, although joins were refused throughout.
 
 **Cause.** Demand repeated the start only of a running zone that this leader had not started. Any other had to be without a forwarder for a minute, and be stopped, first.
 
