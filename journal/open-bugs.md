@@ -5,6 +5,7 @@
 ## Seen, not diagnosed
 
 - A saturated machine with 23,000 waiting joiners stopped committing (store-overload.md).
+- Simulated joins of over 5 s in `breakout-rooms.yaml` (seed 7001) and `school-day-hundredth.yaml` were never traced. Both runs now have none.
 - `random-overload` 991199 and 4100642 have freezes. Seeds repeat only on one binary.
 - The kernel's tbf appears to pass a segmented burst whole. At 400 kbps the estimator then takes its own queue for a download's, and its estimate is 5 to 30 times too high (bugs/screen-keyframe-loop.md).
 - In the simulator, repeated changes of a route leave an enhancement ratio of 0.91, against 0.95 on 334e8e1.
@@ -15,7 +16,6 @@
 - With far more runnable threads than cores, `TestReadReturnsEveryPageOfOnePrefix` reached etcd's timeout, and `audio_loss.test.js`, `video_switch.test.js` and `screen.test.js` failed.
 - A store member with a stale, uncompacted database started in 16 s, against 2.6 s with an empty disk, and in 170 s at 1.9 GB on busy cores.
 - With a gateway whose clock is four days behind, some events expired before their lesson, and others late.
-- 40 parallel lists of 240,000 schedules all got 503, and the gateway reached 2.5 GB.
 - A fallback's member had no media for 16 s after a restart of all nodes. A double partition of 4 s froze video for 5.2 s.
 - Once each: Firefox over TCP needed 10 s, and a rollback of forwarders to the first version froze tiles for 2.5 s on an overloaded machine.
 - Since 3cff9f3, layers on a shared link that recovers for only 1 s reverse twice as often in 2 of 23 simulated scenarios. In another, the frozen share rose from 0.6% to 1.1%.
@@ -25,10 +25,9 @@
 - With four or more home zones, the replacements of a fallback may never return to the only zone that its member reaches.
 - A restarted zone controller may flag its zone as cut off while its lease grows.
 - A bucket's previous rate never expires, and also applies to plain links. In the simulator, upshifts within 2 s fell by about 5 points.
-- The API releases a request's slot before it has written the response.
 - A relay failure within the backoff leaves a meeting without a fallback until the backoff ends. Killing the owner and the fallback together once froze video for 6.7 s.
-- `ListMeetings` reads every meeting under the leader's mutex, as lists of schedules did (bugs/schedule-lists-stop-joins.md). Many parallel lists were not tried with a full fleet.
 - A beacon tries one gateway.
+- A school can store any number of revocations, which every gateway keeps in memory.
 - A global controller that starts with a slow clock delays expiry by that error until its restart. It logs a warning.
 - After `prune` or a rollback, keys under `events/last/` stay until their meeting ID is used again.
 - An owner of 476af7e ignores `Head.Continuation`, and would leave a very large `end` half applied. Its leader may move a class to its fallback forwarder.

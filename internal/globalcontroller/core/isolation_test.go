@@ -119,11 +119,14 @@ func TestScheduleQuotaCountsBytes(t *testing.T) {
 	for largeCount < scheduleCount && storeSchedule(largeCount, bannedIDs) == nil {
 		largeCount++
 	}
-	require.InDelta(t, (testScheduleLimit/2-scheduleCount)*timetable.BytesPerWeight/(100*130), largeCount, 1)
+	require.InDelta(t, (testScheduleLimit/2-scheduleCount)*timetable.BytesPerWeight/(100*146), largeCount, 1)
 	require.ErrorContains(t, storeSchedule(scheduleCount, bannedIDs), "quota")
 	require.NoError(t, storeSchedule(0, bannedIDs), "a replacement of equal size needs no quota")
 	require.NoError(t, storeSchedule(0, nil))
 	require.NoError(t, storeSchedule(largeCount, bannedIDs))
+
+	shortBans := &clusterpb.LessonPolicy{BannedIds: slices.Repeat([]string{"1"}, 100)}
+	require.GreaterOrEqual(t, timetable.ComputeWeight(&clusterpb.Schedule{Policy: shortBans}), 4, "100 short bans take the memory of 4 plain schedules")
 }
 
 func newTwoShardLeader(t *testing.T) *Leader {

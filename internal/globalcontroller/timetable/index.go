@@ -85,8 +85,13 @@ func ComputeExpiry(schedule *clusterpb.Schedule) int64 {
 // BytesPerWeight of a record take at most as much of the global leader's memory as a schedule without a title and a policy.
 const BytesPerWeight = 256
 
+// banOverheadBytes is the header of a decoded string, which outweighs a short ID.
+const banOverheadBytes = 16
+
 // ComputeWeight returns how often schedule counts toward the limits of stored schedules.
-func ComputeWeight(schedule *clusterpb.Schedule) int { return 1 + proto.Size(schedule)/BytesPerWeight }
+func ComputeWeight(schedule *clusterpb.Schedule) int {
+	return 1 + (proto.Size(schedule)+banOverheadBytes*len(schedule.Policy.GetBannedIds()))/BytesPerWeight
+}
 
 // Counts is a number of stored schedules, each with its ComputeWeight.
 type Counts struct{ Joinable, Tombstones int }
