@@ -8,7 +8,8 @@ info:
     The scope fleet permits the operations below /v1/webhook/ only together with read or meetings.
     A token's meeting prefix that ends with one of -_.:@+= covers every ID that starts with it.
     A body may have 64 KiB, that of a moderation 256 KiB and that of a bulk request 1 MiB. A gateway serves
-    128 requests at once, and one caller gets four fifths of those that the others leave.
+    128 requests at once, and one caller gets four fifths of those that the others leave. It serves one meeting prefix one list
+    beyond 1,000 items or 1 MiB of schedules at a time, and 1,000 teachers' tokens per second. A request beyond that waits for up to 5 s, and then gets 503.
 security:
   - apiToken: []
 paths:

@@ -8,7 +8,7 @@
 | 100 readers of an audit log of 100,000 records | 21 of 25 reads failed | They held all 8 connections to the database, and the processors | A school runs 4 queries at once, and [one large list](requests-exhaust-memory.md) |
 | 20 teachers alone in meetings that declare 3,000 | An idle fleet refused 48 of 60 new meetings | Half of each declaration counted as imminent, outside the quota of schedules | What only the declarations of meetings above 50 support takes at most half of the capacity that schedules leave |
 
-A meeting token names no school, so all large declarations share that half.
+A meeting token names no school, so all large declarations share that half. Afterwards no request of the other school failed in any of the three runs.
 
 **Rejected.** Letting a request for tokens wait for the ingester: tokens would then depend on the history database.
 

@@ -25,7 +25,7 @@ The model tester `overload` let two of four gateways run for 20 of every 500 ms,
 
 **Cause.** A client spent up to 17 s on the handshakes of starved gateways. Its owner had stopped refusing connections by then, and only the owner's own refusals paused the member timeout.
 
-**Fix.** A gateway's load report says whether it refuses connections, and the leader passes that to all gateways. Every owner then pauses the timeout, as for its own refusals. This covers both clients and custom ones. The two periods are separate, so one gateway's lasting overload does not use up the 2 minutes of another's own. Afterwards nobody was evicted.
+**Fix.** A gateway's load report says whether it refuses connections, and the leader passes that to all gateways. Every owner then pauses the timeout, as for its own refusals. This covers both clients and custom ones. The two periods are separate, so one gateway's lasting overload does not use up the 2 minutes of another's own. Afterwards nobody was evicted in two runs, nor in one with 500 members and three gateways that ran for 10 of every 910 ms.
 
 **Rejected.** Shorter timeouts in the clients. Three handshakes of 2 s and an unanswered join of 4 s at each of two gateways exceed 15 s even without any doubling, and shorter ones close connections that TCP is still repairing.
 

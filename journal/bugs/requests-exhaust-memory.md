@@ -24,6 +24,16 @@
 
 **Fix.** A lesson counts once more for each 256 bytes of its record. The tester's runs needed about 6 bytes of memory per byte of record, and 2.9 KB for a lesson without a policy. A change that enlarges a lesson needs quota too.
 
+**Wrong guess.** Bytes alone were not enough: with 100 bans of 2 bytes, the leader reached 4 GB at 359,000 lessons. Each ban now counts 16 bytes more.
+
+| Lessons of one school, one run each | Stored | Leader's anonymous memory |
+|---|---|---|
+| 100 bans of 128 bytes; the quota is now 21,500 | 24,010 | 1.9 GB |
+| 100 bans of 2 bytes; the quota is 138,900 | 138,040 | 1.7 GB |
+| A title of 195 bytes, about the largest that counts once | 1,200,000 | 4.7 GB |
+
+The last row exceeds the 4 GB that was documented for 1.2 million lessons, and the docs now state it. Counting such a lesson twice would keep a week of 1.2 million titled lessons out of one school's quota.
+
 **Cost.** A timetable that is already over the new limit opens whole, but takes no additions.
 
 **Test.** `TestScheduleQuotaCountsBytes`.
