@@ -419,7 +419,7 @@ func codeMember(c *codec, member *signaling.Member) {
 	codeString(c, &member.Name)
 	codeString(c, &member.Role)
 	hasRoom := member.Room != signaling.MainRoom
-	if c.codeFlags(&member.Microphone, &member.Camera, &member.Screen, &member.AskedToSpeak, &member.Spotlighted, &hasRoom, &member.Captioner); hasRoom {
+	if c.codeFlags(&member.Microphone, &member.Camera, &member.Screen, &member.AskedToSpeak, &member.Spotlighted, &hasRoom, &member.Captioner, &member.ScreenAudioOnly); hasRoom {
 		codeInteger(c, &member.Room)
 	}
 	codeString(c, &member.Permission)
