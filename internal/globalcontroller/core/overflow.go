@@ -36,7 +36,7 @@ func (l *Leader) CompleteZoneAction(now time.Duration, action provision.Action, 
 func (l *Leader) observeZone(now time.Duration, name string) provision.Observation {
 	zone := l.fleet.FindZone(name)
 	ownsMeetings := slices.ContainsFunc(l.gateways, func(gateway *node) bool {
-		return gateway.registration.Zone == name && len(gateway.ownedMeetings) > 0
+		return gateway.registration.Zone == name && (len(gateway.ownedMeetings) > 0 || len(l.listPendingHandovers(gateway)) > 0)
 	})
 	return provision.Observation{
 		UsableKbps: l.fleet.GetUsableKbps(zone), HasForwarders: zone.HasAvailableForwarder(),

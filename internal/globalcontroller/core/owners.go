@@ -28,6 +28,16 @@ func (n *node) listOwnedMeetings() []*meeting {
 	return slices.SortedFunc(maps.Values(n.ownedMeetings), func(a, b *meeting) int { return cmp.Compare(a.id, b.id) })
 }
 
+// listPendingHandovers returns the meetings that gateway still serves, because the write of their next owner has not committed.
+func (l *Leader) listPendingHandovers(gateway *node) (meetings []*meeting) {
+	for candidate := range l.meetingsByCommittedOwner[gateway.registration.Incarnation] {
+		if candidate.owner != gateway && !candidate.isEnding {
+			meetings = append(meetings, candidate)
+		}
+	}
+	return meetings
+}
+
 // selectOwner returns the least loaded active gateway of the first of zoneNames that
 // has one, else of any zone. It prefers one that reaches the forwarders of target, which may be nil.
 // It returns nil if no gateway is active.

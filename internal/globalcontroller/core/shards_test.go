@@ -74,3 +74,27 @@ func TestSuspendedShardDelaysNoOtherAndRepeatsItsWrites(t *testing.T) {
 	require.NotNil(t, creation.GetAssignment())
 	require.NotEqual(t, listIncarnations(running), listIncarnations(leader.assignments[running.MeetingId]))
 }
+
+func TestGatewayKeepsMeetingOfSuspendedShardUntilItsHandoverCommits(t *testing.T) {
+	leader := newTestLeader(t, 1)
+	drainedGateway := leader.register(gatewayRole, "south-gateway", "south")
+	leader.startShardedTerm(1, 2)
+	leader.createMeeting(secondShardID, 5)
+	leader.commitDrain(core.DrainTarget{NodeName: "gateway"})
+	leader.advance(core.TickInterval)
+	require.Equal(t, drainedGateway, leader.assignments[secondShardID].Owner.Incarnation)
+	leader.register(gatewayRole, "successor", "north")
+
+	leader.DrainIncarnation(leader.now, drainedGateway)
+	leader.AdvanceClock(leader.now + core.TickInterval)
+	require.Len(t, leader.TakeEffects().Writes, 1)
+	leader.SuspendShard(leader.now, 2)
+	status := leader.GetNodeStatus(drainedGateway)
+	require.Equal(t, []uint32{1, 1, 5}, []uint32{status.MeetingCount, status.RunningMeetingCount, status.MemberCount})
+	require.False(t, leader.IsZoneVacated(leader.now, "south"))
+
+	leader.ResumeShard(2)
+	leader.commitAll()
+	require.Zero(t, leader.GetNodeStatus(drainedGateway).MeetingCount)
+	require.True(t, leader.IsZoneVacated(leader.now, "south"))
+}

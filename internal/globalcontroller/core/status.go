@@ -28,7 +28,7 @@ func (l *Leader) GetStatus(includeMeetings bool) *clusterpb.ClusterStatus {
 	l.restoreAllMeetings()
 	status := &clusterpb.ClusterStatus{Zones: l.listZoneStatuses(), JoinCount: l.joinCount, IsIncomplete: l.RequireLoaded("") != nil}
 	for _, target := range l.nodes {
-		status.Nodes = append(status.Nodes, target.getStatus())
+		status.Nodes = append(status.Nodes, l.describeNode(target))
 	}
 	slices.SortFunc(status.Nodes, func(a, b *clusterpb.NodeStatus) int {
 		return cmp.Or(cmp.Compare(a.Node.Zone, b.Node.Zone), cmp.Compare(a.Node.Name, b.Node.Name), cmp.Compare(a.Node.Incarnation, b.Node.Incarnation))
@@ -72,7 +72,7 @@ func (l *Leader) countJoins(gateway *node, joinCount uint64) {
 // GetNodeStatus returns the status of one incarnation, or nil if it is not registered.
 func (l *Leader) GetNodeStatus(incarnation uint64) *clusterpb.NodeStatus {
 	if target := l.nodes[incarnation]; target != nil {
-		return target.getStatus()
+		return l.describeNode(target)
 	}
 	return nil
 }
@@ -91,7 +91,7 @@ func (l *Leader) listZoneStatuses() []*clusterpb.ZoneStatus {
 	return statuses
 }
 
-func (n *node) getStatus() *clusterpb.NodeStatus {
+func (l *Leader) describeNode(n *node) *clusterpb.NodeStatus {
 	status := &clusterpb.NodeStatus{
 		Node: n.registration, State: NodeStateActive, MeetingCount: uint32(len(n.ownedMeetings)), MemberCount: uint32(n.ownedMemberCount),
 	}
@@ -102,6 +102,13 @@ func (n *node) getStatus() *clusterpb.NodeStatus {
 	}
 	for _, owned := range n.ownedMeetings {
 		if owned.isRunning() {
+			status.RunningMeetingCount++
+		}
+	}
+	for _, handedOver := range l.listPendingHandovers(n) {
+		status.MeetingCount++
+		status.MemberCount += uint32(handedOver.placement.GetMemberCount())
+		if handedOver.isRunning() {
 			status.RunningMeetingCount++
 		}
 	}
