@@ -680,7 +680,18 @@ paths:
       operationId: revokeToken
       tags: [fleet]
       summary: Revoke one token of either kind on every gateway, permanently.
-      responses: *emptyResponses
+      responses: &revocationResponses
+        "200":
+          description: The revocation is stored.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [token_id, is_verified]
+                properties:
+                  token_id: {type: string}
+                  is_verified: {type: boolean, description: "False for an ID, which may be mistyped and then revokes nothing. True for a token itself."}
+        default: {$ref: "#/components/responses/Error"}
   /v1/meetings/{meeting_id}/revocations/{token_id}:
     parameters:
       - {$ref: "#/components/parameters/MeetingID"}
@@ -689,7 +700,7 @@ paths:
       operationId: revokeMeetingToken
       tags: [meetings]
       summary: Revoke one token of this meeting permanently, and end its session.
-      responses: *emptyResponses
+      responses: *revocationResponses
   /v1/webhook/backlog:
     get:
       operationId: listBacklog

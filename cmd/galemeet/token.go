@@ -168,7 +168,7 @@ func newRevokeCommand(configPath *string) *cobra.Command {
 	flags := &adminFlags{configPath: configPath}
 	command := &cobra.Command{Use: "revoke (TOKEN | LINK | TOKEN_ID)", Short: "Revoke one token on every gateway, and end its session", Args: cobra.ExactArgs(1)}
 	command.Flags().BoolVar(&flags.isJSON, "json", false, "print JSON")
-	return completeAdminCommand(flags, command, func(ctx context.Context, client *admin.Client, arguments []string) (map[string]string, error) {
+	return completeAdminCommand(flags, command, func(ctx context.Context, client *admin.Client, arguments []string) (admin.RevocationResult, error) {
 		token, err := auth.ParseTokenReference(arguments[0], func() (*auth.Keyring, error) {
 			cluster, err := config.Load(*configPath)
 			if err != nil {
@@ -177,11 +177,15 @@ func newRevokeCommand(configPath *string) *cobra.Command {
 			return auth.LoadClusterKeyring(cluster.ResolvePath(cluster.SecretsDirectory))
 		})
 		if err != nil {
-			return nil, err
+			return admin.RevocationResult{}, err
 		}
-		return map[string]string{"token_id": token.ID}, client.RevokeToken(ctx, operatorCaller, token)
-	}, func(output io.Writer, result map[string]string) error {
-		_, err := fmt.Fprintf(output, "Revoked token %s\n", result["token_id"])
+		return admin.RevocationResult{TokenID: token.ID, IsVerified: token.IsVerified}, client.RevokeToken(ctx, operatorCaller, token)
+	}, func(output io.Writer, result admin.RevocationResult) error {
+		format := "Revoked token %s\n"
+		if !result.IsVerified {
+			format = "Unverified: a token with the ID %s is now refused, if one exists. A mistyped ID revokes nothing; to rule that out, pass the token or its link.\n"
+		}
+		_, err := fmt.Fprintf(output, format, result.TokenID)
 		return err
 	})
 }

@@ -20,6 +20,8 @@ var (
 // TokenReference names a token of either kind. MeetingID and ParticipantID are known only from a meeting token itself.
 type TokenReference struct {
 	ID, MeetingID, ParticipantID string
+	// IsVerified is true if ID was computed from a token with a valid signature. Tokens are not stored, so a bare ID may name none.
+	IsVerified bool
 }
 
 // GetTokenID returns the public name of a token. It covers only the signed part,
@@ -50,7 +52,7 @@ func ParseTokenReference(text string, loadKeyring func() (*Keyring, error)) (Tok
 	if err != nil {
 		return TokenReference{}, fmt.Errorf("cannot verify the token (if it is an exact copy, pass its ID %s): %w", GetTokenID(token), err)
 	}
-	reference := TokenReference{ID: GetTokenID(token), MeetingID: content.MeetingID}
+	reference := TokenReference{ID: GetTokenID(token), MeetingID: content.MeetingID, IsVerified: true}
 	if content.Role != "" {
 		reference.ParticipantID = content.Subject
 	}

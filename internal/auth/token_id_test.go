@@ -16,7 +16,7 @@ func TestWrappedAPITokenHasSameID(t *testing.T) {
 	for _, separator := range []string{"\n", "\r\n", "\n    ", " "} {
 		reference, err := ParseTokenReference(token[:80]+separator+token[80:], func() (*Keyring, error) { return keyring, nil })
 		require.NoError(t, err)
-		require.Equal(t, TokenReference{ID: GetTokenID(token)}, reference)
+		require.Equal(t, TokenReference{ID: GetTokenID(token), IsVerified: true}, reference)
 	}
 }
 
@@ -42,5 +42,5 @@ func TestParseReferenceOfFutureMeetingLink(t *testing.T) {
 	require.NoError(t, err)
 	reference, err := ParseTokenReference("https://meet.example.org/#token="+token+"\n", func() (*Keyring, error) { return keyring, nil })
 	require.NoError(t, err)
-	require.Equal(t, TokenReference{GetTokenID(token), claims.MeetingID, claims.ParticipantID}, reference)
+	require.Equal(t, TokenReference{GetTokenID(token), claims.MeetingID, claims.ParticipantID, true}, reference)
 }

@@ -53,7 +53,9 @@ func TestRevokeMeetingTokensOnRealCluster(t *testing.T) {
 	c.callAPI(t, http.StatusOK, http.MethodPut, "/v1/meetings/math/revocations/"+auth.GetTokenID(otherToken), "")
 	c.callAPI(t, http.StatusOK, http.MethodPut, "/v1/meetings/art/revocations/"+auth.GetTokenID(c.apiToken), "")
 	c.callAPI(t, http.StatusOK, http.MethodPut, "/v1/meetings/art/revocations/"+auth.GetTokenID(portalToken), "")
-	c.runCommand(t, "token", "revoke", teacherToken)
+	require.Equal(t, "Revoked token "+auth.GetTokenID(teacherToken)+"\n", c.runCommand(t, "token", "revoke", teacherToken))
+	require.Regexp(t, "^Unverified: ", c.runCommand(t, "token", "revoke", "0123456789abcdef"))
+	require.JSONEq(t, `{"token_id":"0123456789abcdef","is_verified":false}`, c.runCommand(t, "token", "revoke", "0123456789abcdef", "--json"))
 	require.Eventually(t, func() bool { return len(c.describeMeeting(t, "art").Roster.Members) == 1 }, stepTimeout, pollInterval)
 	for gatewayIndex, token := range []string{teacherToken, portalToken} {
 		require.ErrorContains(t, c.joinWithToken(t, gatewayIndex, token), "the token was revoked")

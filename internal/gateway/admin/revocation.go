@@ -34,6 +34,13 @@ var (
 	errRevokedByRestore   = &signaling.Error{Code: signaling.CodeInvalidToken, Message: "a restore of the store has revoked the token, which was issued before it; issue a new one"}
 )
 
+// RevocationResult is the answer of the API and the command to a revocation.
+type RevocationResult struct {
+	TokenID string `json:"token_id"`
+	// IsVerified is auth.TokenReference.IsVerified.
+	IsVerified bool `json:"is_verified"`
+}
+
 // RevokeToken makes every gateway refuse token, and end its session. With token.MeetingID, only a token of that meeting is affected.
 func (c *Client) RevokeToken(ctx context.Context, caller *auth.Caller, token auth.TokenReference) error {
 	change := newFleetChange(eventdb.ActionRevoke, token.ID)

@@ -74,7 +74,9 @@ func TestAuditAndRevokeOneToken(t *testing.T) {
 	require.NoError(t, json.Unmarshal(sendRequest(server, "GET /v1/meetings/math/audit", otherToken, "").Body.Bytes(), &audit))
 	require.Subset(t, audit.Events[0], map[string]any{"kind": "changed", "action": "issue_teacher_token", "participant_id": "ada", "actor_id": "api/portal"})
 	tokenID := audit.Events[0]["token_id"].(string)
-	require.Equal(t, http.StatusOK, sendRequest(server, "PUT /v1/revocations/"+tokenID, fleetToken, "").Code)
+	revocation := sendRequest(server, "PUT /v1/revocations/"+tokenID, fleetToken, "")
+	require.Equal(t, http.StatusOK, revocation.Code)
+	require.JSONEq(t, `{"token_id":"`+tokenID+`","is_verified":false}`, revocation.Body.String())
 	require.Eventually(t, func() bool {
 		return sendRequest(server, "GET /v1/meetings/math/audit", leakedToken, "").Code == http.StatusUnauthorized
 	}, time.Minute, 10*time.Millisecond)

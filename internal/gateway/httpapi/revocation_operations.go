@@ -9,21 +9,17 @@ import (
 
 // revokeToken revokes any token, or with a meeting ID in the path only one of that meeting.
 func (h *handler) revokeToken(request *apiRequest) (any, error) {
-	isWholeToken := false
-	token, err := auth.ParseTokenReference(request.PathValue("token_id"), func() (*auth.Keyring, error) {
-		isWholeToken = true
-		return h.Keyring, nil
-	})
+	token, err := auth.ParseTokenReference(request.PathValue("token_id"), func() (*auth.Keyring, error) { return h.Keyring, nil })
 	if err != nil {
 		return nil, admin.RejectInput(err)
 	}
 	// The path may hold the token itself, which must not be logged.
 	request.target = token.ID
 	if request.meetingID != "" {
-		if isWholeToken && token.MeetingID != request.meetingID {
+		if token.IsVerified && token.MeetingID != request.meetingID {
 			return nil, admin.RejectInput(errors.New("the token does not belong to the meeting_id in the path"))
 		}
 		token.MeetingID = request.meetingID
 	}
-	return map[string]string{"token_id": token.ID}, h.Admin.RevokeToken(request.Context(), request.caller, token)
+	return admin.RevocationResult{TokenID: token.ID, IsVerified: token.IsVerified}, h.Admin.RevokeToken(request.Context(), request.caller, token)
 }
