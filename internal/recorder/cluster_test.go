@@ -35,13 +35,16 @@ type testCluster struct {
 	signalingClient *http.Client
 }
 
-func startTestCluster(t testing.TB, forwarderCount, capacity int) *testCluster {
+func startTestCluster(t testing.TB, forwarderCount, capacity int, changes ...func(*config.Cluster)) *testCluster {
 	binary := clustertest.BuildBinary(t)
 	cluster := clustertest.Start(t, localcluster.Options{
 		Binary: binary,
 		Zones:  []localcluster.Zone{{Name: "north", ForwarderCount: forwarderCount, GatewayCount: 1, RecorderCount: 1}}, PlainHTTP: true,
 		Configure: func(c *config.Cluster) {
 			c.Lease.NodeDuration, c.Lease.ZoneDuration = 2*time.Second, max(c.Lease.ZoneDuration, 4*time.Second)
+			for _, applyChange := range changes {
+				applyChange(c)
+			}
 		},
 		ExtraArguments: func(process *localcluster.Process) []string {
 			return map[pki.Role][]string{pki.RoleRecorder: {"--capacity", fmt.Sprint(capacity)}}[process.Role]

@@ -129,7 +129,9 @@ func TestOnlyThePolicyRecordsAfterTheLastDeparture(t *testing.T) {
 		w.requireCode("", w.makeRecordingStart(test.teacherScope))
 		w.leaveMeeting("teacher")
 		w.takeOver()
+		w.wallTime = w.wallTime.Add(time.Second)
 		w.addMembers(signaling.RoleStudent, "a")
+		require.Equal(t, test.expectedScope != "", w.GetSettings().Recording.StartUnixMs == w.wallTime.UnixMilli(), test)
 		require.Equal(t, test.expectedScope, w.GetSettings().Recording.Scope, test)
 		require.Equal(t, test.expectedScope != "", w.NeedsRecorder(), test)
 	}

@@ -10,4 +10,6 @@
 
 **Cost.** One call to the leader per batch. Recordings are not finished without a leader. A receiver can get several `recording_ready` for one recording.
 
-**Test.** `TestRecordingWaitsForARecorderWithoutALease`, `TestEachResultOfARecordingIsAnnouncedOnce`.
+**Open.** The first event is still incomplete if such a recorder returns. Nothing shows whether it will, so waiting would only delay the event of every recording whose recorder is lost.
+
+**Test.** `TestRecordingWaitsForARecorderWithoutALease`, `TestEachResultOfARecordingIsAnnouncedOnce`. `TestRecordingDoesNotGrowAfterItsReadyEvent` is an expected failure.
