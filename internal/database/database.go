@@ -132,6 +132,14 @@ func (d *Database) ReadUnixMs(ctx context.Context) (int64, error) {
 	return QueryValue[int64](ctx, d, "SELECT "+d.FormatUnixMs())
 }
 
+// ReadServerID returns a value that changes with each restart and failover of PostgreSQL. It is empty for SQLite.
+func (d *Database) ReadServerID(ctx context.Context) (string, error) {
+	if d.isEmbedded {
+		return "", nil
+	}
+	return QueryValue[string](ctx, d, "SELECT CAST(extract(epoch FROM pg_postmaster_start_time()) AS text)")
+}
+
 // FormatUnixMs returns the SQL expression for the result of ReadUnixMs.
 func (d *Database) FormatUnixMs() string { return formatUnixMs(d.isEmbedded) }
 

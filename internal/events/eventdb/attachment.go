@@ -3,6 +3,7 @@ package eventdb
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -78,6 +79,15 @@ func (t *Tables) VerifyAttachment(ctx context.Context, outbox *events.Outbox) (d
 		err = outbox.RecordMove(ctx, databaseID)
 	}
 	return databaseID, outboxID, err
+}
+
+// ReplaceImportedID gives the source of the attached database's import a new ID, and changes no other database.
+// With the shared ID, a gateway that still uses the import's target would exclude the source again in VerifyAttachment.
+func (t *Tables) ReplaceImportedID(ctx context.Context, attachment events.Attachment) (err error) {
+	if attachment.IsMoved && t.database.IsEmbedded() {
+		_, err = t.database.ExecuteStatement(ctx, "UPDATE history_settings SET database_id = $1 WHERE database_id = $2", rand.Text(), attachment.DatabaseID)
+	}
+	return err
 }
 
 // CheckIdentity returns an error if the store of outbox has attached another database. It attaches none.

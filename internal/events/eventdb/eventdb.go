@@ -45,6 +45,11 @@ func (t *Tables) EndStalledTransactions(ctx context.Context) error {
 	return t.database.EndStalledTransactions(ctx)
 }
 
+// ReadServerID is database.Database.ReadServerID.
+func (t *Tables) ReadServerID(ctx context.Context) (string, error) {
+	return t.database.ReadServerID(ctx)
+}
+
 // runExclusively runs a transaction that overlaps with no other call of it, in any process.
 func (t *Tables) runExclusively(ctx context.Context, run func(*database.Transaction) error) error {
 	return t.database.RunTransaction(ctx, func(transaction *database.Transaction) error {

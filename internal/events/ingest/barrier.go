@@ -22,7 +22,8 @@ const (
 var errBehind = errors.New("the history database does not have the newest events yet")
 
 // WaitUntilCurrent returns once the database has the events of every change that was acknowledged before the call.
-// With meetingIDs, it waits only for the changes of those meetings. It needs Run to be called in some process.
+// With meetingIDs, it waits only for the changes of those meetings and of the fleet, whose erasures apply to every meeting.
+// It needs Run to be called in some process.
 func (i *Ingester) WaitUntilCurrent(ctx context.Context, meetingIDs ...string) error {
 	shardCount, err := i.client.GetShards().ReadCount(ctx)
 	if err != nil {
@@ -30,7 +31,8 @@ func (i *Ingester) WaitUntilCurrent(ctx context.Context, meetingIDs ...string) e
 	}
 	waits, ctx := errgroup.WithContext(ctx)
 	for shardNumber := range shardCount + 1 {
-		if len(meetingIDs) == 0 || slices.ContainsFunc(meetingIDs, func(id string) bool { return events.SelectShard(id, shardCount) == shardNumber }) {
+		isInShard := func(id string) bool { return events.SelectShard(id, shardCount) == shardNumber }
+		if len(meetingIDs) == 0 || isInShard(events.FleetID) || slices.ContainsFunc(meetingIDs, isInShard) {
 			waits.Go(func() error { return i.selectShard(shardNumber).waitForOutbox(ctx) })
 		}
 	}

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/events/eventstest"
+	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/storetest"
 )
@@ -44,4 +46,26 @@ func TestNewShardInsertsItsEventsAfterThoseOfItsSource(t *testing.T) {
 		require.NoError(t, err)
 		require.Contains(t, queued[0].JSON, `"kind":"joined"`)
 	})
+}
+
+func TestWaitForOneMeetingIncludesErasures(t *testing.T) {
+	t.Parallel()
+	f, joinTime := newFixture(t, &config.Cluster{Directory: t.TempDir()}), time.Now().Add(-time.Hour)
+	eventstest.CommitEvents(t, storetest.AddFirstShard(t, f.client).GetClient(), "math", eventstest.NewSession(1, "ada", joinTime, time.Minute)...)
+	stopGlobalWorker := eventstest.StartWorker(t, f.serveOutbox)
+	_, err := f.client.GetShards().ReadCount(t.Context())
+	require.NoError(t, err)
+	eventstest.StartWorker(t, f.selectShard(1).serveOutbox)
+	f.waitUntilCurrent()
+	stopGlobalWorker()
+	f.addFleetChange(roster.Event{Detail: eventdb.ActionErase, ParticipantID: "ada", UnixMs: joinTime.UnixMilli()})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	require.Error(t, f.WaitUntilCurrent(ctx, "math"), "the database lacks the erasure")
+
+	eventstest.StartWorker(t, f.serveOutbox)
+	require.NoError(t, f.WaitUntilCurrent(t.Context(), "math"))
+	sessions, err := f.tables.ListSessions(t.Context(), eventdb.Filter{}, nil, 1)
+	require.NoError(t, err)
+	require.Empty(t, sessions)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/database"
+	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 )
 
@@ -18,14 +19,19 @@ func (c *Client) AttachDatabase(ctx context.Context, caller *auth.Caller) (datab
 	ctx, cancel := context.WithTimeout(ctx, commandHistoryTimeout)
 	defer cancel()
 	tables := eventdb.New(opened)
-	if databaseID, err = tables.ReadDatabaseID(ctx); err == nil {
-		err = callStore(ctx, func(ctx context.Context) error {
-			_, err := c.outbox.ReadStoreID(ctx)
-			return err
-		})
-	}
+	var attachment events.Attachment
+	err = callStore(ctx, func(ctx context.Context) (err error) {
+		attachment, err = c.outbox.ReadAttachment(ctx)
+		return err
+	})
 	if err == nil {
 		err = tables.CheckSuccession(ctx, c.outbox)
+	}
+	if err == nil {
+		err = tables.ReplaceImportedID(ctx, attachment)
+	}
+	if err == nil {
+		databaseID, err = tables.ReadDatabaseID(ctx)
 	}
 	if err != nil {
 		return "", err

@@ -25,6 +25,8 @@ const (
 	commandHistoryTimeout = 5 * time.Minute
 )
 
+var errServerChanged = errors.New("the history database has restarted or failed over during the request; repeat it")
+
 // Close releases the connections to the history database.
 func (c *Client) Close() {
 	if opened, err := c.openDatabase(); err == nil {
@@ -59,13 +61,24 @@ func (c *Client) callHistory(ctx context.Context, call func(context.Context, *ev
 	return c.callMeetingHistory(ctx, "", call)
 }
 
-// callMeetingHistory is callHistory for a call that reads only the events of meetingID, unless that is empty. It needs no other shard.
+// callMeetingHistory is callHistory for a call that reads only the events of meetingID, unless that is empty. It needs only the global group and its shard.
 func (c *Client) callMeetingHistory(ctx context.Context, meetingID string, call func(context.Context, *eventdb.Tables) error) error {
 	return c.callWithTables(ctx, func(ctx context.Context, tables *eventdb.Tables) error {
-		if err := c.waitForEvents(ctx, tables, meetingID); err != nil {
+		serverID, err := tables.ReadServerID(ctx)
+		if err == nil {
+			err = c.waitForEvents(ctx, tables, meetingID)
+		}
+		if err != nil {
 			return err
 		}
-		return c.runQuery(ctx, tables, call)
+		return c.runQuery(ctx, tables, func(ctx context.Context, tables *eventdb.Tables) error {
+			callErr := call(ctx, tables)
+			// A standby that has taken over since waitForEvents may lack its events, which can also cause a refusal.
+			if laterID, err := tables.ReadServerID(ctx); err != nil || laterID != serverID {
+				return cmp.Or(err, errServerChanged)
+			}
+			return callErr
+		})
 	})
 }
 

@@ -25,10 +25,14 @@ import (
 )
 
 func startTestClient(t *testing.T) *Client {
+	return newTestClient(t, storetest.StartMember(t).GetClient())
+}
+
+func newTestClient(t *testing.T, storeClient *store.Client) *Client {
 	environment := &node.Environment{Identity: node.Identity{Role: pki.RoleOperator}, Config: config.NewCluster(), Logger: slog.Default()}
 	environment.Config.Directory = t.TempDir()
 	require.NoError(t, database.Prepare(environment.Config))
-	client := NewClient(environment, storetest.StartMember(t).GetClient())
+	client := NewClient(environment, storeClient)
 	t.Cleanup(client.Close)
 	return client
 }

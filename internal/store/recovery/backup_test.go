@@ -3,6 +3,7 @@ package recovery
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -15,6 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/node/nodetest"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/store/checkpoint"
@@ -142,4 +145,26 @@ func TestBackupNeedsOnlyOneReachableMember(t *testing.T) {
 	s.restoreBackup(0, path)
 	s.startMembers(startWithRecovery, 0, 1, 2)
 	s.requireKeysOn(0, 1, 2)
+}
+
+func TestRefusedRestoreWritesNoHistory(t *testing.T) {
+	s := startTestStore(t, 3)
+	s.applyOperations(clientv3.OpPut(events.DatabaseIDKey, "id"))
+	var databaseIDs []string
+	options := RestoreOptions{
+		BackupPath: s.writeBackup(), Name: s.cluster.GlobalControllers[0].Name, DataDirectory: s.getDirectory(0),
+		RestoreHistory: func(_ context.Context, databaseID, _ string) error {
+			databaseIDs = append(databaseIDs, databaseID)
+			return nil
+		},
+	}
+	s.killMembers(0, 1, 2)
+	s.operator.Config.Shards = []config.Shard{{}}
+	_, err := Restore(s.ctx, s.operator, options)
+	require.ErrorContains(t, err, "shard")
+	require.Empty(t, databaseIDs)
+	s.operator.Config.Shards = nil
+	_, err = Restore(s.ctx, s.operator, options)
+	require.NoError(t, err)
+	require.Equal(t, []string{"id"}, databaseIDs)
 }

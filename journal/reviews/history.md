@@ -1,0 +1,19 @@
+# Second reading: changed tests of the history
+
+The model tester `verify-history` read each change since b5090c41 that removes a line from a test of the database, the events, the quality summaries, the secrets or the store. Changes of a signature are omitted.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestSnapshotReplacesOnlyMissingDatabase` | Replaced | It required that an existing file is always kept, which lost the backup's history. `TestRestoreKeepsEveryEventOrRefuses` still requires that for a newer file, and `TestBackupRestoresEmbeddedDatabase` covers a missing one |
+| `TestRecorderLimitsWritesAndFreesIdleSessions` | 4 and 14 writes in 45 minutes became one for each report | The old limit was the delay that lost summaries. The new count is exact at every step. The database takes more writes |
+| `TestRecorderRetriesFailedWriteUntilSummaryExpires` | A summary outlasts an outage of a day | It required the loss. The entry must still be freed |
+| `TestQualityFollowsErasureAndRetention` | The erasure is an event | Stricter: it adds a later session |
+| `TestErasedSessionReturnsNeitherAtRestoreNorAtItsEnd` | The session is checked before the erasure's record | As strict: the record now erases |
+| `TestUpgradeTokenKeysOnlyAppendsFormatLine` | A byte order mark is dropped | Right. The keys must still be unchanged |
+| `TestGenerationOfAnotherFormatIsRejected` | Format 4 | As strict, and rejects format 3 |
+
+## Readiness during a restore
+
+The check of a refused restore waited for every global controller's `/readyz` while the zone controllers were stopped. The leader then answers 503 with `failover is suspended`, which is right, and b5090c41 does the same. That wait had only succeeded in the first seconds of a term, which the wait for unread shards now outlasts. The manual's restore waits for no `/readyz`.
+
+With a fixed delay instead and the same assertions, the check fails on b5090c41 and passes now. No test required that a refused restore leaves the history unwritten, so `TestRefusedRestoreWritesNoHistory` was added.
