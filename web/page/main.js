@@ -101,7 +101,11 @@ async function runMeeting(token, devices, picker, saved, { meeting: meetingID, r
     selectedLessonID = lessonID;
     session.leave();
   };
-  const timetableView = new TimetableView(session, meetingID, (lessonID) => teacherControls.confirmFinalLeave(() => changeLesson(lessonID)) || changeLesson(lessonID));
+  const timetableView = new TimetableView(session, meetingID, (lessonID, isAutomatic) => {
+    // Only a person's action takes a source into another lesson.
+    if (isAutomatic) for (const kind of SOURCE_KINDS) devices.stop(kind);
+    if (!teacherControls.confirmFinalLeave(() => changeLesson(lessonID))) changeLesson(lessonID);
+  });
   const recordingView = new RecordingView(session, teacherControls, devices, announcedScope);
   const peoplePanel = new PeoplePanel(session, stage, teacherControls);
   const views = [

@@ -44,11 +44,13 @@ export class TimetableView {
   #meetingID;
   #changeLesson;
   #renderedTimetable;
+  /** A repeated import removes and adds the other lessons, which briefly opens the own one. */
+  #hasOtherLessonBeenOpen = false;
 
   /**
    * @param {MeetingSession} session
    * @param {string} meetingID The title of a lesson that has none.
-   * @param {(lessonID: number) => void} changeLesson
+   * @param {(lessonID: number, isAutomatic?: boolean) => void} changeLesson
    */
   constructor(session, meetingID, changeLesson) {
     this.#session = session;
@@ -62,9 +64,10 @@ export class TimetableView {
 
   render() {
     const { timetable, self, state, members } = this.#session;
-    const isSuperseded = isNearerLessonAdded(this.#renderedTimetable, timetable);
+    const isSuperseded = !this.#hasOtherLessonBeenOpen && isNearerLessonAdded(this.#renderedTimetable, timetable);
+    this.#hasOtherLessonBeenOpen ||= Boolean(timetable.previous_is_open || timetable.next_is_open);
     this.#renderedTimetable = timetable;
-    if (isSuperseded && self?.role === 'teacher' && members.length === 1) this.#changeLesson(timetable.previous?.id ?? 0);
+    if (isSuperseded && self?.role === 'teacher' && members.length === 1) this.#changeLesson(timetable.previous?.id ?? 0, true);
     const title = timetable.lesson?.title || this.#meetingID;
     document.title = `${title} · galemeet`;
     setText('#meeting-title', title);

@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { isNearerLessonAdded } from '../page/timetable.js';
-import { joinMeeting, launchChromium, waitForText } from './support/browser.js';
+import { joinMeeting, launchChromium, pressButton, waitForText } from './support/browser.js';
 import { startCluster } from './support/cluster.js';
 
 test('only a newly scheduled open lesson counts as added', () => {
@@ -31,10 +31,29 @@ test('a teacher who is alone in a later lesson follows an added one, and a class
   for (const page of [teacher, student]) {
     await page.waitForFunction(() => globalThis.session?.members.length === 2 && session.timetable.lesson.title === 'Cells');
   }
+  assert.deepEqual(await teacher.evaluate(() => [Boolean(session.self.camera), Boolean(session.self.microphone)]), [false, false]);
 
   await addLesson('Plants', 0);
   for (const page of [teacher, student]) {
     await waitForText(page, '#previous-lesson:not([hidden])', 'now join the previous lesson: Plants');
     assert.ok(await page.evaluate(() => !session.isLeaving && session.members.length === 2));
   }
+});
+
+test('a repeated import leaves a teacher who is alone in the selected lesson', async (context) => {
+  const cluster = await startCluster(context);
+  const browser = await launchChromium(context);
+  const headers = { authorization: `Bearer ${cluster.runCommand('token', '--api', 'portal', '--scope', 'meetings')}` };
+  const callAPI = async (method, path, body) => assert.ok((await fetch(`${cluster.gateway_urls[0]}/v1/${path}`, { method, headers, body: JSON.stringify(body) })).ok);
+  const [current, next] = [['Cells', -30, 10], ['Genes', 12, 60]].map(([title, startMinutes, endMinutes]) => (
+    { meeting_id: 'biology', title, start_time: new Date(Date.now() + startMinutes * 60_000), end_time: new Date(Date.now() + endMinutes * 60_000), declared_size: 5, zone: 'local' }));
+  await callAPI('POST', 'schedules', { schedules: [current, next] });
+  const teacher = await joinMeeting(browser, cluster.createLink({ id: 'teacher', role: 'teacher' }));
+  await Promise.all([teacher.waitForNavigation(), pressButton(teacher, '#next-lesson button')]);
+  await waitForText(teacher, '#previous-lesson:not([hidden])', 'Cells');
+  await callAPI('DELETE', 'schedules/biology');
+  await teacher.waitForSelector('#previous-lesson[hidden]');
+  await callAPI('POST', 'schedules', { schedules: [current, next] });
+  await waitForText(teacher, '#previous-lesson:not([hidden])', 'Cells');
+  assert.ok(await teacher.evaluate(() => !session.isLeaving && session.timetable.lesson.title === 'Genes'));
 });
