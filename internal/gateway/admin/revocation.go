@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"path"
 	"strings"
 	"sync/atomic"
@@ -95,7 +94,8 @@ type Revocations struct {
 }
 
 type revocationSet struct {
-	isRevoked map[revocation]bool
+	// revoked is shared by the versions between two snapshots.
+	revoked *revocationTable
 	// cutoffUnixSeconds is the value of store.TokenCutoffKey, or zero.
 	cutoffUnixSeconds int64
 	// replacedCutoff and replacementCutoff are the values of store.MeetingTokenCutoffKey.
@@ -116,7 +116,7 @@ func (s *revocationSet) addEntry(entry store.Entry) (err error) {
 	case store.MeetingTokenCutoffKey:
 		_, err = fmt.Sscan(string(entry.Value), &s.replacedCutoff, &s.replacementCutoff)
 	default:
-		s.isRevoked[parseRevocationKey(entry.Key)] = true
+		s.revoked.addRevocation(parseRevocationKey(entry.Key))
 	}
 	return err
 }
@@ -136,34 +136,42 @@ func (r *Revocations) Follow(ctx context.Context, client *store.Client) error {
 
 func (r *Revocations) followRevocations(ctx context.Context, client *store.Client) error {
 	return client.FollowWithFreshness(ctx, store.RevocationPrefix, &r.freshness, func(update store.Update) error {
-		known, next := r.current.Load(), revocationSet{isRevoked: map[revocation]bool{}}
-		if !update.IsSnapshot {
-			next = *known
-			next.isRevoked = maps.Clone(known.isRevoked)
-		}
-		for _, entry := range update.Entries {
-			if err := next.addEntry(entry); err != nil {
-				return fmt.Errorf("store key %q: %w", entry.Key, err)
-			}
-		}
-		var writes []clientv3.Op
-		if update.IsSnapshot && known != nil {
-			writes = next.mergePrevious(known)
-		}
-		r.current.Store(&next)
-		if update.IsSnapshot {
-			r.needsRepair.Store(true)
+		writes, err := r.applyUpdate(update)
+		if err != nil {
+			return err
 		}
 		return writeInOrder(ctx, client, writes...)
 	})
 }
 
+// applyUpdate returns the writes of mergePrevious. Its time is proportional to the entries of update, because a copy that lags stops the API.
+func (r *Revocations) applyUpdate(update store.Update) (writes []clientv3.Op, _ error) {
+	known, next := r.current.Load(), revocationSet{revoked: newRevocationTable()}
+	if !update.IsSnapshot {
+		next = *known
+	}
+	for _, entry := range update.Entries {
+		if err := next.addEntry(entry); err != nil {
+			return nil, fmt.Errorf("store key %q: %w", entry.Key, err)
+		}
+	}
+	if update.IsSnapshot && known != nil {
+		writes = next.mergePrevious(known)
+	}
+	r.current.Store(&next)
+	if update.IsSnapshot {
+		r.needsRepair.Store(true)
+	}
+	return writes, nil
+}
+
 // mergePrevious adds what a restore has removed since previous, and returns the writes that store it again.
 // With the revocations complete, the restore's cutoff is not needed for meeting tokens, so links stay valid.
 func (s *revocationSet) mergePrevious(previous *revocationSet) (writes []clientv3.Op) {
-	for revoked := range previous.isRevoked {
-		if !s.isRevoked[revoked] {
-			s.isRevoked[revoked], writes = true, append(writes, revoked.buildWrite())
+	for _, revoked := range previous.revoked.listRevocations() {
+		if !s.revoked.hasRevocation(revoked) {
+			s.revoked.addRevocation(revoked)
+			writes = append(writes, revoked.buildWrite())
 		}
 	}
 	if s.getMeetingCutoff() != previous.getMeetingCutoff() && s.cutoffUnixSeconds != previous.cutoffUnixSeconds {
@@ -206,7 +214,7 @@ func (r *Revocations) CheckSessionToken(claims *auth.Claims) *signaling.Error {
 	switch current := r.current.Load(); {
 	case current == nil:
 		return errRevocationsUnknown
-	case current.isRevoked[revocation{tokenID: claims.TokenID}] || current.isRevoked[revocation{claims.MeetingID, claims.TokenID}]:
+	case current.revoked.hasRevocation(revocation{tokenID: claims.TokenID}) || current.revoked.hasRevocation(revocation{claims.MeetingID, claims.TokenID}):
 		return errRevoked
 	case claims.IssuedAt.IsZero() || claims.IssuedAt.Unix() >= current.getMeetingCutoff():
 		return nil
@@ -219,7 +227,7 @@ func (r *Revocations) CheckSessionToken(claims *auth.Claims) *signaling.Error {
 
 func (s *revocationSet) checkCaller(caller *auth.Caller) *signaling.Error {
 	switch {
-	case s.isRevoked[revocation{tokenID: caller.TokenID}]:
+	case s.revoked.hasRevocation(revocation{tokenID: caller.TokenID}):
 		return errRevoked
 	case s.cutoffUnixSeconds != 0 && caller.IssuedAt.Unix() < s.cutoffUnixSeconds:
 		return errRevokedByRestore
@@ -237,7 +245,7 @@ func (s *revocationSet) CheckToken(caller *auth.Caller) error {
 
 func readRevocations(ctx context.Context, client *store.Client) (*revocationSet, error) {
 	snapshot, err := client.Read(ctx, store.RevocationPrefix)
-	stored := &revocationSet{isRevoked: map[revocation]bool{}}
+	stored := &revocationSet{revoked: newRevocationTable()}
 	for _, entry := range snapshot.Entries {
 		err = errors.Join(err, stored.addEntry(entry))
 	}

@@ -30,7 +30,7 @@ func (r *Revocations) writeMissing(ctx context.Context, client *Client) error {
 			if token.MeetingID == events.FleetID {
 				token.MeetingID = ""
 			}
-			if revoked := (revocation{token.MeetingID, token.ID}); err == nil && !r.current.Load().isRevoked[revoked] {
+			if revoked := (revocation{token.MeetingID, token.ID}); err == nil && !r.current.Load().revoked.hasRevocation(revoked) {
 				err = writeInOrder(ctx, client.store, revoked.buildWrite())
 			}
 		}

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -93,4 +94,26 @@ func TestCutoffOfRestoreIsFinalOnlyAfterItsHold(t *testing.T) {
 	require.Equal(t, errCutoffUndecided, revocations.CheckSessionToken(earlier))
 	require.NoError(t, writeInOrder(t.Context(), client, clientv3.OpDelete(store.RestoreHoldKey)))
 	require.Eventually(t, func() bool { return revocations.CheckSessionToken(earlier) == errRevokedByRestore }, time.Minute, time.Millisecond)
+}
+
+func TestCostOfOneRevocationIsIndependentOfStoredCount(t *testing.T) {
+	buildEntry := func(index int) store.Entry {
+		return store.Entry{Key: fmt.Sprintf("%smath/%016x", store.RevocationPrefix, index)}
+	}
+	revocations, snapshot := &Revocations{}, store.Update{IsSnapshot: true}
+	for index := range 100_000 {
+		snapshot.Entries = append(snapshot.Entries, buildEntry(index))
+	}
+	_, err := revocations.applyUpdate(snapshot)
+	require.NoError(t, err)
+	nextIndex := len(snapshot.Entries)
+	allocationCount := testing.AllocsPerRun(100, func() {
+		_, err = revocations.applyUpdate(store.Update{Entries: []store.Entry{buildEntry(nextIndex)}})
+		nextIndex++
+	})
+	require.NoError(t, err)
+	require.Less(t, allocationCount, 20.0)
+	for _, index := range []int{0, nextIndex - 1} {
+		require.Equal(t, errRevoked, revocations.CheckSessionToken(&auth.Claims{MeetingID: "math", TokenID: fmt.Sprintf("%016x", index)}))
+	}
 }
