@@ -127,6 +127,8 @@ The bridge read and wrote each datagram by itself. It now receives a segmented m
 
 ## The resulting policy
 
+The last row was [removed later](bugs/admission-leaves-no-margin.md).
+
 | Utilization | Pictures per service | Longest wait: main tile, other packets | Padding |
 |---|---|---|---|
 | Under 20% | 1 | 0, 12 ms | None |

@@ -21,6 +21,6 @@ Simulation of 60 s of the school hour beyond its capacity: `--cpu-factor 8 --sca
 
 **Failed attempts.** Restoring the two shares of 1bae2d4 leaves the survivors of seven forwarders at 94%. Omitting the third picture only while the loop is late did not help on a throttled forwarder: 33 of 80 seeds failed, against 35 before and 30 without any third picture.
 
-**Cost.** By arithmetic, a fleet that the CPU limits admits 10% less at full quality from 20 forwarders on, 19% less with seven, and 37% less with three. Layouts of base layers lose less. A saturated loop needs about 5% more CPU time ([measured earlier](../service-batching.md#cpu-time)), and pads 19% of its bytes, where its test had allowed 18%.
+**Cost.** By arithmetic, a fleet that the CPU limits admits 10% less at full quality from 20 forwarders on, 19% less with seven, and 37% less with three. Layouts of base layers lose less. A saturated loop needs about 5% more CPU time ([measured earlier](../service-batching.md#cpu-time)), and pads 19% of its bytes, where its test allows 18%. That is the expected failure `saturated-loop-pads-more`.
 
 **Test.** `TestSurvivorsOfAFailureHaveIdleTimeAtFullQuality`, `TestDeferMorePicturesAsUtilizationRises`.

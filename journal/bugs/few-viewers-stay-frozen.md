@@ -39,7 +39,7 @@
 | Every trial starts at the allocated rate | Halves the freezes at 100 ms, but two other cases miss their enhancement ratio or recovery time on 1 to 2 of 24 seeds |
 | A cut at any loss in a common queue | A longer route with 3% loss costs 7% of the enhancement layers |
 
-**Test.** `TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers`. The open part: `short-queue`.
+**Test.** `TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers`. The open part: `short-queue-rate`.
 
 ## A link below the base layers
 
@@ -60,4 +60,4 @@ That left the real browsers frozen: their group found no common queue, so each t
 
 **State at 3360fe69.** Five viewers whose base layers and audio need 77% of a shared link with a 100 ms queue are frozen or suspended at times. If their base layers exceed a link with a 30 ms queue, main tiles freeze for about a fifth of the time. If no provider group recognizes such a link, they freeze for 3 to 50% at 200 ms too, and of three real browsers only one regained video. Simulated on 24 seeds from 8840001, `TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers` has 5 of 24 runs, frozen for 0.6% of the time.
 
-**Later.** Groups of 4 to 11 viewers [now get a fair share](ordinary-situations-break-promises.md#a-small-school-line-fills-or-falls-back), and `short-queue` passes. The queue of 30 ms and links without a group remain.
+**Later.** Groups of 4 to 11 viewers [now get a fair share](ordinary-situations-break-promises.md#a-small-school-line-fills-or-falls-back), and `short-queue` has a late downshift in 2 of 120 seeds. The queue of 30 ms and links without a group remain.

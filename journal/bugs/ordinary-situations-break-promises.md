@@ -36,7 +36,7 @@ On real processes, the line of nine members fell to 800 kbps each in 3 seeds. Wi
 
 **Failed attempts.** A group from 3 viewers froze main tiles for 194 instead of 122 s per hour on a line of three. Ending the exemption at any overflow gave 55 instead of 6 late downshifts on separate lines, and ending it at the second overflow made every downshift of the five viewers late.
 
-**Test.** `TestSmallSchoolLineKeepsTheTilesThatFit`, and two cases of `TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers` that were expected to fail. On unused seeds, those two still fail in 2 of 6 sets of 8 runs each, against 6 and 3.
+**Test.** `TestSmallSchoolLineKeepsTheTilesThatFit`, and two cases of `TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers` that were expected to fail. On unused seeds, those two still fail in 2 of 6 sets of 8 runs each, against 6 and 3, so their `-rate` variants [keep the mark](../reviews/media.md).
 
 ## A provider declines, recovers and falls again
 

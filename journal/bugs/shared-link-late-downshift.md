@@ -21,7 +21,7 @@ A collapse to 1.3 times the base layers of one class is late in [2 to 11 of 24 r
 
 **Cost.** See [shared-link-freezes](shared-link-freezes.md).
 
-**Test.** `TestRFC8867/variable-capacity-two-flows`, `TestProviderGroupFollowsDifficultSharedLinks/steep-decline-below-base-layers`, `TestSharesAreProjectedOnlyAfterTwoFalls`. The open part: `TestShareFollowsDeclineWithFewViewersPerForwarder/far-below-base-layers` and `TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers/fifteen-viewers-fit-in-time`.
+**Test.** `TestRFC8867/variable-capacity-two-flows`, `TestProviderGroupFollowsDifficultSharedLinks/steep-decline-below-base-layers`, `TestSharesAreProjectedOnlyAfterTwoFalls`. The open part: `TestShareFollowsDeclineWithFewViewersPerForwarder/far-below-base-layers` and `TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers/fifteen-viewers-fit-in-time-rate`.
 
 **State at 3360fe69.** If a shared link falls by over 20% per second and below its viewers' base layers, downshifts can take 3 s. If it collapses to 1.3 times the base layers of 3 to 15 viewers, 10 to 45% of the runs have a late one. Simulated on 24 seeds from 8840001, `TestShareFollowsDeclineWithFewViewersPerForwarder` has 605 of 4,769 downshifts.
 

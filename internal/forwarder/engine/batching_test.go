@@ -180,7 +180,8 @@ func TestDeferredViewerKeepsItsVideoThroughALossBurstOnItsUplink(t *testing.T) {
 	s.warmUp()
 	viewer := s.viewers[0]
 	require.Equal(t, pictureInterval, viewer.session.batching.deferral)
-	viewer.lostFeedbackCount = 12
+	// A shorter burst causes no backlog even if the deferral continues.
+	viewer.lostFeedbackCount = 16
 	for range 3000 {
 		s.runTicks(1)
 		cursor := &viewer.session.mainSlot.cursor

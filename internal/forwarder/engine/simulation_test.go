@@ -14,6 +14,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/forwarder/overload"
 	"github.com/galewood-learning/galemeet/internal/forwarder/relay"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/media/opus"
 	"github.com/galewood-learning/galemeet/internal/media/packetlog"
 	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
@@ -266,11 +267,12 @@ func (s *simulation) warmUp() {
 
 func TestSaturatedLoopSendsEveryPictureInFewMessagesWithoutAllocating(t *testing.T) {
 	// 0.2 is the default of max_padding_share.
-	checkSaturatedLoop(t, 0.2, 0.2, 1)
-	checkSaturatedLoop(t, 0.09, 0.1, 2)
+	knownbug.ExpectExcess(t, "saturated-loop-pads-more", checkSaturatedLoop(t, 0.2, 1), 0.18, 0.195)
+	require.Less(t, checkSaturatedLoop(t, 0.09, 2), 0.1)
 }
 
-func checkSaturatedLoop(t *testing.T, configuredPaddingShare, maxPaddingShare, maxMessagesPerPicture float64) {
+// checkSaturatedLoop returns the share of padding in the sent bytes.
+func checkSaturatedLoop(t *testing.T, configuredPaddingShare, maxMessagesPerPicture float64) float64 {
 	const pictureCount, viewerCount = 90, 50
 	s := newSimulation(2, viewerCount/2, 4)
 	s.loop.config.MaxPaddingShare = configuredPaddingShare
@@ -287,8 +289,8 @@ func checkSaturatedLoop(t *testing.T, configuredPaddingShare, maxPaddingShare, m
 	}
 	counters := s.loop.counters
 	require.Less(t, float64(counters.SentMessages)/(pictureCount*viewerCount), maxMessagesPerPicture)
-	require.Less(t, float64(counters.PaddingBytes)/float64(counters.SentBytes), maxPaddingShare)
 	require.Less(t, after.Mallocs-before.Mallocs, counters.SentDatagrams/50, "only log growth and statistics allocate")
+	return float64(counters.PaddingBytes) / float64(counters.SentBytes)
 }
 
 func TestKeepViewersConnectedAfterBlockedWrite(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/loadtest/simulator"
 )
 
@@ -53,6 +54,23 @@ func TestViewersKeepLayersAtDelayOfTheirOwnLinks(t *testing.T) {
 	})
 }
 
+// requireRareLateDownshifts bounds the runs with a late downshift among the seeds of README.md's rates, and accepts no
+// other failure. About 1 run in 80 has one, so a sample without any does not show that the bug is fixed.
+func requireRareLateDownshifts(t *testing.T, scenarioText string) {
+	const seedOffset, maxFailedCount = 8_840_000, 2
+	failedCount := 0
+	for offset := range uint64(knownBugSeedCount) {
+		result := runPackets(t, simulator.Options{Seed: *seed + seedOffset + offset, Scenario: parseScenario(t, scenarioText)}, t.TempDir())
+		requireCorrectDelivery(t, result)
+		if requireOnlyKnownFailures(t, result, "PROMISE 10 BROKEN"); !result.Passed {
+			failedCount++
+		}
+	}
+	if failedCount > 0 {
+		knownbug.ExpectExcess(t, "shared-link-late-downshift", failedCount, 0, maxFailedCount)
+	}
+}
+
 func TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers(t *testing.T) {
 	t.Parallel()
 	buildSharedLink := func(viewerCount, queueMs int, curve string) string {
@@ -91,6 +109,12 @@ func TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers(t *testing.T) {
 		require.Positive(t, meanRecoverySeconds)
 		require.Less(t, meanRecoverySeconds, 3.8)
 	})
+	for name, text := range map[string]string{"short-queue": buildSharedLink(5, 100, collapse), "fifteen-viewers-fit-in-time": buildSharedLink(15, 250, collapse)} {
+		t.Run(name+"-rate", func(t *testing.T) {
+			t.Parallel()
+			requireRareLateDownshifts(t, "name: "+name+"\n"+text)
+		})
+	}
 	runRegressionCases(t, []regressionCase{
 		{name: "freezes-are-brief", scenario: buildSharedLink(5, 500, collapse)},
 		{

@@ -68,12 +68,18 @@ func runWithKnownBug(t *testing.T, bugName, failurePattern string, body func(t *
 // part of the report does not match failurePattern fails first, with only that part, so the mark does not accept it.
 func requireNoFailure(t *testing.T, result *report.Report, failurePattern string) {
 	t.Helper()
+	requireOnlyKnownFailures(t, result, failurePattern)
+	requirePassedReport(t, result)
+}
+
+// requireOnlyKnownFailures requires that each broken promise or criterion of result matches failurePattern.
+func requireOnlyKnownFailures(t *testing.T, result *report.Report, failurePattern string) {
+	t.Helper()
 	table := &bytes.Buffer{}
 	require.NoError(t, result.WriteTable(table))
 	for _, failure := range reportedFailure.FindAllString(table.String(), -1) {
 		require.True(t, regexp.MustCompile(failurePattern).MatchString(failure), "seed %d has a failure besides the known bug:\n%s", result.Seed, failure)
 	}
-	requirePassedReport(t, result)
 }
 
 // requirePassedReport requires that result breaks no promise and meets every criterion.
