@@ -886,6 +886,8 @@ type ForwarderLoad struct {
 	Starved bool `protobuf:"varint,30,opt,name=starved,proto3" json:"starved,omitempty"`
 	// The forwarder is shedding enhancement layers and asks for a move.
 	Shedding bool `protobuf:"varint,6,opt,name=shedding,proto3" json:"shedding,omitempty"`
+	// Preemptible transports lack tiles, because their base layers do not fit. It implies shedding.
+	WithholdsTiles bool `protobuf:"varint,42,opt,name=withholds_tiles,json=withholdsTiles,proto3" json:"withholds_tiles,omitempty"`
 	// The process received SIGTERM and asks for all its meetings to move.
 	Draining bool           `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
 	Meetings []*MeetingLoad `protobuf:"bytes,8,rep,name=meetings,proto3" json:"meetings,omitempty"`
@@ -965,6 +967,13 @@ func (x *ForwarderLoad) GetStarved() bool {
 func (x *ForwarderLoad) GetShedding() bool {
 	if x != nil {
 		return x.Shedding
+	}
+	return false
+}
+
+func (x *ForwarderLoad) GetWithholdsTiles() bool {
+	if x != nil {
+		return x.WithholdsTiles
 	}
 	return false
 }
@@ -1333,14 +1342,15 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\xff\x02\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\xa8\x03\n" +
 	"\rForwarderLoad\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12#\n" +
 	"\rcapacity_kbps\x18\x02 \x01(\x04R\fcapacityKbps\x12%\n" +
 	"\x0ecommitted_kbps\x18\x03 \x01(\x04R\rcommittedKbps\x12#\n" +
 	"\rmeasured_kbps\x18\x04 \x01(\x04R\fmeasuredKbps\x12\x18\n" +
 	"\astarved\x18\x1e \x01(\bR\astarved\x12\x1a\n" +
-	"\bshedding\x18\x06 \x01(\bR\bshedding\x12\x1a\n" +
+	"\bshedding\x18\x06 \x01(\bR\bshedding\x12'\n" +
+	"\x0fwithholds_tiles\x18* \x01(\bR\x0ewithholdsTiles\x12\x1a\n" +
 	"\bdraining\x18\a \x01(\bR\bdraining\x12<\n" +
 	"\bmeetings\x18\b \x03(\v2 .galemeet.cluster.v1.MeetingLoadR\bmeetings\x12 \n" +
 	"\vunreachable\x18( \x01(\bR\vunreachable\x12#\n" +

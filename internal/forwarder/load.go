@@ -93,7 +93,8 @@ func (r *registry) collectLoad(now time.Time) *clusterpb.ForwarderLoad {
 		loop.SetBaseOnly(r.budget.IsBaseOnly())
 		report.Shedding = report.Shedding || loop.GetStatistics().NeedsRelief
 	}
-	report.Shedding = report.Shedding || report.Starved || r.budget.IsBaseOnly() || r.withholdsTiles()
+	report.WithholdsTiles = r.withholdsTiles()
+	report.Shedding = report.Shedding || report.Starved || r.budget.IsBaseOnly() || report.WithholdsTiles
 	r.reportReachability(now, report)
 	return report
 }

@@ -69,7 +69,9 @@ func TestForwarderAsksForReliefWhileItWithholdsTiles(t *testing.T) {
 	f := startOvercommittedForwarder(t)
 	for _, tileCount := range []uint32{gallerySlotCount - 1, gallerySlotCount, 1} {
 		f.subscribeGallery(1, tileCount)
-		require.Equal(t, tileCount == gallerySlotCount, f.registry.collectLoad(time.Now()).Shedding, "%d tiles", tileCount)
+		report := f.registry.collectLoad(time.Now())
+		require.Equal(t, tileCount == gallerySlotCount, report.Shedding, "%d tiles", tileCount)
+		require.Equal(t, report.Shedding, report.WithholdsTiles, "%d tiles", tileCount)
 	}
 }
 

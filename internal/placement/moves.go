@@ -124,7 +124,12 @@ func (w *Forwarder) getUtilization() float64 {
 
 // moveShare starts the move of one share, if its load fits elsewhere. Only a forwarder that cannot keep the share moves it to a standby.
 func (f *Fleet) moveShare(share *Share, reason MoveReason, maxUtilization float64) bool {
-	meeting, kbps := share.Meeting, share.getDisplacedKbps()
+	return f.moveShareWithAllotment(share, share.getDisplacedKbps(), reason, maxUtilization)
+}
+
+// moveShareWithAllotment is moveShare if kbps fits elsewhere.
+func (f *Fleet) moveShareWithAllotment(share *Share, kbps int64, reason MoveReason, maxUtilization float64) bool {
+	meeting := share.Meeting
 	share.IsLeaving = true // Excludes its forwarder from the search.
 	allot := func() bool { return f.allotDisplacedLoad(meeting, kbps, maxUtilization) }
 	isAllotted := f.allotFallbackSuccessor(share) || f.now < f.unreachedUntil && f.allotOnReachedForwarders(allot) || allot()

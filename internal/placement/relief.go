@@ -59,13 +59,23 @@ func (f *Fleet) PlanRelief(now time.Duration, forwarder *Forwarder) []*Meeting {
 			// For what it can no longer carry, the others give up enhancement layers, as after a failure.
 			maxUtilization = 1 / (1 - f.reserve.GetKeptBaseShare())
 		}
-		if kbps > 0 && share.Meeting.canMove(f.now, cooldown) && f.moveShare(share, MoveReasonHot, maxUtilization) {
+		if kbps > 0 && share.Meeting.canMove(f.now, cooldown) && (f.moveShare(share, MoveReasonHot, maxUtilization) || f.splitShare(share)) {
 			excessKbps -= kbps
 			forwarder.reliefEndsAt = now + sustainedTime
 			moved = append(moved, share.Meeting)
 		}
 	}
 	return moved
+}
+
+// splitShare starts the move of a share that exceeds its forwarder and lacks tiles, if a part of it fits elsewhere. Once the
+// targets refuse members, ExtendMeeting cancels the move, and the remaining members stay.
+func (f *Fleet) splitShare(share *Share) bool {
+	source := share.Forwarder
+	if !source.report.WithholdsTiles || share.load.Present <= scaleKbps(source.capacityKbps, f.getUsableShare()) {
+		return false
+	}
+	return f.moveShareWithAllotment(share, scaleKbps(source.capacityKbps, sheddingReliefShare), MoveReasonHot, f.getUsableShare())
 }
 
 // canRelieve reports false while shedding that no load explains is widespread. Its cause is then common,
