@@ -2,7 +2,7 @@
 
 Each file is one design decision, with the options tried, their figures and the wrong guesses. It describes the code of its time; the [manual](../README.md#documentation) describes today's.
 
-[bugs/](bugs) has one note per bug, fixed or open. [Known issues](../README.md#known-issues) lists the open ones, and [open-bugs](open-bugs.md) the unconfirmed leads.
+[bugs/](bugs) has one note per bug, fixed or open. [Known issues](../README.md#known-issues) lists the open ones, and [open-bugs](open-bugs.md) the unconfirmed leads. [reviews/](reviews) has the verdicts on changed tests.
 
 ## Capacity
 
