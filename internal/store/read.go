@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/galewood-learning/galemeet/internal/clock"
 )
@@ -21,6 +22,8 @@ const (
 	// watchProgressInterval is how often a member tells an idle watch its revision. For a watch that resumes
 	// from an old one, etcd reads every later write of the whole store, and applies nothing meanwhile.
 	watchProgressInterval = time.Second
+	// freshnessHeader gives a watch of FollowWithFreshness its own gRPC stream.
+	freshnessHeader = "galemeet-fresh-prefix"
 )
 
 // Entry is the value of a key at one version, or the key's deletion.
@@ -182,7 +185,13 @@ func (w *prefixWatch) run(ctx context.Context) error {
 // watchMember delivers changes from one member. It returns nil if that member
 // fails, has no leader or stops responding.
 func (w *prefixWatch) watchMember(ctx context.Context, index int32, member *clientv3.Client) error {
-	watchContext, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
+	streamContext := clientv3.WithRequireLeader(ctx)
+	if w.freshness != nil {
+		// Watches with equal metadata share a stream. RequestProgress is ignored while one of them catches up, and its
+		// answer goes to all of them, also to one that was created meanwhile and has not reached that revision.
+		streamContext = metadata.AppendToOutgoingContext(streamContext, freshnessHeader, w.prefix)
+	}
+	watchContext, cancel := context.WithCancel(streamContext)
 	monitorDone := make(chan struct{})
 	defer func() { cancel(); <-monitorDone }()
 	go func() {
