@@ -31,11 +31,11 @@ func startHistoryWorkers(environment *node.Environment, storeClient *store.Clien
 	}
 	outbox := events.NewOutbox(storeClient)
 	tables := eventdb.NewAttached(opened, outbox)
-	sender, err := webhook.NewSender(environment, outbox, tables)
+	ingester := ingest.New(storeClient, tables, environment.Logger, environment.Metrics)
+	sender, err := webhook.NewSender(environment, outbox, tables, ingester)
 	if err != nil {
 		return nil, errors.Join(err, opened.Close())
 	}
-	ingester := ingest.New(storeClient, tables, environment.Logger, environment.Metrics)
 	ctx, cancel := context.WithCancel(context.Background())
 	var workers sync.WaitGroup
 	workers.Go(func() { ingester.Run(ctx) })

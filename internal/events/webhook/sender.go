@@ -15,6 +15,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/events/ingest"
 	"github.com/galewood-learning/galemeet/internal/node"
 )
 
@@ -56,12 +57,17 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 type Sender struct {
 	outbox *events.Outbox
 	tables *eventdb.Tables
+	// ingester only waits; it need not run in this process.
+	ingester *ingest.Ingester
 	// receiver is nil if no webhook is configured.
 	receiver *receiver
 	logger   *slog.Logger
 	metrics  metrics
 	// failureTimeout is how long deliveries fail before this gateway resigns. The cause may be its route, address or secret.
 	failureTimeout time.Duration
+
+	// serverID is that of the last database server on which completeErasures has succeeded.
+	serverID string
 
 	pacer pacer
 	retry retrySchedule
@@ -78,9 +84,9 @@ type Sender struct {
 }
 
 // NewSender fails if the configured webhook has no valid secret.
-func NewSender(environment *node.Environment, outbox *events.Outbox, tables *eventdb.Tables) (s *Sender, err error) {
+func NewSender(environment *node.Environment, outbox *events.Outbox, tables *eventdb.Tables, ingester *ingest.Ingester) (s *Sender, err error) {
 	s = &Sender{
-		outbox: outbox, tables: tables, logger: environment.Logger, metrics: newMetrics(environment.Metrics),
+		outbox: outbox, tables: tables, ingester: ingester, logger: environment.Logger, metrics: newMetrics(environment.Metrics),
 		failureTimeout: maxRetryInterval, pacer: pacer{batchBytes: maxBatchBytes},
 	}
 	if settings := environment.Config.Gateway; settings.WebhookURL != "" {
@@ -124,6 +130,14 @@ func (s *Sender) runStep(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
+	// This follows ListBacklog, so that it detects a backlog from another server.
+	serverID, err := s.tables.ReadServerID(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if serverID != s.serverID {
+		return 0, s.completeErasures(ctx, serverID)
+	}
 	if s.retry.mayHaveWork && (len(backlog) == 0 || s.failureStartTime.IsZero()) {
 		return s.retryRejected(ctx, len(backlog) == 0)
 	}
@@ -131,6 +145,18 @@ func (s *Sender) runStep(ctx context.Context) (time.Duration, error) {
 		return pollInterval, nil
 	}
 	return s.deliverBacklog(ctx, backlog)
+}
+
+// completeErasures applies every acknowledged erasure, which the server with serverID may lack after a failover.
+func (s *Sender) completeErasures(ctx context.Context, serverID string) error {
+	err := s.ingester.WaitUntilCurrent(ctx, events.FleetID)
+	for hadWork := true; hadWork && err == nil; {
+		hadWork, err = s.tables.ContinueErasures(ctx)
+	}
+	if err == nil {
+		s.serverID = serverID
+	}
+	return err
 }
 
 func (s *Sender) reportBacklog(ctx context.Context, backlog []eventdb.QueuedEvent) error {

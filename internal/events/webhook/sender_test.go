@@ -79,7 +79,7 @@ func (f *fixture) newSender(answerRequest func(header http.Header, body string) 
 	settings := &environment.Config.Gateway
 	settings.WebhookURL, settings.WebhookSecretFile = server.URL, filepath.Join(f.t.TempDir(), "secret")
 	require.NoError(f.t, os.WriteFile(settings.WebhookSecretFile, []byte(strings.Repeat("s", minSecretBytes)), 0o600))
-	sender, err := NewSender(environment, events.NewOutbox(f.client), f.tables)
+	sender, err := NewSender(environment, events.NewOutbox(f.client), f.tables, f.ingester)
 	require.NoError(f.t, err)
 	return sender
 }
@@ -307,4 +307,27 @@ func TestRetryUsesNewConnection(t *testing.T) {
 	require.Error(t, target.postBody(ctx, nil))
 	require.NoError(t, target.postBody(t.Context(), nil))
 	require.NotEqual(t, <-addresses, <-addresses)
+}
+
+// A restart stands for a failover to a standby that lacks the erasure.
+func TestSenderAppliesErasuresAfterServerChange(t *testing.T) {
+	t.Parallel()
+	server := databasetest.StartPostgreSQL(t)
+	f := newFixtureOn(t, server.GetCluster())
+	sender := f.newSender(func(_ http.Header, body string) int {
+		assert.NotContains(t, body, `"participant_id":"s0"`)
+		return http.StatusOK
+	})
+	_, err := sender.runStep(t.Context())
+	require.NoError(t, err)
+	f.queueEvents(2)
+	server.Kill()
+	erasure := roster.Event{Kind: events.KindChanged, Detail: eventdb.ActionErase, ParticipantID: "s0", UnixMs: time.Now().UnixMilli()}
+	require.NoError(t, sender.outbox.AddChanges(t.Context(), []events.StoredEvent{{RosterKey: events.FleetID, Event: erasure}}))
+	server.Start()
+	require.Eventually(t, func() bool {
+		_, _ = sender.runStep(t.Context()) // The connections to the previous server fail.
+		return f.eventCount.Load() > 0
+	}, testTimeout, testInterval)
+	require.EqualValues(t, 1, f.eventCount.Load())
 }
