@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
@@ -201,5 +204,69 @@ func TestOwnersAgreeThatUnscheduledLessonIsNoLongerOpen(t *testing.T) {
 		teacher := r.startSession(modelSession{participantID: "t2", isTeacher: true}, last, signaling.Join{})
 		r.advanceAndCompare(4 * time.Second)
 		require.Equal(r.t, open.label, r.getActualView(teacher).EarlierOpenLesson)
+	})
+}
+
+// repeatImport deletes all schedules, and stores them again one by one. That must change nothing, so the model is not told.
+func (r *modelRun) repeatImport(requestInterval time.Duration) {
+	var records []*clusterpb.Schedule
+	r.cluster.update(func() {
+		records = slices.Collect(r.cluster.leader.SnapshotSchedules().ScanListed(&clusterpb.ListSchedulesRequest{MeetingId: virtualMeetingID}))
+	})
+	r.sendScheduleRequest(&clusterpb.SetScheduleRequest{Schedule: &clusterpb.Schedule{}, Remove: true})
+	for _, record := range records {
+		time.Sleep(requestInterval)
+		imported := proto.CloneOf(record)
+		imported.LessonId = 0
+		require.Equal(r.t, record.LessonId, r.sendScheduleRequest(&clusterpb.SetScheduleRequest{Schedule: imported})[0].LessonId)
+	}
+}
+
+func TestRepeatedImportMovesNoLobbyIntoPreviousClass(t *testing.T) {
+	runWithModel(t, 0, func(r *modelRun) {
+		r.addLessonAfter(-time.Hour)
+		r.requireJoin("t1", "joined")
+		next := r.addLessonAfter(time.Minute)
+		r.advanceAndCompare(time.Second)
+		student := r.requireJoin("s1", "waiting")
+		r.repeatImport(10 * time.Second)
+		r.advanceAndCompare(2 * time.Minute)
+		r.requireJoin("t2", "joined")
+		require.Equal(r.t, r.lessonIDs[next], student.client.lessonID)
+	})
+}
+
+func TestLobbyMovesAfterDeletionOfAllWithoutItsImport(t *testing.T) {
+	for startDelay, expectedDelay := range map[time.Duration]time.Duration{0: 4 * time.Second, time.Minute: modelDeletionTimeout} {
+		runWithModel(t, 0, func(r *modelRun) {
+			deleted := r.addLessonAfter(0)
+			student := r.requireJoin("s1", "waiting")
+			r.sendScheduleRequest(&clusterpb.SetScheduleRequest{Schedule: &clusterpb.Schedule{}, Remove: true})
+			other := &clusterpb.Schedule{
+				Title: "Another class", StartUnixMs: deleted.schedule.start.Add(startDelay).UnixMilli(), DeclaredSize: 5, OriginZone: virtualZone,
+				Policy: &clusterpb.LessonPolicy{OpenWithoutTeacher: true},
+			}
+			otherID := r.sendScheduleRequest(&clusterpb.SetScheduleRequest{Schedule: other})[0].LessonId
+			time.Sleep(expectedDelay + 4*time.Second)
+			r.cluster.update(func() { require.Equal(r.t, otherID, student.client.lessonID) })
+		})
+	}
+}
+
+func TestNewcomerDuringImportEntersNoPreviousClass(t *testing.T) {
+	knownbug.ExpectFailure(t, "import-opens-previous-class", "entered the previous class", func(t *testing.T) {
+		runWithModel(t, 0, func(r *modelRun) {
+			r.addLessonAfter(-time.Hour)
+			r.requireJoin("t1", "joined")
+			r.addLessonAfter(time.Minute)
+			r.advanceAndCompare(time.Second)
+			r.sendScheduleRequest(&clusterpb.SetScheduleRequest{Schedule: &clusterpb.Schedule{}, Remove: true})
+			time.Sleep(time.Second)
+			student := r.startSession(modelSession{participantID: "s1"}, nil, signaling.Join{})
+			time.Sleep(4 * time.Second)
+			var status string
+			r.cluster.update(func() { status = student.client.status })
+			require.NotEqual(r.t, "joined", status, "s1 entered the previous class")
+		})
 	})
 }

@@ -12,7 +12,7 @@ import (
 const (
 	// minRedirectAge paces the redirects of a client that names no lesson, while the clocks of this gateway and of the global leader disagree.
 	minRedirectAge = 2 * time.Second
-	// cancellationTimeout is how long those whose token names a deleted lesson wait for it to be stored again.
+	// cancellationTimeout is how long the lobby of a deleted lesson waits for it to be stored again.
 	cancellationTimeout = time.Minute
 )
 
@@ -40,11 +40,12 @@ type assignedLessons struct {
 	hasUnscheduledMembers bool
 	// unscheduledUntilUnixMs describes that assignment, or else this one.
 	unscheduledUntilUnixMs int64
+	awaitsImport           bool
 }
 
 func decodeLessons(assignment *clusterpb.Assignment) *assignedLessons {
 	lessons := &assignedLessons{all: lesson.DecodeAll(assignment.Lessons), ownID: assignment.UnscheduledLessonId, hasUnscheduledMembers: assignment.HasUnscheduledMembers}
-	lessons.unscheduledUntilUnixMs = assignment.UnscheduledUntilUnixMs
+	lessons.unscheduledUntilUnixMs, lessons.awaitsImport = assignment.UnscheduledUntilUnixMs, assignment.AwaitsImport
 	if lesson.Find(lessons.all, lessons.ownID) == nil {
 		_, lessons.ownID = lesson.ParseKey(assignment.MeetingId)
 	}
@@ -148,7 +149,9 @@ func (m *Meeting) redirectLobby() {
 	if !m.roster.IsOver() && !lessons.findOwnLesson().Status.IsRemoved {
 		m.timetable.storedTime = m.now
 	}
-	if len(m.lobby.sessions) == 0 || m.roster.HasTeacher() || m.isAwaitingRemoval() {
+	// During an import, another class's lesson can be the open one.
+	mayBeImported := lessons.awaitsImport && m.now-m.timetable.storedTime < cancellationTimeout
+	if len(m.lobby.sessions) == 0 || m.roster.HasTeacher() || m.isAwaitingRemoval() || mayBeImported {
 		return
 	}
 	hasDestination := !m.isOpen() && (m.findOpenLesson() != nil || lessons.hasUnscheduledMembers)

@@ -173,7 +173,8 @@ func (l *Leader) refreshLessons(target *meeting) bool {
 	isEqual := func(a, b *clusterpb.Lesson) bool { return proto.Equal(a, b) }
 	newest := cmp.Or(target.inFlight, target.committed)
 	if target.isEnding || target.isDirty || slices.EqualFunc(newest.Lessons, l.buildLessons(target), isEqual) &&
-		newest.HasUnscheduledMembers == l.hasUnscheduledMembers(target) && newest.UnscheduledUntilUnixMs == l.getUnscheduledEnd(target) {
+		newest.HasUnscheduledMembers == l.hasUnscheduledMembers(target) && newest.UnscheduledUntilUnixMs == l.getUnscheduledEnd(target) &&
+		newest.AwaitsImport == l.isAwaitingImport(target) {
 		return false
 	}
 	l.commitMeeting(target, nil)

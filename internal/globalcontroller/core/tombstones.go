@@ -5,6 +5,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/timetable"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 )
 
 // Tokens name a lesson by its ID, so the ID of a deleted lesson returns only with that lesson (journal/bugs/cancelled-links-enter-other-class.md).
@@ -38,4 +39,11 @@ func (l *Leader) findRestorable(schedule *clusterpb.Schedule) *clusterpb.Schedul
 		}
 	}
 	return nil
+}
+
+// isAwaitingImport returns Assignment.awaits_import. Another lesson at the same start shows that the import has changed this one.
+func (l *Leader) isAwaitingImport(target *meeting) bool {
+	meetingID, lessonID := lesson.ParseKey(target.id)
+	stored := l.schedules.FindByID(meetingID, lessonID)
+	return stored.GetIsRestorable() && l.schedules.SelectIndex(meetingID).FindByStart(meetingID, stored.StartUnixMs) == nil
 }
