@@ -17,7 +17,7 @@ func newShardCommand() *cobra.Command {
 		Use:   "add",
 		Short: "Add the new shards of the cluster file",
 		Long: "Add each entry of shards in the cluster file that the cluster lacks. Start its members first, with galemeet global-controller.\n" +
-			"The meetings that move keep their media, and their other requests wait for a few seconds. A shard cannot be removed.\n" +
+			"The meetings that move keep their media, and their other requests wait for the copy. A shard cannot be removed.\n" +
 			"An addition that has begun completes without this command, which may be repeated. Take a backup afterwards.",
 		Args: cobra.NoArgs,
 	}

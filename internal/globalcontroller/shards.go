@@ -101,8 +101,18 @@ func (t *term) completeShardAddition() error {
 		[]clientv3.Op{clientv3.OpPut(store.ShardAdditionKey, store.AdditionDeleting)}, nil)); err != nil {
 		return err
 	}
+	// For each page of the embedded client, etcd would count all remaining keys, and commit nothing meanwhile. See store.ReadPage.
+	global, err := store.NewClusterClient(t.replica.environment)
+	if err != nil {
+		return err
+	}
+	defer global.Close()
 	for _, sourceNumber := range sharding.ListShards(addedNumber - 1) {
-		if err := deleteMovedKeys(t.ctx, shards.GetClient(sourceNumber), addedNumber); err != nil {
+		source := global
+		if sourceNumber != sharding.GlobalGroup {
+			source = shards.GetClient(sourceNumber)
+		}
+		if err := deleteMovedKeys(t.ctx, source, addedNumber); err != nil {
 			return err
 		}
 	}

@@ -6,7 +6,9 @@
 
 **Cause.** Each new member read the source in linearizable pages of 1,000 keys, at two round trips each, and discarded its copy after 2 minutes.
 
-**Fix.** A new member streams the source's export, as a start does, from a member in its own zone if there is one. Only 15 s without a message end that stream. With the tester's script, a request waits for 24 s.
+**Fix.** A new member streams the source's export, as a start does, from a member in its own zone if there is one. Only 15 s without a message end that stream. With the tester's script, a request waits for 24 s. With 2.5 million schedules it waited for 48, 59 and 94 s, with all processes and other tests on four shared cores.
+
+**Second cause.** In one such run, the deletion of the moved keys had not ended after 15 minutes, in which the global group changed its leader twice. The leader read each page through its embedded client, for which etcd counts all remaining keys while it blocks commits. It now reads them over the network, where the count is omitted.
 
 **Cost.** A new member needs disk space for its largest source during the copy, and receives the keys that do not move too.
 
