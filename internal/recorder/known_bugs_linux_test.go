@@ -54,6 +54,36 @@ func TestDeletionOfARecordingFreesTheFullDiskOfTheEmbeddedDatabase(t *testing.T)
 	})
 }
 
+func (c *testCluster) joinMember(meetingID, participantID string, role signaling.Role) *client.Client {
+	token, err := c.keyring.IssueToken(auth.Claims{ParticipantID: participantID, MeetingID: meetingID, Role: role, ExpiresAt: time.Now().Add(time.Hour)})
+	require.NoError(c.t, err)
+	member, err := client.Join(c.t.Context(), client.Config{GatewayURLs: c.GetGatewayURLs(""), Token: token, SlotLayers: []uint32{2, 2, 2}}, nil)
+	require.NoError(c.t, err)
+	c.t.Cleanup(member.Close)
+	return member
+}
+
+func TestStartRightAfterRecordingDisabledIsRefused(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, "start-overtakes-recording-disabled", "the start is acknowledged", func(t *testing.T) {
+		const lessonCount = 10
+		c := startTestCluster(t, 1, lessonCount)
+		for index := range lessonCount {
+			meetingID := fmt.Sprint("north.math-", index)
+			var stored struct {
+				LessonID int64 `json:"lesson_id"`
+			}
+			schedule := fmt.Sprintf(`{"start_time":%q,"declared_size":2,"zone":"north"}`, time.Now().Format(time.RFC3339))
+			require.NoError(t, json.Unmarshal([]byte(c.waitForResponse("PUT", "/v1/schedules/"+meetingID, schedule, "lesson_id")), &stored))
+			teacher := c.joinMember(meetingID, "teacher", signaling.RoleTeacher)
+			c.waitForResponse("PATCH", fmt.Sprint("/v1/schedules/", meetingID, "/", stored.LessonID), `{"policy":{"recording_disabled":true}}`, "lesson_id")
+			err := teacher.Moderate(t.Context(), signaling.Moderate{Action: signaling.ActionStartRecording})
+			require.Error(t, err, "the start is acknowledged")
+			require.ErrorContains(t, err, "turned off")
+		}
+	})
+}
+
 func (c *testCluster) getForwarderName(meetingID, participantID string) string {
 	var description struct{ Forwarder string }
 	response := c.waitForResponse("GET", "/v1/meetings/"+meetingID+"/participants/"+participantID, "", `"forwarder":"north`)
@@ -71,11 +101,7 @@ func TestFailoverOfOnlyThePublishersForwarderIsAGap(t *testing.T) {
 		// Viewers fill the teacher's forwarder, so that the recorder gets another.
 		for viewerCount := 0; ; viewerCount++ {
 			viewerID := fmt.Sprint("viewer-", viewerCount)
-			token, err := c.keyring.IssueToken(auth.Claims{ParticipantID: viewerID, MeetingID: "north.math", Role: signaling.RoleStudent, ExpiresAt: time.Now().Add(time.Hour)})
-			require.NoError(t, err)
-			viewer, err := client.Join(t.Context(), client.Config{GatewayURLs: c.GetGatewayURLs(""), Token: token, SlotLayers: []uint32{2, 2, 2}}, nil)
-			require.NoError(t, err)
-			t.Cleanup(viewer.Close)
+			c.joinMember("north.math", viewerID, signaling.RoleStudent)
 			if c.getForwarderName("north.math", viewerID) != failedName {
 				break
 			}

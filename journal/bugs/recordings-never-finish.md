@@ -8,6 +8,6 @@
 
 **Fix.** The timeout is 6 s plus the connection timeouts of all hosts, and the registration runs beside the uploads. A registration has a constant number of round trips. The finisher resigns after a failure, counts it for an alert, and gives each recording its own timeout.
 
-**Cost.** While one recording fails, the job changes its gateway every 10 s, and the search for unlisted recordings, which starts a minute into a term, does not run.
+**Cost.** While one recording fails, the job changes its gateway every 10 s, and the search for unlisted recordings, which starts 30 s into a term, does not run.
 
 **Test.** `TestFinisherWithoutDatabaseResigns`, `TestBacklogIsRegisteredInFewRoundTripsBehindAnUnresponsiveHost`.

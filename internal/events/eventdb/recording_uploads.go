@@ -88,13 +88,17 @@ func insertRecordingParticipants(ctx context.Context, transaction *database.Tran
 }
 
 // AdoptRecording makes a recording due. If the database lacks it, it is added as unpublished, because its publication is unknown.
+// So is one of which the database has only updates. FinishRecording applies those again.
 func (t *Tables) AdoptRecording(ctx context.Context, recordingID string, description *recording.Description) error {
 	var changeRows [][]any
 	for _, change := range description.Changes {
 		changeRows = append(changeRows, []any{recordingID, int64(change.RosterVersion), change.UnixMs, string(change.Status)})
 	}
 	return t.runExclusively(ctx, func(transaction *database.Transaction) error {
+		_, err := transaction.ExecContext(ctx, `UPDATE recordings SET is_published = 0 WHERE recording_id = $1 AND state = 'pending'
+			AND NOT EXISTS (SELECT 1 FROM recording_uploads WHERE recording_id = $1)`, recordingID)
 		return cmp.Or(
+			err,
 			transaction.InsertRows(ctx, "recordings", recordingKeyColumns+", is_published",
 				[][]any{{recordingID, description.MeetingID, description.LessonID, description.StartUnixMs, convertFlag(false)}}),
 			transaction.InsertRows(ctx, "recording_changes", recordingChangeColumns, changeRows),

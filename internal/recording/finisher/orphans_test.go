@@ -2,12 +2,16 @@ package finisher
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/events/ingest"
+	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
 func TestRecordingThatTheDatabaseLacksIsListedAgainOnlyByItsCluster(t *testing.T) {
@@ -52,5 +56,53 @@ func TestRecordingThatTheDatabaseLacksIsListedAgainOnlyByItsCluster(t *testing.T
 				require.Equal(t, hasObjects, len(objects) > 0, "%s after %v", recordingID, elapsed)
 			}
 		}
+	})
+}
+
+// addLostRecording finishes a recording, and returns the database to the time before its start.
+func (f *fixture) addLostRecording() *testRecording {
+	f.ReadOwnerIDs = func(context.Context) ([]string, error) { return []string{"store"}, nil }
+	lost := f.addRecording(time.Now(), "teacher")
+	require.NoError(f.t, f.finishRecordings())
+	for _, table := range []string{"recordings", "recording_changes", "recording_participants"} {
+		_, err := f.database.ExecuteStatement(f.t.Context(), "DELETE FROM "+table+" WHERE recording_id = $1", lost.ID)
+		require.NoError(f.t, err)
+	}
+	return lost
+}
+
+func TestGapOfTheHistoryStartsASearchUntilOneSucceeds(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var last orphanSearch
+		searchStorage := func() error {
+			_, err := f.adoptOrphansIfDue(t.Context(), &last)
+			return err
+		}
+		require.NoError(t, searchStorage())
+		lost := f.addLostRecording()
+		require.NoError(t, searchStorage())
+		require.Nil(t, f.findRecording(lost), "no search is due")
+		gap := roster.Event{Kind: events.KindChanged, UnixMs: time.Now().UnixMilli(), Detail: ingest.ActionGap + ":start/end"}
+		f.insertEvents(f.setVersion(events.StoredEvent{RosterKey: events.FleetID, Event: gap}))
+		for _, waitErr := range []error{errors.New("the ingester is behind"), nil} {
+			f.WaitUntilCurrent = func(context.Context, ...string) error { return waitErr }
+			require.Equal(t, waitErr, searchStorage())
+		}
+		require.NotNil(t, f.findRecording(lost))
+	})
+}
+
+func TestLostRecordingWithARefilledUpdateIsFinishedAgain(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		lost := f.addLostRecording()
+		f.insertEvents(f.makeCommand(eventdb.RecordingCommand{Update: &eventdb.RecordingUpdate{Metadata: map[string]string{"title": "Fractions"}}}, &lost.Recording))
+		unfinished := f.addRecording(time.Now().Add(time.Minute), "teacher")
+		foreignIDs, err := f.AdoptOrphans(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, foreignIDs)
+		require.NoError(t, f.finishRecordings())
+		listed := f.findRecording(lost)
+		require.Equal(t, []any{eventdb.RecordingReady, false, "Fractions"}, []any{listed.State, listed.IsPublished, listed.Metadata["title"]})
+		require.True(t, f.findRecording(unfinished).IsPublished)
 	})
 }
