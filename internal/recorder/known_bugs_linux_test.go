@@ -13,8 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
-	"github.com/galewood-learning/galemeet/client"
-	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/knownbug"
@@ -51,36 +49,6 @@ func TestDeletionOfARecordingFreesTheFullDiskOfTheEmbeddedDatabase(t *testing.T)
 			_, err := os.Stat(filepath.Join(filepath.Dir(c.ConfigPath), "recordings", recordingID))
 			return os.IsNotExist(err)
 		})
-	})
-}
-
-func (c *testCluster) joinMember(meetingID, participantID string, role signaling.Role) *client.Client {
-	token, err := c.keyring.IssueToken(auth.Claims{ParticipantID: participantID, MeetingID: meetingID, Role: role, ExpiresAt: time.Now().Add(time.Hour)})
-	require.NoError(c.t, err)
-	member, err := client.Join(c.t.Context(), client.Config{GatewayURLs: c.GetGatewayURLs(""), Token: token, SlotLayers: []uint32{2, 2, 2}}, nil)
-	require.NoError(c.t, err)
-	c.t.Cleanup(member.Close)
-	return member
-}
-
-func TestStartRightAfterRecordingDisabledIsRefused(t *testing.T) {
-	t.Parallel()
-	knownbug.AllowFailure(t, "start-overtakes-recording-disabled", "the start is acknowledged", func(t *testing.T) {
-		const lessonCount = 10
-		c := startTestCluster(t, 1, lessonCount)
-		for index := range lessonCount {
-			meetingID := fmt.Sprint("north.math-", index)
-			var stored struct {
-				LessonID int64 `json:"lesson_id"`
-			}
-			schedule := fmt.Sprintf(`{"start_time":%q,"declared_size":2,"zone":"north"}`, time.Now().Format(time.RFC3339))
-			require.NoError(t, json.Unmarshal([]byte(c.waitForResponse("PUT", "/v1/schedules/"+meetingID, schedule, "lesson_id")), &stored))
-			teacher := c.joinMember(meetingID, "teacher", signaling.RoleTeacher)
-			c.waitForResponse("PATCH", fmt.Sprint("/v1/schedules/", meetingID, "/", stored.LessonID), `{"policy":{"recording_disabled":true}}`, "lesson_id")
-			err := teacher.Moderate(t.Context(), signaling.Moderate{Action: signaling.ActionStartRecording})
-			require.Error(t, err, "the start is acknowledged")
-			require.ErrorContains(t, err, "turned off")
-		}
 	})
 }
 

@@ -99,3 +99,21 @@ func TestTokenCheckDescribesTheRosterOfTheTokensLesson(t *testing.T) {
 	}
 	requireCheck(runningID, signaling.TokenCheck{Record: signaling.ScopeEveryone, RecordUnknown: true})
 }
+
+func TestStartRightAfterRecordingDisabledIsRefused(t *testing.T) {
+	t.Parallel()
+	const lessonCount = 10
+	c := startTestCluster(t, 1, lessonCount)
+	for index := range lessonCount {
+		meetingID := fmt.Sprint("north.math-", index)
+		var stored struct {
+			LessonID int64 `json:"lesson_id"`
+		}
+		schedule := fmt.Sprintf(`{"start_time":%q,"declared_size":2,"zone":"north"}`, time.Now().Format(time.RFC3339))
+		require.NoError(t, json.Unmarshal([]byte(c.waitForResponse("PUT", "/v1/schedules/"+meetingID, schedule, "lesson_id")), &stored))
+		teacher := c.joinMember(meetingID, "teacher", signaling.RoleTeacher)
+		c.waitForResponse("PATCH", fmt.Sprint("/v1/schedules/", meetingID, "/", stored.LessonID), `{"policy":{"recording_disabled":true}}`, "lesson_id")
+		err := teacher.Moderate(t.Context(), signaling.Moderate{Action: signaling.ActionStartRecording})
+		require.ErrorContains(t, err, "turned off")
+	}
+}

@@ -59,7 +59,7 @@ func (d *draft) checkRecordingAction(request *Request) *signaling.Error {
 	case moderate.Action == signaling.ActionPauseRecording && recording.Status == "":
 		return errNoRecording
 	case moderate.Action != signaling.ActionStartRecording:
-	case d.isRecordingDisabled() && (recording.Status != signaling.RecordingRunning || moderate.Scope == signaling.ScopeEveryone && recording.Scope != moderate.Scope):
+	case (d.isRecordingDisabled() || request.IsRecordingDisabled) && (recording.Status != signaling.RecordingRunning || moderate.Scope == signaling.ScopeEveryone && recording.Scope != moderate.Scope):
 		return errRecordingDisabled
 	case recording.Status != signaling.RecordingRunning:
 		return request.RecordingRefusal

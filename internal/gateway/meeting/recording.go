@@ -1,19 +1,25 @@
 package meeting
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
-// placementInterval is how long a placed recorder may take to join before another is requested.
-const placementInterval = 2 * time.Second
+const (
+	// placementInterval is how long a placed recorder may take to join before another is requested.
+	placementInterval = 2 * time.Second
+	// startCheckTimeout bounds the calls that precede a start. It ends before a client repeats its request.
+	startCheckTimeout = 1500 * time.Millisecond
+)
 
 var errRecordingDisabled = &signaling.Error{Code: signaling.CodeInvalidRequest, Message: config.ErrRecordingDisabled.Error()}
 
@@ -48,10 +54,18 @@ func (m *Meeting) submitToRoster(request *roster.Request, handleError func(*sign
 	case m.services.Recorders == nil:
 		submitWithRefusal(errRecordingDisabled)
 	default:
+		meetingID, _ := lesson.ParseKey(m.id)
+		lessonID := cmp.Or(m.getScheduledID(), m.roster.GetLesson().ID)
 		m.services.System.StartTask(func() {
-			meetingID, _ := lesson.ParseKey(m.id)
-			refusal := m.services.Recorders.ReserveCapacity(m.ctx, meetingID)
-			m.queueTask(func() { submitWithRefusal(refusal) })
+			ctx, cancel := context.WithTimeout(m.ctx, startCheckTimeout)
+			defer cancel()
+			// An acknowledged edit reaches the assignment later. Without the leader's answer, the assignment's policy decides.
+			schedule, _ := m.services.Leader.GetSchedule(ctx, &clusterpb.GetScheduleRequest{MeetingId: meetingID, LessonId: lessonID})
+			refusal := m.services.Recorders.ReserveCapacity(ctx, meetingID)
+			m.queueTask(func() {
+				request.IsRecordingDisabled = schedule.GetPolicy().GetRecordingDisabled()
+				submitWithRefusal(refusal)
+			})
 		})
 	}
 }
