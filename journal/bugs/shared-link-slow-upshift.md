@@ -18,3 +18,7 @@
 **Test.** `bursts-end-limit` shows the fix. The open part is the case `upshift-after-recovery` of `TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers`, expected to fail. The tester also found that 473584a had reduced an expected failure of 24 seeds to one passing seed; `five-viewers-fit-in-time` restores it.
 
 **State at 3360fe69.** After their shared link recovers, a few viewers need 2 to 6 s for their layers, on real processes. Simulated on 24 seeds from 8840001, `TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers` has 17 of 24 runs, with a mean of 3 s.
+
+**Groups of four and more.** A model tester found that the [fair share for 4 to 11 viewers](ordinary-situations-break-promises.md#a-small-school-line-fills-or-falls-back) slows their upshifts. Five Chromium viewers shared a line that returned to 20 Mbps from 300, 1,100 or 1,500 kbps, five times in two runs of each build. Most regained 360p after 4 to 6 s, against 1 to 3 s with b5090c41. At 1,100 kbps they had fewer frozen seconds than before.
+
+In the simulator, on 12 seeds, five viewers need a mean of 5.8 s instead of 4.8 s from 400 kbps each. Fifteen need 5.8 s with either minimum size, so small groups now have the delay of large ones. The probable cause, from the code, is the group's ramp and its `proofDuration`. No fix was tried. The case `five-viewers-upshift-after-recovery` is expected to fail.

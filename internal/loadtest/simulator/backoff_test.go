@@ -94,9 +94,12 @@ func TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers(t *testing.T) {
 			require.Less(t, meanFreezeShare, 0.01)
 		})
 	}
-	recoveryScenario := buildBackoffScenario(1, 4, "downlink_kbps: 50000, rtt_ms: 30, queue_ms: 100",
-		"{type: shared_capacity_curve, target: 'provider:home', kbps_per_active_member: [[10, 5000], [10.1, 400], [20, 400], [20.1, 5000]]}", "max_recovery_to_reference_s: 2") +
-		"provider_groups: [{name: home, share: 1, shared_queue_ms: 250}]\n"
+	buildRecovery := func(viewerCount int) string {
+		return buildBackoffScenario(1, viewerCount+1, "downlink_kbps: 50000, rtt_ms: 30, queue_ms: 100",
+			"{type: shared_capacity_curve, target: 'provider:home', kbps_per_active_member: [[10, 5000], [10.1, 400], [20, 400], [20.1, 5000]]}", "max_recovery_to_reference_s: 2") +
+			"provider_groups: [{name: home, share: 1, shared_queue_ms: 250}]\n"
+	}
+	recoveryScenario := buildRecovery(3)
 	t.Run("bursts-end-limit", func(t *testing.T) {
 		t.Parallel()
 		const seedCount = 8
@@ -124,6 +127,10 @@ func TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers(t *testing.T) {
 		{
 			name: "upshift-after-recovery", seedCount: knownBugSeedCount, knownBug: "shared-link-slow-upshift", failurePattern: `recovery_to_reference_s .* FAIL`,
 			scenario: recoveryScenario,
+		},
+		{
+			name: "five-viewers-upshift-after-recovery", seedCount: knownBugSeedCount, knownBug: "shared-link-slow-upshift", failurePattern: `recovery_to_reference_s .* FAIL`,
+			scenario: buildRecovery(5),
 		},
 		{
 			name: "short-queue", scenario: buildSharedLink(5, 100, collapse),

@@ -28,6 +28,7 @@ var regressionLimits = map[string]float64{
 	"drop-beside-download":                      11.1,   // 8.25
 	"far-below-base-layers":                     57.4,   // 27
 	"five-viewers-fit-in-time":                  5.53,   // 2.42
+	"five-viewers-upshift-after-recovery":       7.02,   // 5.83
 	"moves-off-throttled-forwarder":             440,    // 356
 	"narrow-links-on-stalling-host":             15.7,   // 4.75
 	"near-base-layers":                          1.29,   // 0.333
