@@ -24,3 +24,16 @@ Simulation of 60 s of the school hour beyond its capacity: `--cpu-factor 8 --sca
 **Cost.** By arithmetic, a fleet that the CPU limits admits 10% less at full quality from 20 forwarders on, 19% less with seven, and 37% less with three. Layouts of base layers lose less. A saturated loop needs about 5% more CPU time ([measured earlier](../service-batching.md#cpu-time)), and pads 19% of its bytes, where its test allows 18%. That is the expected failure `saturated-loop-pads-more`.
 
 **Test.** `TestSurvivorsOfAFailureHaveIdleTimeAtFullQuality`, `TestDeferMorePicturesAsUtilizationRises`.
+
+## Measured cost
+
+Real processes on an idle 32-vCPU AMD EPYC VM, over loopback, alternating. Cells are smooth viewers per server core.
+
+| Seed | b5090c41, scale 6.5 | 0f57d7f8, scale 5 | Seconds that the vCPUs waited for the host |
+|---|---|---|---|
+| 9510001 | 742: one safety violation, 0.13% refused | 572: 0.65% refused, first frame 1.7 s | 8, 14 |
+| 9510002 | 765: 1.2% refused | 584: passes | 2, 1 |
+| 9510003 | 743: one safety violation, 0.01% refused | 568: passes | 4, 1 |
+| 9510004 | 771: passes | 573: passes | 1, 1 |
+
+The medians differ by 24%. No scale between 5 and 6.5 was tried. [Later runs](../../docs/performance.md#school-hour) have one failure in six: at seed 9520006, a tile on a downlink of 1,386 kbps was suspended for 2.6 s, with no fault or move. That is untraced, and counted as [false-suspensions](false-suspensions.md).
