@@ -3,6 +3,7 @@ package eventdb
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/galewood-learning/galemeet/internal/database"
 	"github.com/galewood-learning/galemeet/internal/events"
@@ -14,17 +15,23 @@ type Content struct {
 	DatabaseID string
 	// Positions is indexed by outbox ID.
 	Positions map[string]events.Position
+	// gapActions has the audit actions of the periods whose events are missing in spite of Positions.
+	gapActions []string
+	// lastUnixMs is the time of the last insertion.
+	lastUnixMs int64
 }
 
 // ReadContent changes nothing, unlike ReadDatabaseID.
 func (t *Tables) ReadContent(ctx context.Context) (Content, error) {
 	databaseID, err := database.QueryValue[string](ctx, t.database, "SELECT database_id FROM history_settings")
 	cursors, listErr := t.listCursors(ctx)
-	content := Content{databaseID, map[string]events.Position{}}
+	gapActions, gapErr := t.ListFleetActions(ctx, ActionGap)
+	content := Content{DatabaseID: databaseID, Positions: map[string]events.Position{}, gapActions: gapActions}
 	for _, cursor := range cursors {
 		content.Positions[cursor.OutboxID] = cursor.Inserted.Position
+		content.lastUnixMs = max(content.lastUnixMs, cursor.Inserted.UnixMs)
 	}
-	return content, cmp.Or(err, listErr)
+	return content, cmp.Or(err, listErr, gapErr)
 }
 
 // Contains reports whether c has every event of other.
@@ -34,5 +41,8 @@ func (c Content) Contains(other Content) bool {
 			return false
 		}
 	}
-	return true
+	return !slices.ContainsFunc(c.gapActions, func(action string) bool {
+		startTime, _, _ := ParseGap(action)
+		return max(0, startTime.UnixMilli()) < other.lastUnixMs && !slices.Contains(other.gapActions, action)
+	})
 }

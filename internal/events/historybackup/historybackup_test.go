@@ -4,6 +4,7 @@ import (
 	"errors"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/database/databasetest"
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/store/storetest"
 )
 
@@ -91,4 +93,25 @@ func TestMinGenerationNeedsDatabaseOrFlag(t *testing.T) {
 	generation, err = FindMinGeneration(t.Context(), server.GetCluster(), 7)
 	require.NoError(t, err)
 	require.EqualValues(t, 7, generation)
+}
+
+func TestRestoreRefusesNewerDatabaseWithGapThatBackupFills(t *testing.T) {
+	t.Parallel()
+	backupTime := time.Date(2030, 9, 2, 12, 0, 0, 0, time.UTC)
+	createWithGap := func(revision int64, period string) *config.Cluster {
+		created := createDatabase(t, "id", nil)
+		cursor := &eventdb.Cursor{OutboxID: "outbox", Inserted: events.Watermark{Position: events.Position{1: revision}, UnixMs: backupTime.UnixMilli()}}
+		gap := events.StoredEvent{RosterKey: events.FleetID, Event: roster.Event{Kind: events.KindChanged, Detail: eventdb.ActionGap + ":" + period}}
+		require.NoError(t, eventdb.New(created.opened).InsertEvents(t.Context(), cursor, []events.StoredEvent{gap}))
+		return created.cluster
+	}
+	const sharedPeriod = "2030-09-01T08:00:00Z/2030-09-01T09:00:00Z"
+	snapshotPath := createWithGap(20, sharedPeriod).History.EmbeddedFile
+	for _, period := range []string{sharedPeriod, "2030-09-02T13:00:00Z/2030-09-02T14:00:00Z"} {
+		isWritten, err := Restore(t.Context(), createWithGap(30, period), "id", snapshotPath)
+		require.NoError(t, err)
+		require.False(t, isWritten)
+	}
+	_, err := Restore(t.Context(), createWithGap(30, "2030-09-02T11:00:00Z/2030-09-02T14:00:00Z"), "id", snapshotPath)
+	require.ErrorContains(t, err, "each have events")
 }

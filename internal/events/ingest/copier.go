@@ -99,7 +99,7 @@ func (c *copier) reportGap(ctx context.Context, version uint64) error {
 	startTime, endTime := formatTime(cmp.Or(c.cursor.CompleteUnixMs, c.cursor.Inserted.UnixMs)), formatTime(deleted.UnixMs)
 	c.cursor.UncountedGapCount++
 	c.logger.Error("the history database has gone back in time, and lacks events that the store has deleted", "start_time", startTime, "end_time", endTime)
-	gap := roster.Event{Kind: events.KindChanged, UnixMs: time.Now().UnixMilli(), ActorID: "policy/history", Detail: fmt.Sprintf("%s:%s/%s", ActionGap, startTime, endTime)}
+	gap := roster.Event{Kind: events.KindChanged, UnixMs: time.Now().UnixMilli(), ActorID: "policy/history", Detail: fmt.Sprintf("%s:%s/%s", eventdb.ActionGap, startTime, endTime)}
 	if err := c.outbox.AddChanges(ctx, []events.StoredEvent{{RosterKey: events.FleetID, Event: gap}}); err != nil {
 		return err
 	}

@@ -23,9 +23,6 @@ import (
 )
 
 const (
-	// ActionGap starts the fleet's audit record of events that the database has lost and the outbox no longer has.
-	ActionGap = "history_gap"
-
 	// stepTimeout bounds one transaction, so that a database that does not answer counts as failed.
 	stepTimeout = 30 * time.Second
 	// reconciliationTimeout allows for a million members.

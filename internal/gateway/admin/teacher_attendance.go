@@ -3,13 +3,11 @@ package admin
 import (
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
-	"github.com/galewood-learning/galemeet/internal/events/ingest"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
@@ -38,7 +36,7 @@ func (c *Client) ReadTeacherAttendance(ctx context.Context, claims *auth.Claims,
 		return nil, errNotLessonTeacher
 	}
 	return page.Items, c.callDatabase(ctx, func(ctx context.Context, tables *eventdb.Tables) error {
-		gaps, err := tables.ListFleetActions(ctx, ingest.ActionGap)
+		gaps, err := tables.ListFleetActions(ctx, eventdb.ActionGap)
 		if slices.ContainsFunc(gaps, func(gap string) bool { return overlapsGap(page.Items, gap) }) {
 			return errAttendanceGap
 		}
@@ -60,10 +58,7 @@ func isRecentTeacher(claims *auth.Claims, sessions []Attendance, now time.Time) 
 
 // overlapsGap reports whether a lesson with sessions may have had events in the period of an audit action "history_gap:START/END".
 func overlapsGap(sessions []Attendance, action string) bool {
-	startText, endText, _ := strings.Cut(strings.TrimPrefix(action, ingest.ActionGap+":"), "/")
-	// An unknown start is the zero time.
-	startTime, _ := time.Parse(time.RFC3339, startText)
-	endTime, err := time.Parse(time.RFC3339, endText)
+	startTime, endTime, err := eventdb.ParseGap(action)
 	return err != nil || sessions[0].JoinedAt.Before(endTime.Add(attendanceClockTolerance)) && slices.ContainsFunc(sessions, func(session Attendance) bool {
 		return session.LeftAt.IsZero() || session.EndReason == eventdb.EndReasonUnknown || session.LeftAt.After(startTime.Add(-attendanceClockTolerance))
 	})

@@ -8,7 +8,6 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
-	"github.com/galewood-learning/galemeet/internal/events/ingest"
 	"github.com/galewood-learning/galemeet/internal/recording"
 )
 
@@ -22,7 +21,7 @@ const (
 // orphanSearch describes the last complete search. Its zero value makes the first one due, because the elected gateway may change more often than orphanInterval.
 type orphanSearch struct {
 	endTime time.Time
-	// gapActions has the audit log's ingest.ActionGap records at its start.
+	// gapActions has the audit log's eventdb.ActionGap records at its start.
 	gapActions []string
 }
 
@@ -40,7 +39,7 @@ func (f *Finisher) runOrphanSearches(ctx context.Context, logger *slog.Logger) {
 func (f *Finisher) adoptOrphansIfDue(ctx context.Context, last *orphanSearch) (foreignIDs []string, _ error) {
 	listContext, cancel := context.WithTimeout(ctx, f.Tables.GetCallTimeout())
 	defer cancel()
-	gapActions, err := f.Tables.ListFleetActions(listContext, ingest.ActionGap)
+	gapActions, err := f.Tables.ListFleetActions(listContext, eventdb.ActionGap)
 	if slices.Sort(gapActions); err != nil || time.Since(last.endTime) < orphanInterval && slices.Equal(gapActions, last.gapActions) {
 		return nil, err
 	}

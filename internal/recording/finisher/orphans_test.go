@@ -10,7 +10,6 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
-	"github.com/galewood-learning/galemeet/internal/events/ingest"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
@@ -82,7 +81,7 @@ func TestGapOfTheHistoryStartsASearchUntilOneSucceeds(t *testing.T) {
 		lost := f.addLostRecording()
 		require.NoError(t, searchStorage())
 		require.Nil(t, f.findRecording(lost), "no search is due")
-		gap := roster.Event{Kind: events.KindChanged, UnixMs: time.Now().UnixMilli(), Detail: ingest.ActionGap + ":start/end"}
+		gap := roster.Event{Kind: events.KindChanged, UnixMs: time.Now().UnixMilli(), Detail: eventdb.ActionGap + ":start/end"}
 		f.insertEvents(f.setVersion(events.StoredEvent{RosterKey: events.FleetID, Event: gap}))
 		for _, waitErr := range []error{errors.New("the ingester is behind"), nil} {
 			f.WaitUntilCurrent = func(context.Context, ...string) error { return waitErr }
