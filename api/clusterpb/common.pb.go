@@ -279,9 +279,11 @@ type Assignment struct {
 	// if it has members. The schedule that decides this may be none of lessons.
 	UnscheduledUntilUnixMs int64 `protobuf:"varint,22,opt,name=unscheduled_until_unix_ms,json=unscheduledUntilUnixMs,proto3" json:"unscheduled_until_unix_ms,omitempty"`
 	// The own lesson was removed with all schedules of its meeting, and an import can restore it. Until then, lessons may be incomplete.
-	AwaitsImport  bool `protobuf:"varint,23,opt,name=awaits_import,json=awaitsImport,proto3" json:"awaits_import,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AwaitsImport bool `protobuf:"varint,23,opt,name=awaits_import,json=awaitsImport,proto3" json:"awaits_import,omitempty"`
+	// The open lesson is none of lessons, but one that an import can still restore.
+	OpenLessonAwaitsImport bool `protobuf:"varint,24,opt,name=open_lesson_awaits_import,json=openLessonAwaitsImport,proto3" json:"open_lesson_awaits_import,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -429,6 +431,13 @@ func (x *Assignment) GetUnscheduledUntilUnixMs() int64 {
 func (x *Assignment) GetAwaitsImport() bool {
 	if x != nil {
 		return x.AwaitsImport
+	}
+	return false
+}
+
+func (x *Assignment) GetOpenLessonAwaitsImport() bool {
+	if x != nil {
+		return x.OpenLessonAwaitsImport
 	}
 	return false
 }
@@ -1282,7 +1291,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\n" +
 	"public_url\x18\a \x01(\tR\tpublicUrl\x12#\n" +
 	"\rcapacity_kbps\x18\b \x01(\x04R\fcapacityKbps\x12\x18\n" +
-	"\aversion\x18( \x01(\tR\aversionJ\x04\b)\x10*\"\xd5\x05\n" +
+	"\aversion\x18( \x01(\tR\aversionJ\x04\b)\x10*\"\x90\x06\n" +
 	"\n" +
 	"Assignment\x12\x1d\n" +
 	"\n" +
@@ -1308,7 +1317,8 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\x15unscheduled_lesson_id\x18\x14 \x01(\x03R\x13unscheduledLessonId\x126\n" +
 	"\x17has_unscheduled_members\x18\x15 \x01(\bR\x15hasUnscheduledMembers\x129\n" +
 	"\x19unscheduled_until_unix_ms\x18\x16 \x01(\x03R\x16unscheduledUntilUnixMs\x12#\n" +
-	"\rawaits_import\x18\x17 \x01(\bR\fawaitsImportJ\x04\b\x10\x10\x11\"\xee\x01\n" +
+	"\rawaits_import\x18\x17 \x01(\bR\fawaitsImport\x129\n" +
+	"\x19open_lesson_awaits_import\x18\x18 \x01(\bR\x16openLessonAwaitsImportJ\x04\b\x10\x10\x11\"\xee\x01\n" +
 	"\x06Lesson\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12\"\n" +

@@ -1401,9 +1401,11 @@ type Schedule struct {
 	// Set if a learning platform has created the lesson.
 	OnDemand *OnDemandLesson `protobuf:"bytes,13,opt,name=on_demand,json=onDemand,proto3" json:"on_demand,omitempty"`
 	// The leader sets it in a schedule that was deleted together with all others of its meeting. An unchanged import restores it.
-	IsRestorable  bool `protobuf:"varint,14,opt,name=is_restorable,json=isRestorable,proto3" json:"is_restorable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRestorable bool `protobuf:"varint,14,opt,name=is_restorable,json=isRestorable,proto3" json:"is_restorable,omitempty"`
+	// With is_restorable: the time of that deletion.
+	DeletionUnixMs int64 `protobuf:"varint,15,opt,name=deletion_unix_ms,json=deletionUnixMs,proto3" json:"deletion_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Schedule) Reset() {
@@ -1518,6 +1520,13 @@ func (x *Schedule) GetIsRestorable() bool {
 		return x.IsRestorable
 	}
 	return false
+}
+
+func (x *Schedule) GetDeletionUnixMs() int64 {
+	if x != nil {
+		return x.DeletionUnixMs
+	}
+	return 0
 }
 
 // OnDemandLesson has the passwords by which a BigBlueButton client selects a role. Only a signed request can use them.
@@ -3082,7 +3091,7 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2 .galemeet.cluster.v1.DrainTargetR\x06target\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x128\n" +
 	"\x06ticket\x18\x03 \x01(\v2 .galemeet.cluster.v1.WriteTicketR\x06ticket\"\x12\n" +
-	"\x10SetDrainResponse\"\xf3\x03\n" +
+	"\x10SetDrainResponse\"\x9d\x04\n" +
 	"\bSchedule\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\"\n" +
@@ -3098,7 +3107,8 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\vend_unix_ms\x18\v \x01(\x03R\tendUnixMs\x128\n" +
 	"\x05state\x18\f \x01(\x0e2\".galemeet.cluster.v1.ScheduleStateR\x05state\x12@\n" +
 	"\ton_demand\x18\r \x01(\v2#.galemeet.cluster.v1.OnDemandLessonR\bonDemand\x12#\n" +
-	"\ris_restorable\x18\x0e \x01(\bR\fisRestorableJ\x04\b\x06\x10\aJ\x04\b\b\x10\t\"f\n" +
+	"\ris_restorable\x18\x0e \x01(\bR\fisRestorable\x12(\n" +
+	"\x10deletion_unix_ms\x18\x0f \x01(\x03R\x0edeletionUnixMsJ\x04\b\x06\x10\aJ\x04\b\b\x10\t\"f\n" +
 	"\x0eOnDemandLesson\x12)\n" +
 	"\x10student_password\x18\x01 \x01(\tR\x0fstudentPassword\x12)\n" +
 	"\x10teacher_password\x18\x02 \x01(\tR\x0fteacherPassword\"\xc5\x02\n" +

@@ -207,18 +207,27 @@ func TestOwnersAgreeThatUnscheduledLessonIsNoLongerOpen(t *testing.T) {
 	})
 }
 
-// repeatImport deletes all schedules, and stores them again one by one. That must change nothing, so the model is not told.
-func (r *modelRun) repeatImport(requestInterval time.Duration) {
-	var records []*clusterpb.Schedule
+// deleteAllSchedules returns the deleted records. The model is not told.
+func (r *modelRun) deleteAllSchedules() (records []*clusterpb.Schedule) {
 	r.cluster.update(func() {
 		records = slices.Collect(r.cluster.leader.SnapshotSchedules().ScanListed(&clusterpb.ListSchedulesRequest{MeetingId: virtualMeetingID}))
 	})
 	r.sendScheduleRequest(&clusterpb.SetScheduleRequest{Schedule: &clusterpb.Schedule{}, Remove: true})
-	for _, record := range records {
+	return records
+}
+
+// importSchedule stores the deleted record again, and requires that it gets the same lesson ID.
+func (r *modelRun) importSchedule(record *clusterpb.Schedule) {
+	imported := proto.CloneOf(record)
+	imported.LessonId = 0
+	require.Equal(r.t, record.LessonId, r.sendScheduleRequest(&clusterpb.SetScheduleRequest{Schedule: imported})[0].LessonId)
+}
+
+// repeatImport deletes all schedules, and stores them again one by one. That must change nothing, so the model is not told.
+func (r *modelRun) repeatImport(requestInterval time.Duration) {
+	for _, record := range r.deleteAllSchedules() {
 		time.Sleep(requestInterval)
-		imported := proto.CloneOf(record)
-		imported.LessonId = 0
-		require.Equal(r.t, record.LessonId, r.sendScheduleRequest(&clusterpb.SetScheduleRequest{Schedule: imported})[0].LessonId)
+		r.importSchedule(record)
 	}
 }
 
@@ -253,20 +262,52 @@ func TestLobbyMovesAfterDeletionOfAllWithoutItsImport(t *testing.T) {
 	}
 }
 
+// requireStatusAfter checks s without the model, which knows no deletion of all schedules.
+func (r *modelRun) requireStatusAfter(delay time.Duration, s *pairedSession, expectedStatus string) (timetable signaling.Timetable) {
+	time.Sleep(delay)
+	var status string
+	r.cluster.update(func() { status, timetable = s.client.status, s.client.timetable })
+	require.Equal(r.t, expectedStatus, status)
+	return timetable
+}
+
 func TestNewcomerDuringImportEntersNoPreviousClass(t *testing.T) {
-	knownbug.ExpectFailure(t, "import-opens-previous-class", "entered the previous class", func(t *testing.T) {
+	for name, isPreviousScheduled := range map[string]bool{"scheduled": true, "unscheduled": false} {
+		t.Run(name, func(t *testing.T) {
+			runWithModel(t, 0, func(r *modelRun) {
+				if isPreviousScheduled {
+					r.addLessonAfter(-time.Hour)
+				}
+				r.requireJoin("t1", "joined")
+				next := r.addLessonAfter(20 * time.Minute)
+				r.advanceAndCompare(19 * time.Minute)
+				records := r.deleteAllSchedules()
+				time.Sleep(time.Second)
+				student := r.startSession(modelSession{participantID: "s1"}, nil, signaling.Join{})
+				teacher := r.startSession(modelSession{participantID: "t2", isTeacher: true}, nil, signaling.Join{})
+				for _, record := range records {
+					r.requireStatusAfter(10*time.Second, student, "joining")
+					r.requireStatusAfter(0, teacher, "joining")
+					r.importSchedule(record)
+				}
+				require.Equal(r.t, r.lessonIDs[next], r.requireStatusAfter(4*time.Second, student, "joined").Lesson.ID)
+				require.Equal(r.t, r.lessonIDs[next], r.requireStatusAfter(0, teacher, "joined").Lesson.ID)
+			})
+		})
+	}
+}
+
+func TestNewcomerWaitsOnlyForImportOfOpenLesson(t *testing.T) {
+	for nextStartDelay, expectedDelay := range map[time.Duration]time.Duration{time.Minute: modelDeletionTimeout, 3 * time.Hour: 0} {
 		runWithModel(t, 0, func(r *modelRun) {
-			r.addLessonAfter(-time.Hour)
+			running := r.addLessonAfter(-time.Hour)
 			r.requireJoin("t1", "joined")
-			r.addLessonAfter(time.Minute)
+			r.addLessonAfter(nextStartDelay)
 			r.advanceAndCompare(time.Second)
-			r.sendScheduleRequest(&clusterpb.SetScheduleRequest{Schedule: &clusterpb.Schedule{}, Remove: true})
+			r.deleteAllSchedules()
 			time.Sleep(time.Second)
 			student := r.startSession(modelSession{participantID: "s1"}, nil, signaling.Join{})
-			time.Sleep(4 * time.Second)
-			var status string
-			r.cluster.update(func() { status = student.client.status })
-			require.NotEqual(r.t, "joined", status, "s1 entered the previous class")
+			require.Equal(r.t, r.lessonIDs[running], r.requireStatusAfter(expectedDelay+4*time.Second, student, "joined").Lesson.ID)
 		})
-	})
+	}
 }

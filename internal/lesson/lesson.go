@@ -19,6 +19,9 @@ const (
 	RetentionAfterStart = 2 * time.Hour
 	retentionAfterEnd   = time.Hour
 
+	// CancellationTimeout is how long the lobby and the new joins of a deleted lesson wait for it to be stored again.
+	CancellationTimeout = time.Minute
+
 	maxDuration = 24 * time.Hour
 	// MaxYear is the last one that RFC 3339 can express.
 	MaxYear = 9999

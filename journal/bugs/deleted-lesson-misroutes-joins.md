@@ -10,7 +10,7 @@
 
 Four of the next 5,000 seeds differed too. In 10400242, a teacher started an unscheduled lesson while the students followed another deleted lesson that had members, so a deleted lesson is now kept only while no other has members. In 10402034, a waiting rejoin was refused without the minute for an import. The other two were the model's errors: it sent a teacher who named an ended lesson past the open one, and repeated a lifted restriction at a second adoption.
 
-**Open.** Two of a further 5,000 seeds differ, and no fix has been tried. By reading, in 11500165 a new owner restarts `cancellationTimeout`; the head would have to store its start. In 11504284, a join that returns to a lesson learns of its removal there, which rule 11 asks for and the model lacks.
+**Open.** Two of a further 5,000 seeds differ, and no fix has been tried. By reading, in 11500165 a new owner restarts `lesson.CancellationTimeout`; the head would have to store its start. In 11504284, a join that returns to a lesson learns of its removal there, which rule 11 asks for and the model lacks.
 
 **Cost.** The resume of an unknown session without `lesson_id` needs the global leader.
 

@@ -14,4 +14,18 @@
 
 **Test.** `TestRepeatedImportMovesNoLobbyIntoPreviousClass`, `TestLobbyMovesAfterDeletionOfAllWithoutItsImport`.
 
-**Open: import-opens-previous-class.** A student who presses Join between both requests still enters the running period. No fix has been tried. The leader would have to resolve joins with the restorable tombstones for a minute, and give them to each owner's cached routes; it stores no time of a deletion yet. `TestNewcomerDuringImportEntersNoPreviousClass` is the expected failure.
+## import-opens-previous-class
+
+**How it showed.** After that fix, a student who pressed Join between both requests still entered the running period.
+
+**Cause.** The leader and the owners resolved a new join without the deleted lessons.
+
+**Fix.** A restorable tombstone has `deletion_unix_ms`. While one of the last minute would be the open lesson, and another lesson would take the join instead, the leader answers a join that names no lesson with `unavailable`. `Assignment.open_lesson_awaits_import` tells the owners that their lesson is not open, so cached routes lead to the leader.
+
+**Rejected.** Refusing every join after the deletion: the running class's own late students would wait too.
+
+**Cost.** Without that import, or if it moves the open lesson's start, such joins wait for up to a minute, and longer if no leader can clear the flag. Each assignment's write scans its meeting's tombstones between the two lessons around the present. Both fields are additive.
+
+**Limit.** If no lesson is left, a join between both requests starts an unscheduled one, as before.
+
+**Test.** `TestNewcomerDuringImportEntersNoPreviousClass`, `TestNewcomerWaitsOnlyForImportOfOpenLesson`.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
@@ -148,7 +149,7 @@ func TestDecisionsOfPreparedLessonSurviveDeletionAndImport(t *testing.T) {
 		teacher.leave()
 		c.advance(2 * restrictedTimeout)
 		c.setLessons()
-		c.advance(cancellationTimeout / 2)
+		c.advance(lesson.CancellationTimeout / 2)
 		c.setLessons(own)
 		require.Zero(t, c.endCount)
 		teacher.rejoin()

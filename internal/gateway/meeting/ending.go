@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 )
 
 const (
@@ -87,7 +88,7 @@ func (m *Meeting) isPreparedEarly() bool {
 
 // mayBeRestored reports whether the lesson has decisions, and an import may yet undo the removal of its schedule.
 func (m *Meeting) mayBeRestored() bool {
-	return m.lessons.Load().findOwnLesson().Status.IsRemoved && m.now-m.timetable.storedTime < cancellationTimeout && m.roster.HasDecisions()
+	return m.lessons.Load().findOwnLesson().Status.IsRemoved && m.now-m.timetable.storedTime < lesson.CancellationTimeout && m.roster.HasDecisions()
 }
 
 func (m *Meeting) cancelEnding() {

@@ -12,8 +12,6 @@ import (
 const (
 	// minRedirectAge paces the redirects of a client that names no lesson, while the clocks of this gateway and of the global leader disagree.
 	minRedirectAge = 2 * time.Second
-	// cancellationTimeout is how long the lobby of a deleted lesson waits for it to be stored again.
-	cancellationTimeout = time.Minute
 )
 
 var (
@@ -41,11 +39,13 @@ type assignedLessons struct {
 	// unscheduledUntilUnixMs describes that assignment, or else this one.
 	unscheduledUntilUnixMs int64
 	awaitsImport           bool
+	openLessonAwaitsImport bool
 }
 
 func decodeLessons(assignment *clusterpb.Assignment) *assignedLessons {
 	lessons := &assignedLessons{all: lesson.DecodeAll(assignment.Lessons), ownID: assignment.UnscheduledLessonId, hasUnscheduledMembers: assignment.HasUnscheduledMembers}
 	lessons.unscheduledUntilUnixMs, lessons.awaitsImport = assignment.UnscheduledUntilUnixMs, assignment.AwaitsImport
+	lessons.openLessonAwaitsImport = assignment.OpenLessonAwaitsImport
 	if lesson.Find(lessons.all, lessons.ownID) == nil {
 		_, lessons.ownID = lesson.ParseKey(assignment.MeetingId)
 	}
@@ -73,8 +73,10 @@ func (m *Meeting) findOpenLesson() *lesson.Lesson {
 	return lesson.Find(lessons.all, lesson.Resolve(lessons.all, unixMs))
 }
 
-// isOpen reports whether findOpenLesson is this roster's lesson.
-func (m *Meeting) isOpen() bool { return describeLesson(m.findOpenLesson()).ID == m.getScheduledID() }
+// isOpen reports whether findOpenLesson is this roster's lesson, and does not merely replace one that awaits its import.
+func (m *Meeting) isOpen() bool {
+	return !m.lessons.Load().openLessonAwaitsImport && describeLesson(m.findOpenLesson()).ID == m.getScheduledID()
+}
 
 // applySchedule gives the roster its policy. A removed lesson has the default one, which lifts nothing.
 func (m *Meeting) applySchedule() {
@@ -150,7 +152,7 @@ func (m *Meeting) redirectLobby() {
 		m.timetable.storedTime = m.now
 	}
 	// During an import, another class's lesson can be the open one.
-	mayBeImported := lessons.awaitsImport && m.now-m.timetable.storedTime < cancellationTimeout
+	mayBeImported := lessons.openLessonAwaitsImport || lessons.awaitsImport && m.now-m.timetable.storedTime < lesson.CancellationTimeout
 	if len(m.lobby.sessions) == 0 || m.roster.HasTeacher() || m.isAwaitingRemoval() || mayBeImported {
 		return
 	}
@@ -162,7 +164,7 @@ func (m *Meeting) redirectLobby() {
 			m.refuseJoin(client, ErrNoSuchLesson)
 		case hasDestination && client.claims.LessonID == 0:
 			m.redirectClient(client)
-		case client.claims.LessonID != 0 && m.now-m.timetable.storedTime >= cancellationTimeout:
+		case client.claims.LessonID != 0 && m.now-m.timetable.storedTime >= lesson.CancellationTimeout:
 			m.refuseJoin(client, ErrNoSuchLesson)
 		}
 	}
@@ -176,11 +178,11 @@ func (m *Meeting) isAwaitingRemoval() bool {
 		slices.ContainsFunc(lessons.all, func(other lesson.Lesson) bool { return !other.Status.IsDeleted })
 }
 
-// redirectClient makes client repeat its join in the open lesson. If that is this one, the global leader selects another.
+// redirectClient makes client repeat its join in the open lesson. If that is this one or awaits its import, the global leader selects another.
 func (m *Meeting) redirectClient(client *Client) {
 	m.submitDeparture(client)
 	timetable := &signaling.Timetable{}
-	if !m.isOpen() {
+	if !m.isOpen() && !m.lessons.Load().openLessonAwaitsImport {
 		timetable.Lesson = describeLesson(m.findOpenLesson())
 	}
 	client.send(&signaling.ServerMessage{Timetable: timetable})

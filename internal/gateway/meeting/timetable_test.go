@@ -89,12 +89,12 @@ func TestLobbyOfDeletedLessonFollowsReplacementOrIsRefused(t *testing.T) {
 			named.claims.LessonID = ownLessonID
 			named.sendJoin()
 			c.setLessons()
-			c.advance(cancellationTimeout / 2)
+			c.advance(lesson.CancellationTimeout / 2)
 			require.NotNil(t, student.findAnswer().Waiting)
 			if isReplaced {
 				c.setLessons(makeLesson(nextLessonID, time.Hour))
 			}
-			c.advance(cancellationTimeout/2 + time.Second)
+			c.advance(lesson.CancellationTimeout/2 + time.Second)
 			require.Equal(t, expectedCode, student.findErrorCode())
 			require.Equal(t, signaling.CodeMeetingEnded, named.findErrorCode())
 			if !isReplaced {

@@ -135,7 +135,7 @@ func (l *Leader) buildAssignment(target *meeting) *clusterpb.Assignment {
 		MemberKbps: l.fleet.GetMemberKbps(target.placement),
 
 		UnscheduledLessonId: target.unscheduledLessonID, HasUnscheduledMembers: l.hasUnscheduledMembers(target), UnscheduledUntilUnixMs: l.getUnscheduledEnd(target),
-		AwaitsImport: l.isAwaitingImport(target),
+		AwaitsImport: l.isAwaitingImport(target), OpenLessonAwaitsImport: l.isOpenLessonAwaitingImport(target.id),
 	}
 	target.forgetEndedAbandonments()
 	for _, share := range target.placement.Shares {

@@ -85,6 +85,8 @@ func (l *Leader) resolveLesson(now time.Duration, request *clusterpb.ResolveMeet
 			}
 			reply(response, err)
 		})
+	case request.LessonId == 0 && l.isOpenLessonAwaitingImport(request.MeetingId):
+		reply(l.newRefusalResponse(now, errAwaitingImport), nil)
 	default:
 		l.resolveKey(now, key, request, reply)
 	}
@@ -137,6 +139,10 @@ func (l *Leader) buildLessons(target *meeting) []*clusterpb.Lesson {
 	meetingID, _ := lesson.ParseKey(target.id)
 	lessonID := target.getLessonID()
 	current, validity := l.schedules.findCurrent(meetingID)
+	if len(l.schedules.listRecentDeletions(meetingID)) > 0 {
+		// Each scan reevaluates isOpenLessonAwaitingImport.
+		validity = unixInterval{}
+	}
 	if target.lessonsValidity = validity; current == nil {
 		return nil
 	}
@@ -174,7 +180,7 @@ func (l *Leader) refreshLessons(target *meeting) bool {
 	newest := cmp.Or(target.inFlight, target.committed)
 	if target.isEnding || target.isDirty || slices.EqualFunc(newest.Lessons, l.buildLessons(target), isEqual) &&
 		newest.HasUnscheduledMembers == l.hasUnscheduledMembers(target) && newest.UnscheduledUntilUnixMs == l.getUnscheduledEnd(target) &&
-		newest.AwaitsImport == l.isAwaitingImport(target) {
+		newest.AwaitsImport == l.isAwaitingImport(target) && newest.OpenLessonAwaitsImport == l.isOpenLessonAwaitingImport(target.id) {
 		return false
 	}
 	l.commitMeeting(target, nil)

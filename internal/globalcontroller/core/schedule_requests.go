@@ -91,7 +91,9 @@ func (l *Leader) planScheduleDeletions(wallTime time.Time, request *clusterpb.Se
 	for _, stored := range selected {
 		if timetable.IsListed(stored) {
 			stored = proto.CloneOf(stored)
-			stored.IsRestorable = request.Schedule.LessonId == 0 && request.Schedule.StartUnixMs == 0
+			if stored.IsRestorable = request.Schedule.LessonId == 0 && request.Schedule.StartUnixMs == 0; stored.IsRestorable {
+				stored.DeletionUnixMs = wallTime.UnixMilli()
+			}
 			changes = append(changes, l.buildDeletion(stored, wallTime))
 		}
 	}
@@ -164,7 +166,7 @@ func (l *Leader) buildSchedule(wallTime time.Time, requested *clusterpb.Schedule
 	if stored == nil {
 		stored = l.findRestorable(schedule)
 	}
-	schedule.LessonId, schedule.State, schedule.IsRestorable = stored.GetLessonId(), clusterpb.ScheduleState_SCHEDULE_STATE_UNSPECIFIED, false
+	schedule.LessonId, schedule.State, schedule.IsRestorable, schedule.DeletionUnixMs = stored.GetLessonId(), clusterpb.ScheduleState_SCHEDULE_STATE_UNSPECIFIED, false, 0
 	// The HTTP API can neither read nor write this field.
 	schedule.OnDemand = cmp.Or(schedule.OnDemand, stored.GetOnDemand())
 	if (stored == nil || schedule.StartUnixMs != stored.StartUnixMs) && schedule.StartUnixMs < wallTime.Add(-lesson.RetentionAfterStart).UnixMilli() {

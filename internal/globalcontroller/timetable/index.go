@@ -181,11 +181,11 @@ func (x *Index) FindByID(meetingID string, lessonID int64) *clusterpb.Schedule {
 	return nil
 }
 
-// ScanTombstones yields the meeting's tombstones that have startUnixMs.
-func (x *Index) ScanTombstones(meetingID string, startUnixMs int64) iter.Seq[*clusterpb.Schedule] {
+// ScanTombstones yields the meeting's tombstones that start at or after fromUnixMs and before untilUnixMs, in order of their start.
+func (x *Index) ScanTombstones(meetingID string, fromUnixMs, untilUnixMs int64) iter.Seq[*clusterpb.Schedule] {
 	return func(yield func(*clusterpb.Schedule) bool) {
-		x.trees[tombstonesByMeeting].Ascend(&clusterpb.Schedule{MeetingId: meetingID, StartUnixMs: startUnixMs}, func(schedule *clusterpb.Schedule) bool {
-			return schedule.MeetingId == meetingID && schedule.StartUnixMs == startUnixMs && yield(schedule)
+		x.trees[tombstonesByMeeting].Ascend(&clusterpb.Schedule{MeetingId: meetingID, StartUnixMs: fromUnixMs}, func(schedule *clusterpb.Schedule) bool {
+			return schedule.MeetingId == meetingID && schedule.StartUnixMs < untilUnixMs && yield(schedule)
 		})
 	}
 }
