@@ -8,7 +8,7 @@
 
 **Fix.** A new member streams the source's export, as a start does, from a member in its own zone if there is one. Only 15 s without a message end that stream. With the tester's script, a request waits for 24 s. With 2.5 million schedules it waited for 48, 59 and 94 s, with all processes and other tests on four shared cores.
 
-**Second cause.** In one such run, the deletion of the moved keys had not ended after 15 minutes, in which the global group changed its leader twice. The leader read each page through its embedded client, for which etcd counts all remaining keys while it blocks commits. It now reads them over the network, where the count is omitted.
+**Second cause.** In one such run, the deletion of the moved keys had not ended after 15 minutes, in which the global group changed its leader twice. The leader read each page through its embedded client, for which etcd counts all remaining keys while it blocks commits. It now reads them over the network, where the count is omitted. That change has no test, and its gain is unmeasured: the next run had one change of the leader, and was stopped 9 minutes into the deletion, before its end. At 1,000 keys per two round trips, the deletion takes at least 7 minutes. Backups are refused until it ends.
 
 **Cost.** A new member needs disk space for its largest source during the copy, and receives the keys that do not move too.
 
