@@ -5,7 +5,16 @@ import "strings"
 // IDSeparators has the characters of an ID that are neither letters nor digits.
 const IDSeparators = "-_.:@+="
 
-const schoolNameCharacters = "abcdefghijklmnopqrstuvwxyz0123456789-_"
+// The syntax of a school's name. It excludes the period, so that no school's meeting ID prefix covers another's.
+const (
+	SchoolNameCharacters = "abcdefghijklmnopqrstuvwxyz0123456789-_"
+	MaxSchoolNameBytes   = 32
+)
+
+// IsValidSchoolName reports whether name has 1 to MaxSchoolNameBytes of SchoolNameCharacters, and does not start with a separator.
+func IsValidSchoolName(name string) bool {
+	return name != "" && len(name) <= MaxSchoolNameBytes && !isIDSeparator(name[0]) && strings.Trim(name, SchoolNameCharacters) == ""
+}
 
 // MatchesMeetingPrefix reports whether a token with prefix covers meetingID. The empty prefix covers every ID.
 // Any other must end at a boundary of the ID, so that school-1 covers school-1 and school-1.math, but not school-12.
@@ -15,7 +24,8 @@ func MatchesMeetingPrefix(meetingID, prefix string) bool {
 	if !hasPrefix || prefix == "" || suffix == "" {
 		return hasPrefix
 	}
-	endsWithinSchoolName := strings.Contains(suffix, ".") && strings.Trim(meetingID[:len(prefix)+1], schoolNameCharacters) == ""
+	name, _, hasPeriod := strings.Cut(meetingID, ".")
+	endsWithinSchoolName := hasPeriod && len(prefix) < len(name) && IsValidSchoolName(name)
 	return !endsWithinSchoolName && (isIDSeparator(prefix[len(prefix)-1]) || isIDSeparator(suffix[0]))
 }
 

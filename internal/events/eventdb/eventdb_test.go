@@ -3,6 +3,8 @@ package eventdb
 import (
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -145,9 +147,10 @@ func TestPrefixSelectsTheMeetingsOfItsToken(t *testing.T) {
 		meetingIDs := []string{"s1"}
 		for character := range rune(128) {
 			if meetingID := "s1" + string(character) + "z"; auth.ValidateID("", meetingID) == nil {
-				meetingIDs = append(meetingIDs, meetingID)
+				meetingIDs = append(meetingIDs, meetingID, meetingID+".a", meetingID+"Z.a", meetingID+strings.Repeat("z", 28)+".a", meetingID+strings.Repeat("z", 29)+".a")
 			}
 		}
+		slices.Sort(meetingIDs)
 		for _, meetingID := range meetingIDs {
 			f.insertCommit(startTime, meetingID, eventstest.NewSession(1, "ada", startTime, time.Hour)...)
 		}

@@ -20,6 +20,9 @@ type Filter struct {
 	From, To time.Time
 }
 
+// noSchoolNameCondition excludes the meeting IDs that start with a school's name and a period. It does not check the first character.
+var noSchoolNameCondition = fmt.Sprintf("ltrim(substr(meeting_id, 1, %d), '%s') NOT LIKE '.%%'", auth.MaxSchoolNameBytes+1, auth.SchoolNameCharacters)
+
 // queryArguments collects the values of a query's placeholders.
 type queryArguments []any
 
@@ -73,7 +76,7 @@ func (f *Filter) listPrefixConditions(arguments *queryArguments, minMeetingID st
 		case auth.MatchesMeetingPrefix(meetingID+".", f.MeetingIDPrefix):
 			restriction = "true"
 		case auth.MatchesMeetingPrefix(meetingID, f.MeetingIDPrefix):
-			restriction = "meeting_id NOT LIKE '%.%'"
+			restriction = noSchoolNameCondition
 		}
 		if restriction == rangeRestriction {
 			continue

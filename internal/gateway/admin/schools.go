@@ -7,7 +7,6 @@ import (
 	"crypto/rsa"
 	"crypto/x509"
 	"fmt"
-	"regexp"
 	"slices"
 	"time"
 
@@ -25,9 +24,6 @@ const (
 	maxValidSecretCount = 4
 	privateKeyBits      = 2048
 )
-
-// schoolNamePattern excludes the period, so that no school's meeting ID prefix covers another's.
-var schoolNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,31}$`)
 
 // School is a registration, with the validity of its secrets at the time of a read.
 type School struct {
@@ -132,7 +128,7 @@ func (c *Client) readSchool(ctx context.Context, name string) (school *School, v
 
 // UpdateSchool stores the changes of edit. A school that is not registered yet has no Secrets.
 func (c *Client) UpdateSchool(ctx context.Context, caller *auth.Caller, name string, edit func(*School) error) (*School, error) {
-	if !schoolNamePattern.MatchString(name) {
+	if !auth.IsValidSchoolName(name) {
 		return nil, RejectInput(fmt.Errorf("school name is %.40q; expected 1 to 32 lowercase ASCII letters and digits, with - or _ after the first", name))
 	}
 	school, version, err := c.readSchool(ctx, name)

@@ -41,6 +41,20 @@ func TestSchoolReadsOnlyItsOwnAttendance(t *testing.T) {
 	require.Empty(t, lastPage.Header().Get(nextPageHeader))
 }
 
+func TestPrefixCoversIDWhosePeriodFollowsNoSchoolName(t *testing.T) {
+	server := startTestServer(t)
+	token := server.issueAPIToken(t, auth.Caller{ID: "office", Scopes: []auth.Scope{auth.ScopeRead}, MeetingIDPrefix: "north"})
+	longestName := "north-" + strings.Repeat("a", 26)
+	for meetingID, isCovered := range map[string]bool{
+		"north-2030-09-02T09:00:00.000Z": true, "north-ada@school.example": true, "north_Math.7b": true, longestName + "a.art": true,
+		longestName + ".art": false, "north-b.Art.1": false,
+	} {
+		eventstest.CommitEvents(t, server.store, meetingID, eventstest.NewSession(7, "ada", time.Now(), time.Second)...)
+		require.Equal(t, isCovered, strings.Contains(sendRequest(server, "GET /v1/attendance", token, "").Body.String(), meetingID), meetingID)
+		require.Equal(t, isCovered, sendRequest(server, "GET /v1/attendance?meeting_id="+meetingID, token, "").Code == http.StatusOK, meetingID)
+	}
+}
+
 func TestPrefixOmitsSchoolWhoseNameContinuesIt(t *testing.T) {
 	server := startTestServer(t)
 	for _, meetingID := range []string{"school-1.art", "school-1-b-art", "school-1:b.art", "school-1-b.secret", "school-1_b.secret", "school-1-.secret"} {
