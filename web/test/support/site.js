@@ -91,7 +91,7 @@ export async function createTLSOnlyNetwork(context) {
 }
 
 // Firefox accepts a TURN server only by name, and Chromium appends a period to that. The test has its own mount namespace.
-function addTURNHosts(directory, turnCount) {
+export function addTURNHosts(directory, turnCount) {
   assert.match(readFileSync('/proc/self/uid_map', 'utf8'), / 1\n$/, 'the test needs a user namespace, in which no mount can affect the host');
   const hosts = TURN_ADDRESSES.slice(0, turnCount).map((address, index) => ({ address, name: `turn-${index + 1}.galemeet.test` }));
   writeFileSync(join(directory, 'hosts'), ['127.0.0.1 localhost\n', ...hosts.map(({ address, name }) => `${address} ${name} ${name}.\n`)].join(''));

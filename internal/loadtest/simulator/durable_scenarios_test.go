@@ -1,0 +1,27 @@
+//go:build !race
+
+package simulator_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/knownbug"
+	"github.com/galewood-learning/galemeet/internal/loadtest/simulator"
+)
+
+// The meetings, the fleet and the speed of the control plane shrink in the same proportion, to one forwarder per zone.
+func TestDurableScenariosRefuseNoSession(t *testing.T) {
+	t.Parallel()
+	for name, forwardersPerZone := range map[string]float64{"durable-joins": 12, "durable-changes": 16} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			result := runFlows(t, simulator.Options{
+				Scenario: loadScenario(t, name), Seed: *seed, Scale: 1 / forwardersPerZone, FleetScale: 1 / forwardersPerZone, ControlFactor: forwardersPerZone,
+			})
+			require.Empty(t, result.Violations)
+			knownbug.ExpectExcess(t, "scenarios-fail", result.Metrics["refused_session_share"], 0, 0.75)
+		})
+	}
+}
