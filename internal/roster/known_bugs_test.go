@@ -2,6 +2,7 @@ package roster_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,5 +20,16 @@ func TestMuteOutlastsTurnToSpeak(t *testing.T) {
 		w.Submit(0, w.makeUnmute("a"))
 		w.commitPending()
 		require.False(t, w.FindParticipant("a").Microphone, "the muted student has unmuted after the turn")
+	})
+}
+
+// Attendance is sorted by JoinUnixMs.
+func TestJoinTimesKeepTheirOrderAfterTakeoverBySlowClock(t *testing.T) {
+	knownbug.ExpectFailure(t, "slow-gateway-reverses-attendance", "the later session has the earlier join time", func(t *testing.T) {
+		w := startClass(t)
+		w.wallTime = w.wallTime.Add(-time.Minute)
+		w.takeOver()
+		w.addMembers(signaling.RoleStudent, "late")
+		require.GreaterOrEqual(t, w.FindParticipant("late").Session.JoinUnixMs, w.FindParticipant("a").Session.JoinUnixMs, "the later session has the earlier join time")
 	})
 }
