@@ -17,7 +17,7 @@ func TestMuteOutlastsTurnToSpeak(t *testing.T) {
 		w.requireCode(signaling.CodeForbidden, w.makeUnmute("a"))
 		w.moderate(signaling.ActionAllowToSpeak, "a")
 		w.moderate(signaling.ActionStopAudio, "a")
-		w.Submit(0, w.makeUnmute("a"))
+		_ = w.Submit(0, w.makeUnmute("a")) // A refusal is correct.
 		w.commitPending()
 		require.False(t, w.FindParticipant("a").Microphone, "the muted student has unmuted after the turn")
 	})
