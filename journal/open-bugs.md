@@ -5,7 +5,8 @@
 ## Seen, not diagnosed
 
 - A saturated machine with 23,000 waiting joiners stopped committing (store-overload.md).
-- Simulated joins of over 5 s in `breakout-rooms.yaml` (seed 7001) and `school-day-hundredth.yaml` were never traced. Both runs now have none.
+- roster-loads-exceed-timeout: loading 2,000 rosters at once failed twice under load, with 16.5 s against 15 s. One later run passed.
+- joins-exceed-5s-untraced: simulated joins of over 5 s in `breakout-rooms.yaml` (seed 7001) and `school-day-hundredth.yaml` were never traced. Both runs now have none.
 - `random-overload` 991199 and 4100642 have freezes. Seeds repeat only on one binary.
 - The kernel's tbf appears to pass a segmented burst whole. At 400 kbps the estimator then takes its own queue for a download's, and its estimate is 5 to 30 times too high (bugs/screen-keyframe-loop.md).
 - In the simulator, repeated changes of a route leave an enhancement ratio of 0.91, against 0.95 on 334e8e1.

@@ -324,7 +324,7 @@ In the simulator, on 321320dd:
 |---|---|
 | `closure-day` 9410051, `join-storm` 9410053, `full-scale` 9410056, `machine-faults` 9410057 | Pass |
 | `school-day-hundredth`, 9410052 | **Fails** only on 86% in the origin zone, against 90%, as before |
-| `durable-joins` 9410054, `durable-changes` 9410055 | **Fail**: 53% and 60% are refused. The first saturates the modelled leader and its single store |
+| `durable-joins` 9410054, `durable-changes` 9410055 | **Fail**: 53% and 60% are refused. The first saturates the modelled leader and its single store. Scaled to one forwarder per zone, they refuse 61% and 68%, also with a control plane that is not slowed in proportion |
 
 The scenarios that pin 32 cores had no real run. Seven were simulated on d40e4b68 with `--packets --scale 0.1 --cpu-factor 10`, seeds 9410061 to 9410067. None broke a check.
 

@@ -12,4 +12,4 @@
 
 **Cost.** If one teacher blocks a student within the round trip of another's call, the later action holds.
 
-**Test.** `web/test/class_controls.test.js`.
+**Test.** `web/test/class_controls.test.js`. `TestMuteOutlastsTurnToSpeak` is an expected failure for the protocol.

@@ -12,4 +12,4 @@
 
 **Cost.** One more reading of the statistics per second. A member without a camera gets no mark.
 
-**Test.** `web/test/class_controls.test.js`.
+**Test.** `web/test/class_controls.test.js`. `crashed_member.test.js` is an expected failure for a member without a camera.

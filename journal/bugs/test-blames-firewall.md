@@ -12,4 +12,4 @@
 
 **Cost.** A blocked path takes up to 12 s instead of 6.
 
-**Test.** `web/test/service_faults.test.js`. `web/test/network/connection_test.test.js` has the TURN servers.
+**Test.** `web/test/service_faults.test.js`. `web/test/network/connection_test.test.js` has the TURN servers. `external_turn.test.js` is an expected failure for an external one.
