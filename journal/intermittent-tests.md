@@ -7,3 +7,4 @@
 | `audio_loss.test.js`: Firefox conceals 4 to 7.5% on its downlink, with a jitter buffer of 380 to 760 ms | Firefox conceals during stalls of the machine even without loss: 0.8 s per minute when all processes pause for 0.4 s every 4 s. The test itself used 3.2 of its 4 cores, part of it to process unused microphones | A second session of the same page has no loss. What both conceal in the same 500 ms does not count, and shares refer to the samples that were played. Unused microphones are not processed. With 6 s of stalls in the minute, one case still failed, at 2.8%, and another at 2.7% at a load average of 260. The file therefore runs beside no other |
 | `publisher_limit.test.js`: a peak of 329 to 647 kbps, or 22 to 30 decoded pictures | With three copies on 4 cores, the test's camera drew as few as 45 of its 60 pictures. The rate was also not sampled while the test read the metrics | Sampling has no gaps. The peak and the decoded pictures are relative to the drawn pictures. Five of six cases failed before, and none after |
 | One CI run missed three time limits: `address_change`, `firefox_video` and `video_switch`. The measured values were not kept | Probably stalls of that machine: its `audio_loss` counted 253 ms of them while it ran alone. None of 18 local runs failed, nor one with eight files on 8 cores, so my first guess, a lack of CPUs, was wrong. Pausing all processes for 0.35 s every second reproduces `video_switch`, with 1,016 to 1,311 instead of 800 ms. The other two were not reproduced | The limits are unchanged, but exclude the time that `stalls.js` measures: pauses, steal and run queues. On an idle machine that is none. On a stalled one it excuses too much, because timers also run during a stall. Four files run at a time instead of eight, with their temporary files in memory. The exclusion is [undone](loosened-tests.md), and each file has 8 CPUs of its own |
+| `initdb` ends with "caught signal", once, in the tests of `recorder` | Inferred, not reproduced: it has a parent-death signal, which Linux sends when the starting thread exits, and only the server's thread was locked | Every program of `databasetest` runs on a locked thread |

@@ -60,8 +60,7 @@ func StartPostgreSQL(t testing.TB, settings ...string) *Server {
 	for _, setting := range settings {
 		s.arguments = append(s.arguments, "-c", setting)
 	}
-	output, err := s.newCommand("initdb", "--no-sync", "--auth=trust", "--username=galemeet", "--encoding=UTF8", "--locale=C", "data").CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	s.runCommand("initdb", "--no-sync", "--auth=trust", "--username=galemeet", "--encoding=UTF8", "--locale=C", "data")
 	require.NoError(t, os.WriteFile(s.GetCluster().History.DatabaseURLFile, []byte(s.getURL()+"\n"), 0o600))
 	s.Start()
 	return s
@@ -93,6 +92,14 @@ func (s *Server) newCommand(program string, arguments ...string) *exec.Cmd {
 	return command
 }
 
+// runCommand keeps its thread, whose exit would signal the program.
+func (s *Server) runCommand(program string, arguments ...string) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	output, err := s.newCommand(program, arguments...).CombinedOutput()
+	require.NoError(s.t, err, "%s", output)
+}
+
 // Start returns once the stopped server accepts connections again.
 func (s *Server) Start() {
 	command, startErrs, exited := s.newCommand("postgres", s.arguments...), make(chan error), make(chan struct{})
@@ -117,8 +124,7 @@ func (s *Server) Kill() {
 	if s.exited == nil {
 		return
 	}
-	output, err := s.newCommand("pg_ctl", "stop", "--no-wait", "--mode=immediate", "-D", "data").CombinedOutput()
-	require.NoError(s.t, err, "%s", output)
+	s.runCommand("pg_ctl", "stop", "--no-wait", "--mode=immediate", "-D", "data")
 	<-s.exited
 	s.exited = nil
 }
