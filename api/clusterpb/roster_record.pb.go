@@ -45,6 +45,7 @@ type RosterHeadRecord struct {
 	ActionDigests        []byte                `protobuf:"bytes,37,opt,name=action_digests,json=actionDigests,proto3" json:"action_digests,omitempty"`
 	EmptySinceUnixMs     int64                 `protobuf:"varint,38,opt,name=empty_since_unix_ms,json=emptySinceUnixMs,proto3" json:"empty_since_unix_ms,omitempty"`
 	UnusedSinceUnixMs    int64                 `protobuf:"varint,46,opt,name=unused_since_unix_ms,json=unusedSinceUnixMs,proto3" json:"unused_since_unix_ms,omitempty"`
+	CancelledSinceUnixMs int64                 `protobuf:"varint,47,opt,name=cancelled_since_unix_ms,json=cancelledSinceUnixMs,proto3" json:"cancelled_since_unix_ms,omitempty"`
 	Continuation         uint32                `protobuf:"varint,50,opt,name=continuation,proto3" json:"continuation,omitempty"`
 	AdmitAllVersion      uint64                `protobuf:"varint,51,opt,name=admit_all_version,json=admitAllVersion,proto3" json:"admit_all_version,omitempty"`
 	CloseUnixMs          int64                 `protobuf:"varint,52,opt,name=close_unix_ms,json=closeUnixMs,proto3" json:"close_unix_ms,omitempty"`
@@ -238,6 +239,13 @@ func (x *RosterHeadRecord) GetEmptySinceUnixMs() int64 {
 func (x *RosterHeadRecord) GetUnusedSinceUnixMs() int64 {
 	if x != nil {
 		return x.UnusedSinceUnixMs
+	}
+	return 0
+}
+
+func (x *RosterHeadRecord) GetCancelledSinceUnixMs() int64 {
+	if x != nil {
+		return x.CancelledSinceUnixMs
 	}
 	return 0
 }
@@ -1660,7 +1668,7 @@ var File_galemeet_cluster_v1_roster_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
-	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\x96\f\n" +
+	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xcd\f\n" +
 	"\x10RosterHeadRecord\x12\x1f\n" +
 	"\vindex_limit\x18\x01 \x01(\rR\n" +
 	"indexLimit\x12&\n" +
@@ -1686,7 +1694,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\rneeds_teacher\x18$ \x01(\bR\fneedsTeacher\x12%\n" +
 	"\x0eaction_digests\x18% \x01(\fR\ractionDigests\x12-\n" +
 	"\x13empty_since_unix_ms\x18& \x01(\x03R\x10emptySinceUnixMs\x12/\n" +
-	"\x14unused_since_unix_ms\x18. \x01(\x03R\x11unusedSinceUnixMs\x12\"\n" +
+	"\x14unused_since_unix_ms\x18. \x01(\x03R\x11unusedSinceUnixMs\x125\n" +
+	"\x17cancelled_since_unix_ms\x18/ \x01(\x03R\x14cancelledSinceUnixMs\x12\"\n" +
 	"\fcontinuation\x182 \x01(\rR\fcontinuation\x12*\n" +
 	"\x11admit_all_version\x183 \x01(\x04R\x0fadmitAllVersion\x12\"\n" +
 	"\rclose_unix_ms\x184 \x01(\x03R\vcloseUnixMs\x12$\n" +

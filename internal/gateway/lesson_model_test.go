@@ -59,7 +59,7 @@ func (r *modelRun) runSteps() {
 }
 
 func TestTakeoverDoesNotProlongLobbyOfDeletedLesson(t *testing.T) {
-	knownbug.ExpectFailure(t, "takeover-prolongs-cancelled-lobby", `Status:"meeting_ended"`, func(t *testing.T) { runWithModel(t, 11500165, (*modelRun).runSteps) })
+	runWithModel(t, 11500165, (*modelRun).runSteps)
 }
 
 func TestModelAgreesOnRemovalOfRedirectedJoin(t *testing.T) {

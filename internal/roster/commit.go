@@ -159,6 +159,7 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 	d.updateRecording()
 	d.logRecordingEvents()
 	d.recordEmptiness()
+	d.recordCancellation()
 	pending.mayRestrictMedia = d.recordEnforcement(pending.isContinuation)
 	pending.commit = Commit{ExpectedVersion: r.version, Events: d.events, MemberCount: d.memberCount}
 	d.addChatWrites(&pending.commit)

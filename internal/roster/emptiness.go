@@ -8,13 +8,15 @@ import (
 // GetEmptyDurations returns the times until wallTime from Head.EmptySinceUnixMs and from Head.UnusedSinceUnixMs.
 // Each is zero if that field is.
 func (r *Roster) GetEmptyDurations(wallTime time.Time) (emptyDuration, unusedDuration time.Duration) {
-	getElapsed := func(unixMs int64) time.Duration {
-		if unixMs == 0 {
-			return 0
-		}
-		return max(wallTime.Sub(time.UnixMilli(unixMs)), 0)
+	return computeElapsedTime(r.head.EmptySinceUnixMs, wallTime), computeElapsedTime(r.head.UnusedSinceUnixMs, wallTime)
+}
+
+// computeElapsedTime returns zero if sinceUnixMs is zero or after wallTime.
+func computeElapsedTime(sinceUnixMs int64, wallTime time.Time) time.Duration {
+	if sinceUnixMs == 0 {
+		return 0
 	}
-	return getElapsed(r.head.EmptySinceUnixMs), getElapsed(r.head.UnusedSinceUnixMs)
+	return max(wallTime.Sub(time.UnixMilli(sinceUnixMs)), 0)
 }
 
 // HasJoinRefusals reports whether the end of a lesson, a removal or a stopped source must still reach a client without a connection.

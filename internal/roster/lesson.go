@@ -64,7 +64,8 @@ func (r *Roster) HasDecisions() bool {
 func (r *Roster) EndEmptyLesson() { r.isEndRequested = true }
 
 func (r *Roster) hasLessonChange() bool {
-	return r.isEndRequested || r.isCloseRequested || r.schedule.isUnapplied(&r.head.Lesson) || r.schedule.hasObsoleteOverride(&r.head.Lesson)
+	return r.isEndRequested || r.isCloseRequested || r.schedule.isUnapplied(&r.head.Lesson) || r.schedule.hasObsoleteOverride(&r.head.Lesson) ||
+		r.isCancellationUnrecorded()
 }
 
 func (d *draft) applyLessonChange() {

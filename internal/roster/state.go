@@ -54,7 +54,9 @@ type Head struct {
 	EmptySinceUnixMs int64
 	// UnusedSinceUnixMs is when the roster last had a member or a waiting participant. It is zero while it has one.
 	UnusedSinceUnixMs int64
-	Continuation      Continuation
+	// CancelledSinceUnixMs is since when participants have waited for a lesson that is cancelled. It is zero otherwise.
+	CancelledSinceUnixMs int64
+	Continuation         Continuation
 	// AdmitAllVersion is the Request.LobbyVersion of an admit_all whose records exceed one commit, until it is finished.
 	AdmitAllVersion uint64
 	// Stops has the actions on all participants but the teachers.

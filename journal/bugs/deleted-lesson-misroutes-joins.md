@@ -10,7 +10,9 @@
 
 Four of the next 5,000 seeds differed too. In 10400242, a teacher started an unscheduled lesson while the students followed another deleted lesson that had members, so a deleted lesson is now kept only while no other has members. In 10402034, a waiting rejoin was refused without the minute for an import. The other two were the model's errors: it sent a teacher who named an ended lesson past the open one, and repeated a lifted restriction at a second adoption.
 
-**Open.** Two of a further 5,000 seeds differ, and no fix has been tried. By reading, in 11500165 a new owner restarts `lesson.CancellationTimeout`; the head would have to store its start. In 11504284, a join that returns to a lesson learns of its removal there, which rule 11 asks for and the model lacks.
+Two of a further 5,000 seeds differed. In 11500165 (takeover-prolongs-cancelled-lobby), a new owner restarted `lesson.CancellationTimeout`. The head now stores its start in the additive field `cancelled_since_unix_ms`, which costs one commit if somebody waits at the deletion. A new owner whose clock is ahead shortens the wait by that much. `TestTakeoverDoesNotProlongLobbyOfDeletedLesson` runs that seed.
+
+**Open.** No fix has been tried for 11504284: a join that returns to a lesson learns of its removal there, which rule 11 asks for and the model lacks.
 
 **Cost.** The resume of an unknown session without `lesson_id` needs the global leader.
 

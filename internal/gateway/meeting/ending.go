@@ -39,6 +39,7 @@ type endingState struct {
 func (m *Meeting) restoreTimeouts() {
 	emptyDuration, unusedDuration := m.roster.GetEmptyDurations(m.services.System.ReadWallClock())
 	m.ending.lastUseTime, m.ending.lastMemberTime = m.now-min(unusedDuration, restrictedTimeout), m.now-min(emptyDuration, restrictedTimeout)
+	m.timetable.storedTime = m.now - min(m.roster.GetCancelledDuration(m.services.System.ReadWallClock()), lesson.CancellationTimeout)
 	if emptyDuration > 0 {
 		m.ending.earliestEndTime = m.now + emptyTimeout
 	}

@@ -171,7 +171,7 @@ func (m *Meeting) loadRoster() {
 }
 
 func (m *Meeting) restoreState(state roster.State) {
-	m.roster, m.timetable.storedTime = roster.New(state, m.services.RosterOptions, m.now), m.now
+	m.roster = roster.New(state, m.services.RosterOptions, m.now)
 	m.runningID.Store(state.Head.Lesson.ID)
 	m.hasMembers.Store(m.roster.GetMemberCount() > 0)
 	close(m.loaded)

@@ -148,7 +148,7 @@ func (m *Meeting) announceTimetable() {
 // unscheduled one. It refuses an automatic rejoin instead, and those whose token names a lesson that is over.
 func (m *Meeting) redirectLobby() {
 	lessons := m.lessons.Load()
-	if !m.roster.IsOver() && !lessons.findOwnLesson().Status.IsRemoved {
+	if !m.roster.IsCancelled() {
 		m.timetable.storedTime = m.now
 	}
 	// During an import, another class's lesson can be the open one.
