@@ -2,6 +2,7 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { pressButton, waitForText, waitForVideo } from './support/browser.js';
 import { getText, getValue, moderate, reloadPage, startClassPages } from './support/class_pages.js';
+import { expectFailure } from './support/known_bug.js';
 import { openDetails, openSection } from './support/screens.js';
 
 const PHONE = { width: 360, height: 640 };
@@ -38,6 +39,22 @@ test('each control does what its label says, once, and the page tells its effect
     assert.equal(await getPermission(teacher), 'muted');
     assert.match(await getText(teacher, '#notice'), /Unblock it first/);
     assert.equal(await isVisible(teacher, `${STUDENT_ROW} .call-on`), false);
+  });
+
+  await testClass('a call that is in transit keeps a block that was set meanwhile', async ({ joinAs, addMembers }) => {
+    const teacher = await joinAs('teacher');
+    await addMembers(teacher, ['student']);
+    await teacher.evaluate(() => {
+      const sendModeration = session.moderate.bind(session);
+      session.moderate = (action, parameters) => (globalThis.pendingCall = sendModeration('mute', parameters).then(() => sendModeration(action, parameters)));
+    });
+    for (const selector of ['#people', `${STUDENT_ROW} .actions`, 'dialog [value="allow_to_speak"]']) await pressButton(teacher, selector);
+    await teacher.waitForFunction(() => globalThis.pendingCall !== undefined, { polling: 50 });
+    await teacher.evaluate(() => globalThis.pendingCall.catch(() => {}));
+    await expectFailure('concurrent-call-lifts-block', /permission is speak/, async () => {
+      const permission = await getPermission(teacher);
+      assert.equal(permission, 'muted', `permission is ${permission}`);
+    });
   });
 
   await testClass('the teacher can end the turn of a student who has muted themself', async ({ joinAs }) => {
