@@ -28,7 +28,6 @@
 - A bucket's previous rate never expires, and also applies to plain links. In the simulator, upshifts within 2 s fell by about 5 points.
 - A relay failure within the backoff leaves a meeting without a fallback until the backoff ends. Killing the owner and the fallback together once froze video for 6.7 s.
 - A beacon tries one gateway.
-- A school can store any number of revocations, which every gateway keeps in memory.
 - A global controller that starts with a slow clock delays expiry by that error until its restart. It logs a warning.
 - After `prune` or a rollback, keys under `events/last/` stay until their meeting ID is used again.
 - An owner of 476af7e ignores `Head.Continuation`, and would leave a very large `end` half applied. Its leader may move a class to its fallback forwarder.
