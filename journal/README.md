@@ -7,6 +7,7 @@ Each file is one design decision, with the options tried, their figures and the 
 ## Capacity
 
 - [Baseline](baseline.md)
+- [Second readings of changed tests](reviews)
 - [Where the school hour's time goes](where-time-goes.md)
 - [Tests that were loosened after a failing run](loosened-tests.md)
 - [What limits the school hour](school-hour-bottlenecks.md)
