@@ -109,13 +109,14 @@ export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSE
   // Browsers can saturate a small machine.
   runShell(`sed -i 's/node_duration: .*/node_duration: ${nodeLease}/; s/outage_duration: .*/outage_duration: ${outageLease}/' ${configPath}`);
   appendFileSync(configPath, `${extraSettings}\n`);
-  const readinessURLs = [];
+  const [readinessURLs, nodes] = [[], []];
   const startNode = (role, name, ...flags) => {
     const metricsAddress = `127.0.0.1:${9900 + readinessURLs.length}`;
     readinessURLs.push(`http://${metricsAddress}/readyz`);
     const nodeArguments = [role, '--name', name, '--config', configPath, '--metrics-address', metricsAddress, ...flags];
     const log = openSync(join(directory, 'nodes.log'), 'a');
-    return stopWithTest(context, spawn(BINARY, nodeArguments, { stdio: ['ignore', log, log], env: { ...process.env, GOMAXPROCS: '2' } }));
+    nodes.push(spawn(BINARY, nodeArguments, { stdio: ['ignore', log, log], env: { ...process.env, GOMAXPROCS: '2' } }));
+    return stopWithTest(context, nodes.at(-1));
   };
   const startStore = () => [1, 2, 3].map((index) => startNode('global-controller', `global-${index}`, '--data-directory', join(directory, `global-${index}`)));
   let storeMembers = startStore();
@@ -136,7 +137,11 @@ export async function deploySite(context, { publicAddresses = FORWARDER_ADDRESSE
     return forwarder;
   };
   const forwarders = FORWARDER_ADDRESSES.map(startForwarder);
-  context.after(() => rmSync(directory, { recursive: true }));
+  context.after(async () => {
+    // The hooks of restarted nodes follow this one, and those nodes still write to the directory.
+    await Promise.all(nodes.map((node) => node.kill('SIGKILL') && once(node, 'exit')));
+    rmSync(directory, { recursive: true });
+  });
   for (const url of readinessURLs) {
     await waitUntil(`${url} is ready`, () => fetch(url).then((response) => response.ok, () => false)).catch((error) => {
       throw new Error(`${error.message}:\n${readFileSync(join(directory, 'nodes.log'))}`);
