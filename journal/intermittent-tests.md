@@ -9,3 +9,4 @@
 | One CI run missed three time limits: `address_change`, `firefox_video` and `video_switch`. The measured values were not kept | Probably stalls of that machine: its `audio_loss` counted 253 ms of them while it ran alone. None of 18 local runs failed, nor one with eight files on 8 cores, so my first guess, a lack of CPUs, was wrong. Pausing all processes for 0.35 s every second reproduces `video_switch`, with 1,016 to 1,311 instead of 800 ms. The other two were not reproduced | The limits are unchanged, but exclude the time that `stalls.js` measures: pauses, steal and run queues. On an idle machine that is none. On a stalled one it excuses too much, because timers also run during a stall. Four files run at a time instead of eight, with their temporary files in memory. The exclusion is [undone](loosened-tests.md), and each file has 8 CPUs of its own |
 | `initdb` ends with "caught signal", once, in the tests of `recorder` | Inferred, not reproduced: it has a parent-death signal, which Linux sends when the starting thread exits, and only the server's thread was locked | Every program of `databasetest` runs on a locked thread |
 | `restore.test.js`: `ENOTEMPTY` after all assertions had passed, once | Hooks run in the order of their registration, so the site's directory was deleted while the restarted store members still wrote to it | The deletion first ends every node |
+| `accessibility.test.js`: the Tab key misses "Show new messages" and "Chat 1", once | Inferred, not reproduced: the test listed the controls between its click on the chat and the page's deferred rendering, which removes both | It first waits until the messages count as read |

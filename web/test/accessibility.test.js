@@ -134,6 +134,8 @@ test('a screen reader and a keyboard reach every control of the meeting page', a
 
   await context.test('the chat and the end of the meeting', async () => {
     await student.click('#chat');
+    // The page renders in a later task, which marks the messages as read.
+    await student.waitForSelector('#chat-unread', { hidden: true });
     assert.ok((await checkControls(student)).includes('Message'));
     await teacher.evaluate(() => session.moderate('end'));
     await student.waitForSelector('#ended', { visible: true });
