@@ -159,6 +159,9 @@ func (e *Engine) applyNotifications(now time.Duration, message *signaling.Server
 	if message.SessionCheck != nil {
 		e.environment.emitEvent(now, SessionCheckEvent{*message.SessionCheck})
 	}
+	if message.PublisherFailover != nil {
+		e.environment.emitEvent(now, PublisherFailoverEvent{*message.PublisherFailover})
+	}
 	if message.Poll != nil {
 		e.environment.emitEvent(now, PollEvent{message.Poll})
 	}

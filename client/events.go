@@ -125,6 +125,9 @@ type SilenceEvent struct {
 // SessionCheckEvent answers Client.CheckSession.
 type SessionCheckEvent struct{ signaling.SessionCheck }
 
+// PublisherFailoverEvent reaches only the service's recorder.
+type PublisherFailoverEvent struct{ signaling.PublisherFailover }
+
 // PictureEvent carries a complete picture whose references were delivered. Only a Client produces it.
 type PictureEvent struct {
 	SourceID signaling.SourceID
@@ -140,25 +143,26 @@ type AudioEvent struct {
 // ClosedEvent is the last event of a session. Cause is nil after an acknowledged leave or Engine.Close.
 type ClosedEvent struct{ Cause error }
 
-func (AttemptStartedEvent) isEvent() {}
-func (AttemptEndedEvent) isEvent()   {}
-func (JoinedEvent) isEvent()         {}
-func (WaitingEvent) isEvent()        {}
-func (TimetableEvent) isEvent()      {}
-func (LobbyEvent) isEvent()          {}
-func (PollEvent) isEvent()           {}
-func (ChatEvent) isEvent()           {}
-func (ReservationEvent) isEvent()    {}
-func (PictureEvent) isEvent()        {}
-func (AudioEvent) isEvent()          {}
-func (DisconnectedEvent) isEvent()   {}
-func (RosterEvent) isEvent()         {}
-func (AssignmentEvent) isEvent()     {}
-func (SpeakerEvent) isEvent()        {}
-func (ViewerStatusEvent) isEvent()   {}
-func (LayerDemandEvent) isEvent()    {}
-func (RehomeEvent) isEvent()         {}
-func (TransportEvent) isEvent()      {}
-func (SilenceEvent) isEvent()        {}
-func (SessionCheckEvent) isEvent()   {}
-func (ClosedEvent) isEvent()         {}
+func (AttemptStartedEvent) isEvent()    {}
+func (AttemptEndedEvent) isEvent()      {}
+func (JoinedEvent) isEvent()            {}
+func (WaitingEvent) isEvent()           {}
+func (TimetableEvent) isEvent()         {}
+func (LobbyEvent) isEvent()             {}
+func (PollEvent) isEvent()              {}
+func (ChatEvent) isEvent()              {}
+func (ReservationEvent) isEvent()       {}
+func (PictureEvent) isEvent()           {}
+func (AudioEvent) isEvent()             {}
+func (DisconnectedEvent) isEvent()      {}
+func (RosterEvent) isEvent()            {}
+func (AssignmentEvent) isEvent()        {}
+func (SpeakerEvent) isEvent()           {}
+func (ViewerStatusEvent) isEvent()      {}
+func (LayerDemandEvent) isEvent()       {}
+func (RehomeEvent) isEvent()            {}
+func (TransportEvent) isEvent()         {}
+func (SilenceEvent) isEvent()           {}
+func (PublisherFailoverEvent) isEvent() {}
+func (SessionCheckEvent) isEvent()      {}
+func (ClosedEvent) isEvent()            {}

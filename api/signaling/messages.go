@@ -67,10 +67,12 @@ type ClientMessage struct {
 	LobbyVersion uint64 `json:"lobby_version,omitempty"`
 }
 
-// SessionCheck proves that no commit had ended a session when its client sent the check.
+// SessionCheck proves that no commit had begun to end a session at a time of its client.
 type SessionCheck struct {
 	// TimeMs is the time of sending, on any clock of the client.
 	TimeMs int64 `json:"time_ms"`
+	// IsLast marks the unsolicited check that precedes the commit of the session's end. Its TimeMs is a lower bound of that commit's start.
+	IsLast bool `json:"is_last,omitempty"`
 }
 
 // ServerMessage may have several fields set. The empty message is a heartbeat.
@@ -111,6 +113,8 @@ type ServerMessage struct {
 	RecordingNotice *RecordingNotice `json:"recording_notice,omitempty"`
 	// NoticeProgress is sent only to the recorder.
 	NoticeProgress *NoticeProgress `json:"notice_progress,omitempty"`
+	// PublisherFailover is sent only to the recorder.
+	PublisherFailover *PublisherFailover `json:"publisher_failover,omitempty"`
 	// ChatGap says that messages before those of Chat may be missing.
 	ChatGap bool `json:"chat_gap,omitempty"`
 	// Chat has chat messages in order, the receiver's own included.

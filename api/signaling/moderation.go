@@ -37,7 +37,7 @@ type LessonPolicy struct {
 	OpenWithoutTeacher bool `json:"open_without_teacher,omitempty"`
 	// Record, unless it is empty, starts a recording with the lesson.
 	Record RecordingScope `json:"record,omitempty"`
-	// RecordingDisabled refuses ActionStartRecording. Teachers cannot change it.
+	// RecordingDisabled stops the recording, and refuses ActionStartRecording. Teachers cannot change it.
 	RecordingDisabled bool `json:"recording_disabled,omitempty"`
 }
 

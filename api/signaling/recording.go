@@ -15,7 +15,7 @@ const (
 
 	// CodeRecordingUnavailable refuses ActionStartRecording while no recorder has capacity.
 	CodeRecordingUnavailable ErrorCode = "recording_unavailable"
-	// CodeRecordingDisabled refuses a start, a resumption or a wider scope under LessonPolicy.RecordingDisabled.
+	// CodeRecordingDisabled refuses ActionStartRecording under LessonPolicy.RecordingDisabled.
 	CodeRecordingDisabled ErrorCode = "recording_disabled"
 )
 
@@ -94,4 +94,9 @@ type NoticeProgress struct {
 	Pending []uint32 `json:"pending,omitempty"`
 	// Confirmed has those who have done so since the previous message.
 	Confirmed []uint32 `json:"confirmed,omitempty"`
+}
+
+// PublisherFailover tells the recorder that members have lost their forwarder, and with it their latest speech or screen.
+type PublisherFailover struct {
+	MemberIndexes []uint32 `json:"member_indexes"`
 }

@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"slices"
+	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/client"
@@ -31,7 +32,7 @@ const (
 type audioTrack struct {
 	name   recording.TrackName
 	source signaling.SourceID
-	frames []webm.Frame
+	frames frameQueue
 	// endMs is the end of the last added frame, and writtenMs that of the last one in a segment.
 	endMs, writtenMs int64
 	// peakLevel is the source's recent loudest level in -dBov, and quietMs the duration of its last consecutive quiet frames.
@@ -54,7 +55,7 @@ func selectAudioTrack(tracks []*audioTrack, source signaling.SourceID, timeMs in
 }
 
 // addPacket splits the frames that a forwarder has joined, so that a segment can end between them. It reports whether maxBacklogMs has cost speech.
-func (t *audioTrack) addPacket(source signaling.SourceID, timeMs int64, packet *client.AudioFrame) (hasLostSpeech bool) {
+func (t *audioTrack) addPacket(now time.Duration, source signaling.SourceID, timeMs int64, packet *client.AudioFrame) (hasLostSpeech bool) {
 	switch {
 	case t.source == source:
 		t.advanceLastFrames(t.endMs - timeMs)
@@ -69,11 +70,11 @@ func (t *audioTrack) addPacket(source signaling.SourceID, timeMs int64, packet *
 		return !isPause
 	}
 	if opus.CountFrames(packet.Data) == 1 {
-		t.addFrame(timeMs, packet.Data)
+		t.addFrame(now, timeMs, packet.Data)
 		return false
 	}
 	for frame := range opus.IterateFrames(packet.Data) {
-		t.addFrame(timeMs, opus.MakeSingleFramePacket(packet.Data[0], frame))
+		t.addFrame(now, timeMs, opus.MakeSingleFramePacket(packet.Data[0], frame))
 		timeMs += opus.FrameMs
 	}
 	return false
@@ -111,7 +112,7 @@ func (t *audioTrack) advanceLastFrames(overlapMs int64) {
 	t.endMs -= shiftMs
 }
 
-func (t *audioTrack) addFrame(timeMs int64, packet []byte) {
+func (t *audioTrack) addFrame(now time.Duration, timeMs int64, packet []byte) {
 	startMs, durationMs := max(t.endMs, t.writtenMs), opus.GetDurationMs(packet)
 	switch holeMs := timeMs - startMs; {
 	case durationMs == 0:
@@ -119,7 +120,7 @@ func (t *audioTrack) addFrame(timeMs int64, packet []byte) {
 	case holeMs > maxAudioErrorMs:
 		startMs += (holeMs + opus.FrameMs/2) / opus.FrameMs * opus.FrameMs
 	}
-	t.frames, t.endMs = append(t.frames, webm.Frame{TimeMs: startMs, IsKeyframe: true, Data: packet}), startMs+durationMs
+	t.frames, t.endMs = append(t.frames, queuedFrame{webm.Frame{TimeMs: startMs, IsKeyframe: true, Data: packet}, now}), startMs+durationMs
 }
 
 // takePart removes and returns the frames of the segment with span.
@@ -132,19 +133,11 @@ func (t *audioTrack) takePart(span recording.Span) recording.TrackPart {
 			t.writtenMs += opus.GetDurationMs(packet)
 		}
 	}
-	for _, frame := range takeFrames(&t.frames, span.EndMs) {
+	for _, frame := range t.frames.takeFrames(span.EndMs) {
 		appendSilence(frame.TimeMs)
 		part.Frames, part.Spans = append(part.Frames, frame), append(part.Spans[:0], span)
 		t.writtenMs = frame.TimeMs + opus.GetDurationMs(frame.Data)
 	}
 	appendSilence(span.EndMs)
 	return part
-}
-
-// takeFrames removes and returns the frames that start before endMs.
-func takeFrames(frames *[]webm.Frame, endMs int64) []webm.Frame {
-	count, _ := slices.BinarySearchFunc(*frames, endMs, func(frame webm.Frame, timeMs int64) int { return int(frame.TimeMs - timeMs) })
-	taken := slices.Clone((*frames)[:count])
-	*frames = slices.Delete(*frames, 0, count)
-	return taken
 }

@@ -84,7 +84,7 @@ func (c *capture) addPicture(now time.Duration, event *client.PictureEvent) (nee
 	if event.Keyframe && track.Name != recording.TrackScreen && track.hasOpenSpan() && timeMs-track.lastPictureMs >= minFreezeMs {
 		c.freezes = append(c.freezes, recording.Span{StartMs: track.lastPictureMs, EndMs: timeMs})
 	}
-	return isPermitted && track.addPicture(timeMs, &event.Picture)
+	return isPermitted && track.addPicture(now, timeMs, &event.Picture)
 }
 
 func (c *capture) addAudio(now time.Duration, event *client.AudioEvent) {
@@ -93,7 +93,7 @@ func (c *capture) addAudio(now time.Duration, event *client.AudioEvent) {
 		return
 	}
 	c.observeSpeech(now, event.SourceID.GetMemberIndex(), event.Level)
-	if hasLostSpeech := selectAudioTrack(c.audioTracks, event.SourceID, timeMs).addPacket(event.SourceID, timeMs, &event.AudioFrame); !hasLostSpeech {
+	if hasLostSpeech := selectAudioTrack(c.audioTracks, event.SourceID, timeMs).addPacket(now, event.SourceID, timeMs, &event.AudioFrame); !hasLostSpeech {
 		return
 	}
 	if last := len(c.freezes) - 1; last >= 0 && timeMs < c.freezes[last].EndMs+minFreezeMs {
@@ -114,6 +114,22 @@ func (c *capture) observeConnection(now time.Duration) {
 	c.isFailingOver = false
 }
 
+// observePublisherFailovers marks the time since the last frame of each member within the scope.
+func (c *capture) observePublisherFailovers(now time.Duration, memberIndexes []uint32) {
+	for _, index := range memberIndexes {
+		if _, isPermitted := c.permittedIDs[index]; !isPermitted {
+			continue
+		}
+		startTime := max(now-transportTimeout, 0)
+		for kind := signaling.SourceMicrophone; kind <= signaling.SourceScreen; kind++ {
+			if clock := c.clocks.bySource[signaling.MakeSourceID(index, kind)]; clock != nil {
+				startTime = max(startTime, clock.getSessionTime(clock.lastTimestamp))
+			}
+		}
+		c.freezes = append(c.freezes, recording.Span{StartMs: startTime.Milliseconds(), EndMs: now.Milliseconds()})
+	}
+}
+
 // getMediaTime returns how far the media has advanced. After a stall, frames still wait in the socket, and their segment must wait too.
 func (c *capture) getMediaTime(now time.Duration) time.Duration {
 	return max(c.clocks.latestTime, now-maxDelay)
@@ -127,14 +143,18 @@ func (c *capture) takeDueSegment(mediaTime time.Duration) *recording.SegmentHead
 	return nil
 }
 
-// takeLastSegment returns all remaining frames.
-func (c *capture) takeLastSegment(now time.Duration, isFinal bool) *recording.SegmentHeader {
-	endMs := now.Milliseconds()
+// takeLastSegment returns the remaining frames that have arrived by endTime, including audio that lags beyond it.
+func (c *capture) takeLastSegment(endTime time.Duration, isFinal bool) *recording.SegmentHeader {
+	endMs := endTime.Milliseconds()
 	for _, track := range c.videoTracks {
-		endMs = max(endMs, track.nextMs)
+		if last := track.frames.discardLaterArrivals(endTime); last != nil {
+			endMs = max(endMs, last.TimeMs+1)
+		}
 	}
 	for _, track := range c.audioTracks {
-		endMs = max(endMs, track.endMs)
+		if last := track.frames.discardLaterArrivals(endTime); last != nil {
+			endMs = max(endMs, last.TimeMs+opus.GetDurationMs(last.Data))
+		}
 	}
 	c.header.IsFinal = isFinal
 	return c.takeSegment((endMs/opus.FrameMs + 1) * opus.FrameMs)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
@@ -116,4 +117,19 @@ func TestStartRightAfterRecordingDisabledIsRefused(t *testing.T) {
 		err := teacher.Moderate(t.Context(), signaling.Moderate{Action: signaling.ActionStartRecording})
 		require.ErrorContains(t, err, "turned off")
 	}
+}
+
+func TestRecordingDisabledStopsARunningRecording(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, 1)
+	var stored struct {
+		LessonID int64 `json:"lesson_id"`
+	}
+	schedule := fmt.Sprintf(`{"start_time":%q,"declared_size":2,"zone":"north"}`, time.Now().Format(time.RFC3339))
+	require.NoError(t, json.Unmarshal([]byte(c.waitForResponse("PUT", "/v1/schedules/north.math", schedule, "lesson_id")), &stored))
+	c.startTeacher("north.math")
+	c.applyAction("north.math", signaling.ActionStartRecording, "roster_version")
+	c.waitForNewStoredFrame(signaling.SourceMicrophone)
+	c.waitForResponse("PATCH", fmt.Sprint("/v1/schedules/north.math/", stored.LessonID), `{"policy":{"recording_disabled":true}}`, "lesson_id")
+	require.Empty(t, c.readRecordedLesson(c.waitForRecordings(1, eventdb.RecordingReady)[0]).listViolations())
 }

@@ -15,6 +15,9 @@ import (
 const (
 	// transitMs bounds the time from a frame's sending until the forwarder has it.
 	transitMs = 100
+	// roundingMs covers the truncation of a frame's and a change's time.
+	roundingMs   = 2
+	pauseErrorMs = 1000
 	// gapErrorMs is the start of a session and of its transport, neither of which is marked below recording.MaxStartDelayMs.
 	gapErrorMs = 2 * recording.MaxStartDelayMs
 )
@@ -46,7 +49,7 @@ func (l *recordedLesson) listViolations() (violations []string) {
 		sendUnixMs := label.sendUnixUs / 1000
 		if label.role != signaling.RoleTeacher {
 			violations = append(violations, fmt.Sprintf("outside the scope: %+v", label))
-		} else if l.sumStatusMs(sendUnixMs-maxUnconfirmedEnd.Milliseconds(), sendUnixMs+transitMs, signaling.RecordingWaiting, signaling.RecordingRunning) == 0 {
+		} else if l.sumStatusMs(sendUnixMs-roundingMs, sendUnixMs+transitMs, signaling.RecordingWaiting, signaling.RecordingRunning) == 0 {
 			violations = append(violations, fmt.Sprintf("outside the periods: %+v", label))
 		}
 	}
@@ -83,7 +86,7 @@ func (l *recordedLesson) checkInterval(previous, next playedFrame, isAtEnd bool)
 		}
 	}
 	if !isAtEnd {
-		compareDurations("pause", pauseMs, markedPauseMs, maxUnconfirmedEnd.Milliseconds())
+		compareDurations("pause", pauseMs, markedPauseMs, pauseErrorMs)
 	}
 	compareDurations("loss", lossMs, markedLossMs, gapErrorMs)
 	return violations
@@ -110,10 +113,10 @@ func TestPeriodCheckerReportsInjectedViolations(t *testing.T) {
 	}{
 		{"outside the scope", func(l *recordedLesson) { l.storedFrames = []frameLabel{{role: signaling.RoleStudent}} }},
 		{"outside the periods", func(l *recordedLesson) {
-			l.storedFrames = []frameLabel{{role: signaling.RoleTeacher, sendUnixUs: 6_100_000}}
+			l.storedFrames = []frameLabel{{role: signaling.RoleTeacher, sendUnixUs: 5_010_000}}
 		}},
 		{"outside the periods", func(l *recordedLesson) {
-			l.storedFrames = []frameLabel{{role: signaling.RoleTeacher, sendUnixUs: 21_100_000}}
+			l.storedFrames = []frameLabel{{role: signaling.RoleTeacher, sendUnixUs: 20_010_000}}
 		}},
 		{"out of order", func(l *recordedLesson) { l.playedFrames[9].sendUnixMs = 0 }},
 		{"unmarked loss", func(l *recordedLesson) { l.gaps = l.gaps[:1] }},

@@ -9,14 +9,11 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/client"
-	"github.com/galewood-learning/galemeet/internal/media/opus"
 	"github.com/galewood-learning/galemeet/internal/recording"
 )
 
 const (
 	checkInterval = 250 * time.Millisecond
-	// maxUnconfirmedEnd is how far a session's end may follow its last confirmation. A later end may have been delayed, and the media since then is discarded.
-	maxUnconfirmedEnd = time.Second
 	// confirmationTimeout outlasts a restart of all gateways, and bounds the unconfirmed media in memory.
 	confirmationTimeout = time.Minute
 	// transportTimeout outlasts the failover of a forwarder, also after the loss of its zone.
@@ -60,6 +57,8 @@ type session struct {
 	freezes           freezeLog
 	// confirmedTime is the latest time at which the roster is known to have had the session. A segment that ends later stays in the capture.
 	confirmedTime time.Duration
+	// isEndConfirmed is set if the latest check has signaling.SessionCheck.IsLast.
+	isEndConfirmed bool
 	// idleTime is the end of the latest interval in which the process ran and no frame arrived. No earlier frame waits in the socket.
 	idleTime time.Duration
 }
@@ -82,7 +81,7 @@ func (s *session) captureMedia(ctx context.Context) (err error) {
 	if refusal, isRefusal := errors.AsType[*signaling.Error](err); isRefusal && refusal.Code == signaling.CodeRemoved {
 		err = nil
 	}
-	s.sendLastSegments(err == nil)
+	s.sendLastSegments(err == nil && s.isEndConfirmed)
 	return err
 }
 
@@ -98,11 +97,7 @@ func (s *session) sendDueSegment() (isSent bool) {
 func (s *session) sendLastSegments(isFinal bool) {
 	for s.sendDueSegment() {
 	}
-	if s.now-s.confirmedTime <= maxUnconfirmedEnd {
-		s.sendSegment(s.capture.takeLastSegment(s.now, isFinal))
-	} else {
-		s.sendSegment(s.capture.takeSegment(s.confirmedTime.Milliseconds() / opus.FrameMs * opus.FrameMs))
-	}
+	s.sendSegment(s.capture.takeLastSegment(s.confirmedTime, isFinal))
 }
 
 func (s *session) sendSegment(header *recording.SegmentHeader) {
@@ -158,7 +153,9 @@ func (s *session) handleEvent(now time.Duration, event client.Event) error {
 	case client.NoticeProgressEvent:
 		s.capture.observeNotices(now, event.NoticeProgress, event.IsComplete)
 	case client.SessionCheckEvent:
-		s.confirmedTime = time.Duration(event.TimeMs) * time.Millisecond
+		s.confirmedTime, s.isEndConfirmed = max(s.confirmedTime, time.Duration(event.TimeMs)*time.Millisecond), event.IsLast
+	case client.PublisherFailoverEvent:
+		s.capture.observePublisherFailovers(now, event.MemberIndexes)
 	case client.SilenceEvent:
 		if event.TransportID == s.connectedID && event.Duration > 0 {
 			s.freezes.startOutage(max(now-event.Duration, 0))

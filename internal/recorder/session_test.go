@@ -81,6 +81,9 @@ func (s *sessionTest) advanceTime(duration time.Duration, hasSpeech bool) {
 }
 
 func (s *sessionTest) endSession(cause error) error {
+	if synctest.Wait(); !s.isGatewayUnreachable {
+		s.events <- client.SessionCheckEvent{SessionCheck: signaling.SessionCheck{TimeMs: time.Since(s.startTime).Milliseconds(), IsLast: true}}
+	}
 	s.closeCause = cause
 	close(s.events)
 	return <-s.results
@@ -124,6 +127,42 @@ func TestMediaAfterTheLastConfirmationIsDiscardedIfTheSessionHasEnded(t *testing
 			require.InDelta(s.t, 4850, slices.Max(s.listStoredTimes()), 150)
 		})
 	}
+}
+
+func TestMediaAfterABrieflyDelayedPauseIsNotStored(t *testing.T) {
+	const pauseTime = 5100 * time.Millisecond
+	for _, isLastCheckLost := range []bool{false, true} {
+		runSessionTest(t, func(s *sessionTest) {
+			s.advanceTime(pauseTime, true)
+			s.isGatewayUnreachable = true
+			s.advanceTime(500*time.Millisecond, true)
+			if !isLastCheckLost {
+				s.events <- client.SessionCheckEvent{SessionCheck: signaling.SessionCheck{TimeMs: pauseTime.Milliseconds(), IsLast: true}}
+			}
+			require.NoError(s.t, s.endSession(errRemoved))
+			if lastMs := slices.Max(s.listStoredTimes()); isLastCheckLost {
+				require.LessOrEqual(s.t, lastMs, pauseTime.Milliseconds())
+				require.Len(s.t, s.buildIndex().Gaps, 1)
+			} else {
+				require.Equal(s.t, pauseTime.Milliseconds(), lastMs)
+				require.Empty(s.t, s.buildIndex().Gaps)
+			}
+		})
+	}
+}
+
+func TestFailoverOfAPublisherWithinTheScopeIsAGap(t *testing.T) {
+	runSessionTest(t, func(s *sessionTest) {
+		teacherIndex := makeAudio(0).SourceID.GetMemberIndex()
+		for _, index := range []uint32{teacherIndex + 1, teacherIndex} {
+			s.advanceTime(2*time.Second, true)
+			s.advanceTime(2*time.Second, false)
+			s.events <- client.PublisherFailoverEvent{PublisherFailover: signaling.PublisherFailover{MemberIndexes: []uint32{index}}}
+		}
+		s.advanceTime(2*time.Second, true)
+		require.NoError(s.t, s.endSession(errRemoved))
+		require.Equal(s.t, []recording.Gap{{Cause: recording.GapFreeze, TimeMs: 5980, DurationMs: 2020}}, s.buildIndex().Gaps)
+	})
 }
 
 func TestMediaDuringAnOutageOfTheGatewaysIsStoredOnceTheSessionIsConfirmed(t *testing.T) {

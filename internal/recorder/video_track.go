@@ -3,6 +3,7 @@ package recorder
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/client"
@@ -22,7 +23,7 @@ type videoTrack struct {
 	// Spans has those that no segment has ended. The last ends at openEndMs from the source's first picture on.
 	recording.Track
 	source signaling.SourceID
-	frames []webm.Frame
+	frames frameQueue
 	merger vp9.LayerMerger
 	// nextMs is the earliest time of the next picture, and lastPictureMs the time of the previous one.
 	nextMs, lastPictureMs int64
@@ -44,7 +45,7 @@ func (t *videoTrack) setSource(nowMs int64, source signaling.SourceID) {
 }
 
 // addPicture reports whether the source should send a keyframe.
-func (t *videoTrack) addPicture(timeMs int64, picture *client.Picture) (needsKeyframe bool) {
+func (t *videoTrack) addPicture(now time.Duration, timeMs int64, picture *client.Picture) (needsKeyframe bool) {
 	if picture.Keyframe {
 		t.pictureCount = 0
 	} else if t.pictureCount == 0 {
@@ -60,7 +61,7 @@ func (t *videoTrack) addPicture(timeMs int64, picture *client.Picture) (needsKey
 		t.Spans = append(t.Spans, recording.Span{StartMs: timeMs, EndMs: openEndMs})
 	}
 	t.IncludeSize(size.Width, size.Height)
-	t.frames = append(t.frames, webm.Frame{TimeMs: timeMs, IsKeyframe: picture.Keyframe, Data: superframe})
+	t.frames = append(t.frames, queuedFrame{webm.Frame{TimeMs: timeMs, IsKeyframe: picture.Keyframe, Data: superframe}, now})
 	t.nextMs, t.lastPictureMs = timeMs+1, timeMs
 	t.pictureCount++
 	return t.pictureCount >= keyframePictureCount
@@ -68,7 +69,7 @@ func (t *videoTrack) addPicture(timeMs int64, picture *client.Picture) (needsKey
 
 // takePart removes and returns the pictures of the segment with span.
 func (t *videoTrack) takePart(span recording.Span) recording.TrackPart {
-	part := recording.TrackPart{Track: recording.Track{Name: t.Name, Width: t.Width, Height: t.Height}, Frames: takeFrames(&t.frames, span.EndMs)}
+	part := recording.TrackPart{Track: recording.Track{Name: t.Name, Width: t.Width, Height: t.Height}, Frames: t.frames.takeFrames(span.EndMs)}
 	for _, own := range t.Spans {
 		if own.StartMs < span.EndMs {
 			part.Spans = append(part.Spans, recording.Span{StartMs: max(own.StartMs, span.StartMs), EndMs: min(own.EndMs, span.EndMs)})

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
@@ -24,6 +25,14 @@ func (r *Roster) FindRecorder() *Participant {
 		return recorder
 	}
 	return nil
+}
+
+// IsEndingRecorderSession reports whether an unfinished commit ends the session of the recorder.
+func (r *Roster) IsEndingRecorderSession() bool {
+	recorder := r.FindRecorder()
+	return recorder != nil && r.pending != nil && slices.ContainsFunc(r.pending.commit.Participants, func(edited *Participant) bool {
+		return edited.ID == recorder.ID && !edited.HasSession(recorder.Session.ID)
+	})
 }
 
 // NeedsRecorder reports whether the committed state admits a recorder.
@@ -59,7 +68,7 @@ func (d *draft) checkRecordingAction(request *Request) *signaling.Error {
 	case moderate.Action == signaling.ActionPauseRecording && recording.Status == "":
 		return errNoRecording
 	case moderate.Action != signaling.ActionStartRecording:
-	case (d.isRecordingDisabled() || request.IsRecordingDisabled) && (recording.Status != signaling.RecordingRunning || moderate.Scope == signaling.ScopeEveryone && recording.Scope != moderate.Scope):
+	case d.isRecordingDisabled() || request.IsRecordingDisabled:
 		return errRecordingDisabled
 	case recording.Status != signaling.RecordingRunning:
 		return request.RecordingRefusal
@@ -72,11 +81,9 @@ func (d *draft) isRecordingDisabled() bool {
 	return d.head.Lesson.IsRecordingDisabled || d.roster.schedule.policy.RecordingDisabled
 }
 
-// disableRecording also cancels a recording that waits for its first member.
 func (d *draft) disableRecording() {
-	if d.head.Lesson.IsRecordingDisabled = true; d.head.Settings.Recording.StartUnixMs == 0 {
-		d.head.Settings.Recording = signaling.Recording{}
-	}
+	d.head.Lesson.IsRecordingDisabled = true
+	d.stopRecording(nil)
 }
 
 // PredictRecording returns the recording that a member would find who joins now.

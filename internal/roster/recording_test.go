@@ -137,20 +137,26 @@ func TestOnlyThePolicyRecordsAfterTheLastDeparture(t *testing.T) {
 	}
 }
 
-func TestRecordingDisabledRefusesAWiderScopeAndOutlastsAnEdit(t *testing.T) {
-	w := newWriter(t, roster.Options{})
-	w.policy = &signaling.LessonPolicy{Record: signaling.ScopeTeachers}
-	w.takeOver()
-	w.addMembers(signaling.RoleTeacher, "teacher")
-	w.requireCode("", w.makeRecorderJoin())
-	for _, policy := range []signaling.LessonPolicy{{RecordingDisabled: true}, {}} {
-		w.policy = &policy
+func TestRecordingDisabledStopsTheRecordingAndOutlastsAnEdit(t *testing.T) {
+	for _, isPaused := range []bool{false, true} {
+		w := newWriter(t, roster.Options{})
+		w.policy = &signaling.LessonPolicy{Record: signaling.ScopeTeachers}
 		w.takeOver()
-		w.requireCode(signaling.CodeRecordingDisabled, w.makeRecordingStart(signaling.ScopeEveryone))
-		w.requireCode("", w.makeRecordingStart(signaling.ScopeTeachers))
+		w.addMembers(signaling.RoleTeacher, "teacher")
+		w.requireCode("", w.makeRecorderJoin())
+		if isPaused {
+			w.moderate(signaling.ActionPauseRecording, "")
+		}
+		for _, policy := range []signaling.LessonPolicy{{RecordingDisabled: true}, {}, {Record: signaling.ScopeEveryone}} {
+			w.policy = &policy
+			w.takeOver()
+			for _, scope := range []signaling.RecordingScope{signaling.ScopeEveryone, signaling.ScopeTeachers, ""} {
+				w.requireCode(signaling.CodeRecordingDisabled, w.makeRecordingStart(scope))
+				require.Zero(t, w.GetSettings().Recording)
+				require.Nil(t, w.FindRecorder())
+			}
+		}
 	}
-	w.moderate(signaling.ActionPauseRecording, "")
-	w.requireCode(signaling.CodeRecordingDisabled, w.makeRecordingStart(""))
 }
 
 func TestRecordingDisabledCancelsARecordingThatHasNotStarted(t *testing.T) {

@@ -272,7 +272,7 @@
  * @property {string[]} [banned_ids]
  * @property {boolean} [open_without_teacher] OpenWithoutTeacher lets students and viewers join while no teacher is present.
  * @property {RecordingScope} [record] Record, unless it is empty, starts a recording with the lesson.
- * @property {boolean} [recording_disabled] RecordingDisabled refuses ActionStartRecording. Teachers cannot change it.
+ * @property {boolean} [recording_disabled] RecordingDisabled stops the recording, and refuses ActionStartRecording. Teachers cannot change it.
  */
 
 /**
@@ -385,6 +385,12 @@
 /**
  * Position orders all packets of a source, across the publisher's transports. Zero precedes every packet.
  * @typedef {number} Position
+ */
+
+/**
+ * PublisherFailover tells the recorder that members have lost their forwarder, and with it their latest speech or screen.
+ * @typedef {object} PublisherFailover
+ * @property {number[]} member_indexes
  */
 
 /**
@@ -537,6 +543,7 @@
  * @property {CaptionMessage[]} [captions] Captions follows the commit of captions of the receiver's room. With Joined, it repeats the session's recent ones.
  * @property {RecordingNotice} [recording_notice] RecordingNotice is sent to the members within the scope when a recorder joins, and with Joined until it is confirmed.
  * @property {NoticeProgress} [notice_progress] NoticeProgress is sent only to the recorder.
+ * @property {PublisherFailover} [publisher_failover] PublisherFailover is sent only to the recorder.
  * @property {boolean} [chat_gap] ChatGap says that messages before those of Chat may be missing.
  * @property {ChatMessage[]} [chat] Chat has chat messages in order, the receiver's own included.
  * @property {ChatPosition} [chat_position] ChatPosition comes with Chat and ChatGap. It is the value for the next Join.ChatPosition.
@@ -547,9 +554,10 @@
  */
 
 /**
- * SessionCheck proves that no commit had ended a session when its client sent the check.
+ * SessionCheck proves that no commit had begun to end a session at a time of its client.
  * @typedef {object} SessionCheck
  * @property {number} time_ms TimeMs is the time of sending, on any clock of the client.
+ * @property {boolean} [is_last] IsLast marks the unsolicited check that precedes the commit of the session's end. Its TimeMs is a lower bound of that commit's start.
  */
 
 /**

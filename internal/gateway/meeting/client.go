@@ -244,7 +244,7 @@ func (m *Meeting) handleMessage(client *Client, message *Message) {
 	case message.ConfirmRecording != nil:
 		m.confirmNotice(client, message.ConfirmRecording.ID)
 	case message.SessionCheck != nil:
-		client.send(&signaling.ServerMessage{SessionCheck: message.SessionCheck})
+		m.answerSessionCheck(client, message.SessionCheck.TimeMs)
 	case message.Resync != nil:
 		client.sentVersion = 0
 		client.send(m.broadcast.addRosterUpdate(client, &signaling.ServerMessage{}))

@@ -48,6 +48,9 @@ func (m *Meeting) beginCommit() {
 	if commit == nil {
 		return
 	}
+	if !commit.IsRetry && m.roster.IsEndingRecorderSession() {
+		m.sendLastSessionCheck()
+	}
 	if m.chat.hasUnsent() && commit.EndsSessions() {
 		// The API has acknowledged its messages, and a removed member gets nothing further.
 		m.broadcast.sendPending()

@@ -61,8 +61,10 @@ func (m *Meeting) notifyMember(notification forwarding.MemberMessage) {
 	m.sendNotification(client, notification.Message)
 	if rehome := notification.Message.Rehome; rehome != nil {
 		m.services.Observer.ObserveRehome(rehome.Planned)
+		m.observePublisherMove(client, rehome.Planned)
 	} else if adopt := notification.Message.Adopt; adopt != nil {
 		client.status.releaseTime = m.now + statusHoldTime
 		m.services.Observer.ObserveRehome(adopt.Planned)
+		m.observePublisherMove(client, adopt.Planned)
 	}
 }

@@ -149,6 +149,7 @@ func (m *Meeting) flush() {
 	}
 	m.beginCommit()
 	m.flushNotices()
+	m.flushPublisherFailovers()
 	m.broadcast.flush()
 	m.flushLobby()
 	m.announceEnforcement()

@@ -36,6 +36,10 @@ type recorderState struct {
 	placedNames       []string
 	nextPlacementTime time.Duration
 	lastMessageTime   time.Duration
+	// lastCheck is the latest one that the owner has answered.
+	lastCheck answeredCheck
+	// failoverIndexes has the members of the next signaling.PublisherFailover.
+	failoverIndexes []uint32
 }
 
 // submitToRoster is roster.Submit for a request that may start a recording, which must find capacity first.

@@ -97,7 +97,7 @@ func (m *Meeting) flushNotices() {
 		return
 	}
 	// A recorder without a connection gets the pending members with its next Joined.
-	if client := m.sessions.findClient(m.roster.FindRecorder().Index); client != nil && client.isJoined {
+	if client := m.findRecorderClient(); client != nil {
 		client.send(&signaling.ServerMessage{NoticeProgress: &signaling.NoticeProgress{Confirmed: indexes}})
 	}
 }
