@@ -44,6 +44,7 @@ func (g *gateway) enableRecording() (stopFinisher func(), _ error) {
 		Tables: tables, Objects: objects, IsRecordingOpen: g.admin.IsRecordingOpen, ConfirmTime: g.store.ConfirmTime,
 		ReadClusterTime:  func(ctx context.Context) (time.Time, error) { return tables.ReadClusterTime(ctx, outbox) },
 		WaitUntilCurrent: ingest.New(g.store, tables, g.environment.Logger, nil).WaitUntilCurrent, ListUploads: recorders.ListUploads,
+		HasTranscriber: cluster.Transcription.URL != "",
 		ReadOwnerIDs: func(ctx context.Context) ([]string, error) {
 			databaseID, outboxID, err := tables.VerifyAttachment(ctx, outbox)
 			return []string{databaseID, outboxID}, err

@@ -36,10 +36,7 @@ func WriteIndex(ctx context.Context, objects storage.Storage, recordingID string
 	if err != nil {
 		return stored, err
 	}
-	headersByName, err := readSummaries(ctx, objects, recordingID, listed)
-	if err != nil {
-		return stored, err
-	}
+	headersByName := readSummaries(ctx, objects, recordingID, listed)
 	segments := slices.DeleteFunc(listed, func(object storage.Object) bool { return !strings.HasSuffix(object.Name, SegmentSuffix) })
 	headers := make([]*SegmentHeader, len(segments))
 	reads, readContext := errgroup.WithContext(ctx)
@@ -73,7 +70,8 @@ func WriteIndex(ctx context.Context, objects storage.Storage, recordingID string
 	return stored, objects.CreateObject(ctx, recordingID, stored.Name, content)
 }
 
-func readSummaries(ctx context.Context, objects storage.Storage, recordingID string, listed []storage.Object) (map[string]*SegmentHeader, error) {
+// readSummaries omits the headers that it cannot read, because each segment has its own.
+func readSummaries(ctx context.Context, objects storage.Storage, recordingID string, listed []storage.Object) map[string]*SegmentHeader {
 	headersByName := map[string]*SegmentHeader{}
 	for _, object := range listed {
 		if !strings.HasSuffix(object.Name, summarySuffix) {
@@ -81,7 +79,7 @@ func readSummaries(ctx context.Context, objects storage.Storage, recordingID str
 		}
 		content, err := objects.ReadObject(ctx, recordingID, object.Name)
 		if err != nil {
-			return nil, err
+			continue
 		}
 		// The summary of a crashed recorder may be truncated.
 		decoder := json.NewDecoder(bytes.NewReader(content))
@@ -89,5 +87,5 @@ func readSummaries(ctx context.Context, objects storage.Storage, recordingID str
 			headersByName[header.GetName()] = header
 		}
 	}
-	return headersByName, nil
+	return headersByName
 }

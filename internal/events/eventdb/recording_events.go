@@ -146,6 +146,23 @@ func (b *recordingBatch) writeRows(ctx context.Context, transaction *database.Tr
 	return err
 }
 
+// HasPublication reports whether the database has the command of publication, or has deleted its recording.
+func (t *Tables) HasPublication(ctx context.Context, publication *recording.Publication) (bool, error) {
+	return database.QueryValue[bool](ctx, t.database, `SELECT EXISTS (SELECT 1 FROM recording_updates WHERE meeting_id = $1 AND lesson_id = $2 AND store_version = $3)
+		OR EXISTS (SELECT 1 FROM recordings WHERE recording_id = $4 AND state = 'deleted')`,
+		publication.MeetingID, publication.LessonID, int64(publication.StoreVersion), publication.RecordingID)
+}
+
+// RestorePublication inserts a command that the database has lost. Later commands keep their effect.
+func (t *Tables) RestorePublication(ctx context.Context, publication *recording.Publication) error {
+	var batch recordingBatch
+	event := &events.StoredEvent{RosterKey: publication.MeetingID, Event: roster.Event{LessonID: publication.LessonID}}
+	if err := batch.addUpdate(event, int64(publication.StoreVersion), publication.RecordingID, &RecordingUpdate{IsPublished: &publication.IsPublished}); err != nil {
+		return err
+	}
+	return t.runExclusively(ctx, func(transaction *database.Transaction) error { return batch.writeRows(ctx, transaction) })
+}
+
 // applyRecordingUpdates applies a lesson's updates from firstVersion on. Those that its recordings have already change nothing.
 func applyRecordingUpdates(ctx context.Context, transaction *database.Transaction, lesson lessonKey, firstVersion int64) error {
 	type updateRow struct {

@@ -9,34 +9,30 @@ import (
 	"github.com/galewood-learning/galemeet/internal/captions"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/recording"
-	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
 // readCaptions returns the history's captions of a recording that has ended. They are incomplete while its last speech may be in transcription.
 func (f *Finisher) readCaptions(ctx context.Context, due *eventdb.DueRecording, changes recording.Changes) (recorded []signaling.CaptionMessage, isComplete bool, err error) {
-	logged, err := f.Tables.ListLoggedCaptions(ctx, due.MeetingID, due.LessonID)
 	// Without the end, a caption could belong to the lesson's next recording.
-	if err != nil || !changes.HasEnd() {
-		return nil, true, err
+	if !changes.HasEnd() {
+		return nil, true, nil
 	}
 	// A restore of the store can repeat the end.
 	endUnixMs := changes[slices.IndexFunc(changes, func(change recording.Change) bool { return change.Status == "" })].UnixMs
-	if slices.ContainsFunc(logged, func(caption roster.LoggedCaption) bool { return caption.Automatic }) {
+	if f.HasTranscriber {
 		clusterTime, err := f.ReadClusterTime(ctx)
 		if err != nil || clusterTime.Sub(time.UnixMilli(endUnixMs)) < captions.TranscriptionTimeout {
 			return nil, false, err
 		}
-		if err = f.WaitUntilCurrent(ctx, due.MeetingID); err == nil {
-			logged, err = f.Tables.ListLoggedCaptions(ctx, due.MeetingID, due.LessonID)
-		}
-		if err != nil {
+		if err = f.WaitUntilCurrent(ctx, due.MeetingID); err != nil {
 			return nil, false, err
 		}
 	}
+	logged, err := f.Tables.ListLoggedCaptions(ctx, due.MeetingID, due.LessonID)
 	for _, caption := range logged {
 		if caption.IsRecorded && due.StartUnixMs <= caption.StartUnixMs && caption.StartUnixMs < endUnixMs {
 			recorded = append(recorded, caption.CaptionMessage)
 		}
 	}
-	return recorded, true, nil
+	return recorded, true, err
 }

@@ -26,12 +26,15 @@ func TestRecordingGetsTheCaptionsThatItsRecorderLacks(t *testing.T) {
 			event := roster.Event{Kind: roster.EventCaption, UnixMs: message.StartUnixMs, LessonID: testLessonID, ParticipantID: "teacher", Detail: string(detail)}
 			f.insertEvents(f.setVersion(events.StoredEvent{RosterKey: testMeetingID, Event: event}))
 		}
+		clusterTime := startTime.Add(7 * time.Second)
+		f.HasTranscriber, f.ReadClusterTime = true, func(context.Context) (time.Time, error) { return clusterTime, nil }
+		require.NoError(t, f.finishRecordings())
+		require.Empty(t, f.listWebhookKinds(), "the lesson's first caption may be in transcription")
+
 		addCaption("previous recording", -1000, true)
 		addCaption("first", 1000, true)
 		addCaption("outside the scope", 2000, false)
 		addCaption("next recording", 7000, true)
-		clusterTime := startTime.Add(7 * time.Second)
-		f.ReadClusterTime = func(context.Context) (time.Time, error) { return clusterTime, nil }
 		require.NoError(t, f.finishRecordings())
 
 		addCaption("transcribed after the stop", 5000, true)

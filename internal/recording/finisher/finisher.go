@@ -42,6 +42,8 @@ type Finisher struct {
 	ListUploads      func(context.Context) (map[string]bool, error)
 	// ReadOwnerIDs returns recording.Description.OwnerIDs.
 	ReadOwnerIDs func(context.Context) ([]string, error)
+	// HasTranscriber means that a caption can follow the end of its recording by captions.TranscriptionTimeout.
+	HasTranscriber bool
 
 	// commitMutex lets the ingester, which needs the same lock of the database, wait for one transaction instead of one per connection.
 	commitMutex sync.Mutex
@@ -53,13 +55,14 @@ func (f *Finisher) Run(ctx context.Context, logger *slog.Logger) error {
 	defer searches.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	searches.Go(func() { f.runOrphanSearches(ctx, logger) })
+	startSearches := sync.OnceFunc(func() { searches.Go(func() { f.runOrphanSearches(ctx, logger) }) })
 	retention, preparationErr := rate.Sometimes{Interval: retentionInterval}, f.prepareStorage(ctx)
 	for delay := pollInterval; clock.Sleep(ctx, delay); {
 		dueCount, err := f.FinishDueRecordings(ctx)
 		if retention.Do(func() { err = cmp.Or(err, f.DeleteExpiredRecordings(ctx)) }); err != nil {
 			return errors.Join(err, preparationErr)
 		}
+		startSearches()
 		// An unwritable directory is no failure in a cluster that has no recordings.
 		if preparationErr != nil {
 			preparationErr = f.prepareStorage(ctx)
@@ -121,7 +124,8 @@ func (f *Finisher) finishRecording(ctx context.Context, due *eventdb.DueRecordin
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	if due.IsDeleted {
-		if err := f.Objects.DeleteObjects(ctx, due.ID); err != nil {
+		// On a full disk, the media must make space for the tombstone.
+		if err := cmp.Or(f.Objects.DeleteObjects(ctx, due.ID), recording.WriteTombstone(ctx, f.Objects, due.ID, time.Now())); err != nil {
 			return false, err
 		}
 		f.commitMutex.Lock()

@@ -305,3 +305,14 @@ func TestBatchQueuesOnlyOneTransactionForTheIngestersLock(t *testing.T) {
 		require.Len(t, backlog, concurrency)
 	})
 }
+
+func TestUnreadableSummaryDoesNotBlockItsRecording(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		target := f.addRecording(time.Now(), "teacher")
+		// Reading a directory fails also for root.
+		require.NoError(t, os.Mkdir(filepath.Join(f.directory, target.ID, recording.GetSummaryName(target.session)), 0o700))
+		require.NoError(t, f.finishRecordings())
+		finished := f.findRecording(target)
+		require.Equal(t, []any{eventdb.RecordingReady, int64(6000), 0}, []any{finished.State, finished.DurationMs, finished.GapCount})
+	})
+}

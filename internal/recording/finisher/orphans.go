@@ -1,6 +1,7 @@
 package finisher
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -26,9 +27,9 @@ type orphanSearch struct {
 }
 
 func (f *Finisher) runOrphanSearches(ctx context.Context, logger *slog.Logger) {
-	for last := new(orphanSearch); clock.Sleep(ctx, gapCheckInterval); {
+	for last := new(orphanSearch); ctx.Err() == nil; clock.Sleep(ctx, gapCheckInterval) {
 		if foreignIDs, err := f.adoptOrphansIfDue(ctx, last); err != nil && ctx.Err() == nil {
-			logger.Warn("cannot search the storage for recordings that the history database lacks", "error", err)
+			logger.Warn("cannot search the storage for recordings, deletions and publications that the history database lacks", "error", err)
 		} else if len(foreignIDs) > 0 {
 			logger.Warn("the storage has recordings that are not known to belong to this cluster; no retention deletes them", "count", len(foreignIDs), "first_id", foreignIDs[0])
 		}
@@ -43,7 +44,9 @@ func (f *Finisher) adoptOrphansIfDue(ctx context.Context, last *orphanSearch) (f
 	if slices.Sort(gapActions); err != nil || time.Since(last.endTime) < orphanInterval && slices.Equal(gapActions, last.gapActions) {
 		return nil, err
 	}
-	if foreignIDs, err = f.AdoptOrphans(ctx); err == nil {
+	replayErr := f.replayAccessLog(ctx)
+	foreignIDs, err = f.AdoptOrphans(ctx)
+	if err = cmp.Or(replayErr, err); err == nil {
 		*last = orphanSearch{time.Now(), gapActions}
 	}
 	return foreignIDs, err
