@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/galewood-learning/galemeet/internal/events/historybackup"
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/recovery"
 )
@@ -25,6 +26,7 @@ func newBootstrapCommand() *cobra.Command {
 	configPath := addConfigFlag(command)
 	timeout := command.Flags().Duration("timeout", time.Minute, "how long to wait for the global controllers")
 	newGenerationFinder := addMinGenerationFlag(command)
+	continuesHistory := command.Flags().Bool("continue-history", false, "confirm that the history in PostgreSQL is that of this cluster's lost store")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		environment, err := openOperatorEnvironment(*configPath)
 		if err != nil {
@@ -33,7 +35,13 @@ func newBootstrapCommand() *cobra.Command {
 		defer environment.Close()
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
-		generation, err := recovery.Bootstrap(ctx, environment, newGenerationFinder(environment.Config))
+		generation, err := recovery.Bootstrap(ctx, environment, func(ctx context.Context, hadStore bool) (uint64, error) {
+			minGeneration, err := newGenerationFinder(environment.Config)(ctx)
+			if err == nil && !hadStore && !*continuesHistory {
+				err = historybackup.RequireUnusedServer(ctx, environment.Config)
+			}
+			return minGeneration, err
+		})
 		if err != nil {
 			return err
 		}

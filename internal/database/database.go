@@ -44,6 +44,8 @@ const (
 type Database struct {
 	pool       *sql.DB
 	isEmbedded bool
+	// servers is nil for SQLite.
+	servers *serverTracker
 	// callTimeout is the result of GetCallTimeout.
 	callTimeout time.Duration
 	// migrationLock serializes the callers of migrateSchema until isMigrated is set.
@@ -99,13 +101,15 @@ func (d *Database) openPostgreSQL(cluster *config.Cluster) (*sql.DB, error) {
 	d.callTimeout += time.Duration(1+len(options.Fallbacks)) * options.ConnectTimeout
 	// A prepared statement would keep the plan of a table that was empty before the first lessons.
 	options.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
-	return stdlib.OpenDB(*options), nil
+	d.servers = &serverTracker{}
+	options.Tracer = d.servers
+	return stdlib.OpenDB(*options, stdlib.OptionAfterConnect(identifyServer)), nil
 }
 
 // WithGuard returns a Database with the connections of d that calls guard before each query and transaction, and
 // fails with its error. guard must have queried d before it first succeeds. The result also refuses a retired database.
 func (d *Database) WithGuard(guard func(context.Context) error) *Database {
-	return &Database{pool: d.pool, isEmbedded: d.isEmbedded, callTimeout: d.callTimeout, guard: guard}
+	return &Database{pool: d.pool, isEmbedded: d.isEmbedded, servers: d.servers, callTimeout: d.callTimeout, guard: guard}
 }
 
 func (d *Database) prepareAccess(ctx context.Context) error {
@@ -130,14 +134,6 @@ func (d *Database) Close() error { return d.pool.Close() }
 // ReadUnixMs returns the time on the database's host.
 func (d *Database) ReadUnixMs(ctx context.Context) (int64, error) {
 	return QueryValue[int64](ctx, d, "SELECT "+d.FormatUnixMs())
-}
-
-// ReadServerID returns a value that changes with each restart and failover of PostgreSQL. It is empty for SQLite.
-func (d *Database) ReadServerID(ctx context.Context) (string, error) {
-	if d.isEmbedded {
-		return "", nil
-	}
-	return QueryValue[string](ctx, d, "SELECT CAST(extract(epoch FROM pg_postmaster_start_time()) AS text)")
 }
 
 // FormatUnixMs returns the SQL expression for the result of ReadUnixMs.

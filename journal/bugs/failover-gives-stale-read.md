@@ -11,6 +11,6 @@
 
 **Rejected.** On paper: reading the cursor again after the query, because a refill can finish between the two.
 
-**Cost.** Two more queries for each history call on PostgreSQL. With shards, a read of one meeting and each finished recording also write a barrier to the global group. Neither was measured. Two primaries that accept connections at once are not detected.
+**Cost.** Two more queries for each history call on PostgreSQL. With shards, a read of one meeting and each finished recording also write a barrier to the global group. Neither was measured. [Two primaries](two-primaries-give-stale-read.md) needed a further fix.
 
 **Tests.** `TestHistoryCallFailsIfServerChangesAfterBarrier`, `TestWaitForOneMeetingIncludesErasures`.

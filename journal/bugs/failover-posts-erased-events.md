@@ -8,6 +8,6 @@
 
 **Fix.** On each PostgreSQL server that is new to it, the sender first waits for the global outbox, and completes the pending erasures.
 
-**Cost.** One more query for each step. After a restart or failover of PostgreSQL, and in a gateway's first term, deliveries wait until that outbox has caught up. `webhook export` does not wait for pending erasures, which an ingester starts within a second.
+**Cost.** One more query for each step. After a restart or failover of PostgreSQL, and in a gateway's first term, deliveries wait until that outbox has caught up.
 
 **Test.** `TestSenderAppliesErasuresAfterServerChange`.

@@ -10,6 +10,6 @@
 
 **Rejected.** On paper: comparing the clusters' secrets or addresses. A rehearsal copies the first, and a real restore may change both.
 
-**Cost.** One small transaction per second, and up to 3 s in those commands. A cluster that is stopped at that moment is not protected.
+**Cost.** One small transaction per second, and up to 3 s in those commands. A [stopped cluster](bootstrap-takes-stopped-database.md) needed a further fix.
 
 **Test.** `TestSecondStoreCannotUseDatabaseOfRunningOne`, `TestNewOutboxEndsOpenSessionsOfPreviousOne`.

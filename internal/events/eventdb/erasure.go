@@ -173,6 +173,14 @@ func (t *Tables) ContinueErasures(ctx context.Context) (hadWork bool, _ error) {
 	return true, err
 }
 
+// CompleteErasures does all the work of ContinueErasures. Until then, the webhook's tables can have erased events.
+func (t *Tables) CompleteErasures(ctx context.Context) (err error) {
+	for hadWork := true; hadWork && err == nil; {
+		hadWork, err = t.ContinueErasures(ctx)
+	}
+	return err
+}
+
 // CountParticipantRows returns the number of rows that EraseParticipant would change.
 func (t *Tables) CountParticipantRows(ctx context.Context, participantID string) (int64, error) {
 	query := "SELECT (SELECT count(*) FROM audit_events WHERE " + matchesParticipant + " AND action <> '" + ActionErase + "')"

@@ -33,6 +33,21 @@ func FindMinGeneration(ctx context.Context, cluster *config.Cluster, requested u
 	return max(requested, lastGeneration+1), runningErr
 }
 
+// RequireUnusedServer returns an error if cluster selects a PostgreSQL database with events, which may be those of another, stopped cluster.
+// It accepts one that cannot be read, because that of a new cluster may start later.
+func RequireUnusedServer(ctx context.Context, cluster *config.Cluster) error {
+	if cluster.History.DatabaseURLFile == "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	if content, _ := readContent(ctx, cluster); len(content.Positions) > 0 {
+		return errors.New("the database in history.database_url_file has the history of an earlier store; give a new cluster its own database, " +
+			"or pass --continue-history if this cluster has lost that store")
+	}
+	return nil
+}
+
 // Restore makes the database of cluster the one with databaseID, with at least the events of the snapshot at snapshotPath, which
 // may be empty. It reports whether it has written the snapshot. If that would lose other events, it fails and changes nothing.
 func Restore(ctx context.Context, cluster *config.Cluster, databaseID, snapshotPath string) (isWritten bool, _ error) {

@@ -150,8 +150,8 @@ func (s *Sender) runStep(ctx context.Context) (time.Duration, error) {
 // completeErasures applies every acknowledged erasure, which the server with serverID may lack after a failover.
 func (s *Sender) completeErasures(ctx context.Context, serverID string) error {
 	err := s.ingester.WaitUntilCurrent(ctx, events.FleetID)
-	for hadWork := true; hadWork && err == nil; {
-		hadWork, err = s.tables.ContinueErasures(ctx)
+	if err == nil {
+		err = s.tables.CompleteErasures(ctx)
 	}
 	if err == nil {
 		s.serverID = serverID

@@ -1,7 +1,10 @@
 package admin
 
 import (
+	"context"
 	"fmt"
+	"math"
+	"net/http"
 	"os"
 	"testing"
 	"time"
@@ -9,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/events/eventstest"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
@@ -31,5 +36,40 @@ func TestErasureKeepsTimesOfCuesAndNoCopyOfName(t *testing.T) {
 		content, err := os.ReadFile(path + suffix)
 		require.NoError(t, err)
 		require.NotContains(t, string(content), "Name first")
+	}
+}
+
+// The refill after a failover inserts an erasure without the command that completes it.
+func TestWebhookListsOmitEventsOfRefilledErasure(t *testing.T) {
+	t.Parallel()
+	for name, countEvents := range map[string]func(*Client) (int, error){
+		"backlog": func(client *Client) (int, error) {
+			page, err := client.ListBacklog(t.Context(), PageRequest{})
+			return len(page.Items), err
+		},
+		"rejected": func(client *Client) (int, error) {
+			page, err := client.ListRejected(t.Context(), PageRequest{})
+			return len(page.Items), err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			client := startTestClient(t)
+			client.environment.Config.Gateway.WebhookURL = "https://portal.example"
+			eventstest.CommitEvents(t, client.store, "math", eventstest.NewSession(1, "ada", time.Now().Add(-time.Hour), time.Minute)...)
+			require.NoError(t, client.callHistory(t.Context(), func(ctx context.Context, tables *eventdb.Tables) error {
+				backlog, err := tables.ListBacklog(ctx, math.MinInt64, 1)
+				require.NoError(t, err)
+				return tables.SetAside(ctx, backlog[0], http.StatusBadRequest)
+			}))
+			eventCount, err := countEvents(client)
+			require.NoError(t, err)
+			require.Equal(t, 1, eventCount)
+
+			erasure := roster.Event{Kind: events.KindChanged, Detail: eventdb.ActionErase, ParticipantID: "ada", UnixMs: time.Now().UnixMilli()}
+			require.NoError(t, client.outbox.AddChanges(t.Context(), []events.StoredEvent{{RosterKey: events.FleetID, Event: erasure}}))
+			eventCount, err = countEvents(client)
+			require.NoError(t, err)
+			require.Zero(t, eventCount)
+		})
 	}
 }

@@ -51,9 +51,19 @@ func (c *Client) CountBacklog(ctx context.Context) (backlogCount uint64, err err
 	return backlogCount, err
 }
 
-// callQueue is callHistory, and skips call unless this cluster file or that of a gateway has a webhook.
-func (c *Client) callQueue(ctx context.Context, call func(context.Context, *eventdb.Tables) error) error {
+// callWebhookTables is callHistory once the erasures have also reached the webhook's tables.
+func (c *Client) callWebhookTables(ctx context.Context, call func(context.Context, *eventdb.Tables) error) error {
 	return c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) error {
+		if err := tables.CompleteErasures(ctx); err != nil {
+			return err
+		}
+		return call(ctx, tables)
+	})
+}
+
+// callQueue is callWebhookTables, and skips call unless this cluster file or that of a gateway has a webhook.
+func (c *Client) callQueue(ctx context.Context, call func(context.Context, *eventdb.Tables) error) error {
+	return c.callWebhookTables(ctx, func(ctx context.Context, tables *eventdb.Tables) error {
 		state, err := tables.ReadQueueState(ctx)
 		if err != nil || c.environment.Config.Gateway.WebhookURL == "" && !state.HasSender(time.Now()) {
 			return err
@@ -86,7 +96,7 @@ type RejectedEvent struct {
 
 // ListRejected returns the events that the webhook has set aside, in order of their IDs.
 func (c *Client) ListRejected(ctx context.Context, request PageRequest) (page Page[RejectedEvent], err error) {
-	err = c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
+	err = c.callWebhookTables(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
 		page, err = readHistoryPage(ctx, request, func(afterID *string, limit int) ([]eventdb.RejectedEvent, error) {
 			return tables.ListRejected(ctx, *cmp.Or(afterID, new(string)), limit)
 		}, func(row *eventdb.RejectedEvent) (RejectedEvent, string) {

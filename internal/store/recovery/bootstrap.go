@@ -64,8 +64,9 @@ func (m *Manager) restoreEmptyStore(ctx context.Context, generation uint64) erro
 
 // Bootstrap lets the running global controllers create an empty store, and waits until it has a leader.
 // It changes nothing and returns 0 if one of them has a store, with an error if that store is unusable.
-// The generation exceeds those of the running zone controllers, and is at least the result of findMinGeneration.
-func Bootstrap(ctx context.Context, environment *node.Environment, findMinGeneration func(context.Context) (uint64, error)) (generation uint64, err error) {
+// The generation exceeds those of the running zone controllers, and is at least the result of findMinGeneration,
+// whose hadStore tells whether one of them has known an earlier store.
+func Bootstrap(ctx context.Context, environment *node.Environment, findMinGeneration func(ctx context.Context, hadStore bool) (uint64, error)) (generation uint64, err error) {
 	if err := environment.Config.CheckResolved(); err != nil {
 		return 0, err
 	}
@@ -90,11 +91,12 @@ func Bootstrap(ctx context.Context, environment *node.Environment, findMinGenera
 			answerCount = len(statuses)
 		}
 		if len(statuses) == len(peers) && generation == 0 {
-			minGeneration, err := findMinGeneration(ctx)
+			voterGeneration := findVoterGeneration(ctx, environment)
+			minGeneration, err := findMinGeneration(ctx, voterGeneration > 0)
 			if err != nil {
 				return 0, fmt.Errorf("no store was created: %w", err)
 			}
-			if generation = max(minGeneration, findVoterGeneration(ctx, environment)+1); generation > store.MaxGeneration {
+			if generation = max(minGeneration, voterGeneration+1); generation > store.MaxGeneration {
 				return 0, fmt.Errorf("no store was created: its generation would be %d, and the limit is %d", generation, store.MaxGeneration)
 			}
 		}
