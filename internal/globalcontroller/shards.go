@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
@@ -112,7 +111,7 @@ func (t *term) completeShardAddition() error {
 		if sourceNumber != sharding.GlobalGroup {
 			source = shards.GetClient(sourceNumber)
 		}
-		if err := deleteMovedKeys(t.ctx, source, addedNumber); err != nil {
+		if err := source.DeleteMovedKeys(t.ctx, addedNumber); err != nil {
 			return err
 		}
 	}
@@ -122,17 +121,4 @@ func (t *term) completeShardAddition() error {
 	t.isAddingShard.Store(false)
 	t.replica.environment.Logger.Info("shard added", "shard", addedNumber)
 	return nil
-}
-
-func deleteMovedKeys(ctx context.Context, source *store.Client, addedNumber int) error {
-	return source.ScanMovedKeys(ctx, addedNumber, func(pairs []*mvccpb.KeyValue) error {
-		deletions := make([]clientv3.Op, len(pairs))
-		for index, pair := range pairs {
-			deletions[index] = clientv3.OpDelete(string(pair.Key))
-		}
-		return source.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
-			_, err := member.Txn(ctx).Then(deletions...).Commit()
-			return err
-		})
-	}, clientv3.WithKeysOnly())
 }

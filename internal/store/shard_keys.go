@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/sharding"
@@ -31,8 +32,12 @@ const (
 	AdditionDeleting = "deleting"
 )
 
-// movedPageKeyCount bounds the time for which one read or deletion of moved keys occupies a group.
-const movedPageKeyCount = 1000
+const (
+	// deletionKeyCount bounds the time for which one transaction of DeleteMovedKeys occupies a group.
+	deletionKeyCount = 1000
+	// movedPageKeyCount is the size of one read of DeleteMovedKeys. Its deletions run concurrently, and so share their round trips.
+	movedPageKeyCount = 8 * deletionKeyCount
+)
 
 // meetingPrefixes cover all keys that move with their meeting.
 var meetingPrefixes = []string{AssignmentPrefix, OwnerPrefix, SchedulePrefix, MemberCountPrefix, RosterPrefix}
@@ -43,6 +48,11 @@ func GetShardKey(shardNumber int) string { return fmt.Sprintf("%s%03d", ShardPre
 // GetShardRestoreKey returns the empty key that the global group has from its restore until that of shardNumber.
 func GetShardRestoreKey(shardNumber int) string {
 	return fmt.Sprintf("%sshard-restores/%03d", ControlPrefix, shardNumber)
+}
+
+// GetFirstStartKey returns the key, in the global group, that names the first process of the Raft member memberID of shardNumber.
+func GetFirstStartKey(shardNumber int, memberID uint64) string {
+	return fmt.Sprintf("first-starts/%03d/%016x", shardNumber, memberID)
 }
 
 // GuardShardCount returns the guards that hold while the group knows at most shardCount shards.
@@ -67,14 +77,14 @@ func IsMovedKey(key string, shardNumber int) bool {
 	return isMeetingKey && sharding.SelectShard(lessonKey, shardNumber) == shardNumber
 }
 
-// ScanMovedKeys passes to handlePage the keys of the meetings that the addition of shardNumber takes from this group.
-func (c *Client) ScanMovedKeys(ctx context.Context, shardNumber int, handlePage func([]*mvccpb.KeyValue) error, options ...clientv3.OpOption) error {
+// DeleteMovedKeys deletes the keys of the meetings that the addition of shardNumber takes from this group.
+func (c *Client) DeleteMovedKeys(ctx context.Context, shardNumber int) error {
 	isRetained := func(pair *mvccpb.KeyValue) bool { return !IsMovedKey(string(pair.Key), shardNumber) }
 	for _, prefix := range meetingPrefixes {
 		for startKey := prefix; ; {
 			var pairs []*mvccpb.KeyValue
 			err := c.Retry(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
-				pairs, err = ReadPage(ctx, member, startKey, clientv3.GetPrefixRangeEnd(prefix), movedPageKeyCount, options...)
+				pairs, err = ReadPage(ctx, member, startKey, clientv3.GetPrefixRangeEnd(prefix), movedPageKeyCount, clientv3.WithKeysOnly())
 				return err
 			})
 			if err != nil {
@@ -84,12 +94,29 @@ func (c *Client) ScanMovedKeys(ctx context.Context, shardNumber int, handlePage 
 				break
 			}
 			startKey = string(pairs[len(pairs)-1].Key) + "\x00"
-			if err := handlePage(slices.DeleteFunc(pairs, isRetained)); err != nil {
+			if err := c.deleteKeys(ctx, slices.DeleteFunc(pairs, isRetained)); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func (c *Client) deleteKeys(ctx context.Context, pairs []*mvccpb.KeyValue) error {
+	var transactions errgroup.Group
+	for chunk := range slices.Chunk(pairs, deletionKeyCount) {
+		deletions := make([]clientv3.Op, len(chunk))
+		for index, pair := range chunk {
+			deletions[index] = clientv3.OpDelete(string(pair.Key))
+		}
+		transactions.Go(func() error {
+			return c.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
+				_, err := member.Txn(ctx).Then(deletions...).Commit()
+				return err
+			})
+		})
+	}
+	return transactions.Wait()
 }
 
 // ReadShardOrigin returns the origin of a shard, and the version of its first content.

@@ -60,6 +60,12 @@ func (m *Manager) prepareDirectory(ctx context.Context, peers []peer) (store.Sta
 		if group, others, err = m.selectVoters(own, others, peers); err != nil {
 			return decision{}, err
 		}
+		// The claim follows the statuses, so a member that finds no addition yet has found no log to start on either.
+		if m.firstStart != nil && (own.last == position{} || own.last.isRestored()) {
+			if own.isFirstStart, err = m.firstStart.acquireClaim(ctx, group.memberID); err != nil {
+				return decision{}, err
+			}
+		}
 		return decideStart(own, others, len(group.getConfState().Voters), m.allowsBootstrap())
 	}
 	choice, err := decide(&clusterpb.GetLogStatusRequest{})
@@ -67,7 +73,7 @@ func (m *Manager) prepareDirectory(ctx context.Context, peers []peer) (store.Sta
 		m.failedSourceNames = nil
 		choice, err = decide(&clusterpb.GetLogStatusRequest{})
 	}
-	if (choice.action == actionCopyHighestLog || choice.action == actionMigrate) && len(others)+1 < len(group.getConfState().Voters) {
+	if (choice.action == actionCopyHighestLog || choice.action == actionMigrate) && !own.isFirstStart && len(others)+1 < len(group.getConfState().Voters) {
 		m.absentMemberDeadline = cmp.Or(m.absentMemberDeadline, time.Now().Add(absentMemberTimeout))
 		if time.Now().Before(m.absentMemberDeadline) && !slices.ContainsFunc(others, func(status memberStatus) bool { return status.isRunning }) {
 			return 0, fmt.Errorf("one global controller does not answer, and the others wait %v for it", absentMemberTimeout)

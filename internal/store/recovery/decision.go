@@ -55,6 +55,8 @@ type memberStatus struct {
 	membership *clusterpb.StoreMembership
 	// hasOtherFormat is true if the member's build has another store.Format.
 	hasOtherFormat bool
+	// isFirstStart is true if the member has provably never voted. Only the deciding member's own status has it.
+	isFirstStart bool
 }
 
 // omitOtherFormats fails while a member of another release runs and the upgraded ones have no leader. This
@@ -133,9 +135,13 @@ func decideStart(own memberStatus, others []memberStatus, memberCount int, allow
 	// Four voters exist only during a change, and until that is applied, two of them can be a quorum of the previous voters.
 	minDataCount := memberCount/2 + 1
 	answerCount, unusableErr := len(statuses), checkNoUnusableStore(statuses)
+	if own.isFirstStart {
+		// Its empty log is accurate, so Raft's own majority suffices.
+		minDataCount, unusableErr = 0, checkNoUnusableStore(statuses[:1])
+	}
 	switch {
 	case allowsBootstrap && unusableErr == nil && own.last == position{} && highest.last.hasNeverHadLeader():
-		if answerCount < memberCount {
+		if answerCount < memberCount && !own.isFirstStart {
 			return decision{}, fmt.Errorf("bootstrap needs all %d global controllers, and %d answer", memberCount, answerCount)
 		}
 		return decision{action: actionBootstrap}, nil

@@ -15,7 +15,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 func TestStartDecision(t *testing.T) {
@@ -75,15 +74,6 @@ func TestStartDecision(t *testing.T) {
 			}
 		})
 	}
-}
-
-// A new shard starts as a restore, so the meetings that move to it wait for this decision.
-func TestNewShardStartsWithoutItsThirdMember(t *testing.T) {
-	knownbug.ExpectFailure(t, "shard-add-blocks-joins", "2 of the 3 required", func(t *testing.T) {
-		seeded := memberStatus{name: "seeded", last: position{1 << generationTermShift, 9}, currentTerm: 1 << generationTermShift, restoreID: 9}
-		_, err := decideStart(seeded, []memberStatus{seeded}, 3, true)
-		require.NoError(t, err)
-	})
 }
 
 func TestLogEntriesAreKeptOnlyIfTheyContinueTheSnapshot(t *testing.T) {

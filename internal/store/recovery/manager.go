@@ -10,6 +10,7 @@
 //     that they form a quorum without this member, and exports its database.
 //   - Otherwise the member collects log positions from three of three members, or
 //     four of five, and adopts the highest log, which may be its own.
+//   - The first process of a new shard's member has nothing to lose, and needs only a majority (see firstStartClaim).
 //
 // Each member decides alone, keeps its Raft ID, verifies the copy and installs it with a
 // rename. A start never changes the set of voters, so a crash at any point is harmless.
@@ -65,8 +66,9 @@ type Manager struct {
 	lookUpHost         config.LookUpFunc
 	identity           clusterIdentity
 	checkpointInterval time.Duration
-	// readSeed is nil for a member of the global group.
-	readSeed func(ctx context.Context, databasePath string) (*shardSeed, error)
+	// readSeed and firstStart are nil for a member of the global group.
+	readSeed   func(ctx context.Context, databasePath string) (*shardSeed, error)
+	firstStart *firstStartClaim
 	// releasedIndex is the last log entry that no checkpoint of the running member needs.
 	releasedIndex atomic.Uint64
 	// stopCheckpoints is nil until the member has started.

@@ -25,6 +25,7 @@ func newShardManager(environment *node.Environment, shardNumber int, options sto
 	manager, err := New(environment.SelectShardGroup(shardNumber), options)
 	if err == nil {
 		manager.configured = &config.Topology{GlobalControllers: manager.configured.GlobalControllers}
+		manager.firstStart = newFirstStartClaim(environment, shardNumber)
 		manager.readSeed = func(ctx context.Context, databasePath string) (*shardSeed, error) {
 			return readShardSeed(ctx, environment, shardNumber, databasePath)
 		}

@@ -1,0 +1,83 @@
+package recovery
+
+import (
+	"log/slog"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/node"
+	"github.com/galewood-learning/galemeet/internal/node/nodetest"
+	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+// newShardMember returns a new manager, as after a restart, for the member of shard 1 with index. stop releases its addresses.
+func (s *testStore) newShardMember(index int) (manager *Manager, stop func()) {
+	member := s.cluster.Shards[0].Members[index]
+	identity := node.Identity{Role: pki.RoleGlobalController, Name: member.Name, Zone: member.Zone, Address: netip.MustParseAddrPort(member.Address).Addr()}
+	environment, err := node.NewEnvironment(identity, s.cluster, nil, slog.New(slog.DiscardHandler))
+	require.NoError(s.t, err)
+	manager, err = New(environment, store.MemberOptions{DataDirectory: filepath.Join(s.cluster.Directory, member.Name)})
+	require.NoError(s.t, err)
+	listener, err := environment.Network.Listen(member.Address)
+	require.NoError(s.t, err)
+	server := environment.Network.NewServer(pki.RoleGlobalController, pki.RoleOperator)
+	manager.Register(server)
+	go func() { _ = server.Serve(listener) }()
+	stop = func() {
+		server.Stop()
+		manager.Close()
+	}
+	s.t.Cleanup(func() {
+		stop()
+		_ = environment.Close()
+	})
+	return manager, stop
+}
+
+func TestNewShardStartsWithoutItsThirdMember(t *testing.T) {
+	s := startTestStore(t, 3)
+	const movedKey = store.SchedulePrefix + "math"
+	members := nodetest.NewCluster(t, 3, "north").GlobalControllers
+	for index := range members {
+		members[index].Name = "shard-" + members[index].Name
+	}
+	s.cluster.Shards = []config.Shard{{Members: members}}
+	record, err := encodeShardRecord(s.cluster.Shards[0])
+	require.NoError(t, err)
+	s.applyOperations(clientv3.OpPut(movedKey, "schedule"))
+	s.applyOperations(clientv3.OpPut(store.GetShardKey(1), record), clientv3.OpPut(store.ShardAdditionKey, store.AdditionCopying))
+
+	first, stopFirst := s.newShardMember(0)
+	second, stopSecond := s.newShardMember(1)
+	var starts errgroup.Group
+	for _, manager := range []*Manager{first, second} {
+		starts.Go(func() error {
+			_, err := manager.StartMember(s.ctx)
+			return err
+		})
+	}
+	require.NoError(t, starts.Wait())
+	entry, err := first.member.GetClient().ReadEntry(s.ctx, movedKey)
+	require.NoError(t, err)
+	require.Equal(t, "schedule", string(entry.Value))
+
+	// A member that has voted and lost its disk must not form a quorum with one that has never run.
+	stopFirst()
+	stopSecond()
+	require.NoError(t, os.RemoveAll(second.options.DataDirectory))
+	second, _ = s.newShardMember(1)
+	s.newShardMember(2)
+	peers, closePeers, err := dialPeers(second.environment, second.options.Name)
+	require.NoError(t, err)
+	defer closePeers()
+	_, err = second.prepareDirectory(s.ctx, peers)
+	require.ErrorContains(t, err, "bootstrap needs all 3")
+}
