@@ -1298,6 +1298,7 @@ type ParticipantRecord_Session struct {
 	LessonId             int64                  `protobuf:"varint,15,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
 	TokenId              string                 `protobuf:"bytes,16,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	TokenIssueUnixMs     int64                  `protobuf:"varint,17,opt,name=token_issue_unix_ms,json=tokenIssueUnixMs,proto3" json:"token_issue_unix_ms,omitempty"`
+	TokenIssuerId        string                 `protobuf:"bytes,90,opt,name=token_issuer_id,json=tokenIssuerId,proto3" json:"token_issuer_id,omitempty"`
 	DeletedChatVersion   uint64                 `protobuf:"varint,18,opt,name=deleted_chat_version,json=deletedChatVersion,proto3" json:"deleted_chat_version,omitempty"`
 	ChatRefusal          uint32                 `protobuf:"varint,60,opt,name=chat_refusal,json=chatRefusal,proto3" json:"chat_refusal,omitempty"`
 	LastCaptionRequestId uint64                 `protobuf:"varint,80,opt,name=last_caption_request_id,json=lastCaptionRequestId,proto3" json:"last_caption_request_id,omitempty"`
@@ -1454,6 +1455,13 @@ func (x *ParticipantRecord_Session) GetTokenIssueUnixMs() int64 {
 		return x.TokenIssueUnixMs
 	}
 	return 0
+}
+
+func (x *ParticipantRecord_Session) GetTokenIssuerId() string {
+	if x != nil {
+		return x.TokenIssuerId
+	}
+	return ""
 }
 
 func (x *ParticipantRecord_Session) GetDeletedChatVersion() uint64 {
@@ -1773,7 +1781,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\vrequest_key\x18\x03 \x01(\tR\n" +
 	"requestKey\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x16\n" +
-	"\x06option\x18\x05 \x01(\rR\x06option\"\x84\x12\n" +
+	"\x06option\x18\x05 \x01(\rR\x06option\"\xac\x12\n" +
 	"\x11ParticipantRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1806,7 +1814,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
 	"room_moves\x18= \x03(\v2/.galemeet.cluster.v1.ParticipantRecord.RoomMoveR\troomMoves\x12\x1c\n" +
 	"\tcaptioner\x18P \x01(\bR\tcaptioner\x12*\n" +
-	"\x11screen_audio_only\x18Z \x01(\bR\x0fscreenAudioOnly\x1a\xfc\x06\n" +
+	"\x11screen_audio_only\x18Z \x01(\bR\x0fscreenAudioOnly\x1a\xa4\a\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x13connection_sequence\x18\x02 \x01(\rR\x12connectionSequence\x12!\n" +
@@ -1828,7 +1836,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x17deleted_chat_request_id\x18\x0e \x01(\x04R\x14deletedChatRequestId\x12\x1b\n" +
 	"\tlesson_id\x18\x0f \x01(\x03R\blessonId\x12\x19\n" +
 	"\btoken_id\x18\x10 \x01(\tR\atokenId\x12-\n" +
-	"\x13token_issue_unix_ms\x18\x11 \x01(\x03R\x10tokenIssueUnixMs\x120\n" +
+	"\x13token_issue_unix_ms\x18\x11 \x01(\x03R\x10tokenIssueUnixMs\x12&\n" +
+	"\x0ftoken_issuer_id\x18Z \x01(\tR\rtokenIssuerId\x120\n" +
 	"\x14deleted_chat_version\x18\x12 \x01(\x04R\x12deletedChatVersion\x12!\n" +
 	"\fchat_refusal\x18< \x01(\rR\vchatRefusal\x125\n" +
 	"\x17last_caption_request_id\x18P \x01(\x04R\x14lastCaptionRequestId\x12'\n" +

@@ -68,6 +68,9 @@ func main() {
 		if _, isLogged := errors.AsType[loggedError](err); !isLogged {
 			fmt.Fprintln(os.Stderr, "galemeet:", err)
 		}
+		if errors.Is(err, errUnverifiedID) {
+			os.Exit(unverifiedExitStatus)
+		}
 		os.Exit(1)
 	}
 }

@@ -164,9 +164,17 @@ func printMetricsToken(output io.Writer, configPath string) error {
 	return err
 }
 
+// unverifiedExitStatus tells a script that the revocation is stored, but may name no token. A failure has 1, and a panic 2.
+const unverifiedExitStatus = 3
+
+var errUnverifiedID = errors.New("a mistyped ID revokes nothing; to rule that out, pass the token or its link")
+
 func newRevokeCommand(configPath *string) *cobra.Command {
 	flags := &adminFlags{configPath: configPath}
-	command := &cobra.Command{Use: "revoke (TOKEN | LINK | TOKEN_ID)", Short: "Revoke one token on every gateway, and end its session", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "revoke (TOKEN | LINK | TOKEN_ID)", Short: "Revoke one token and those that it has issued, and end their sessions", Args: cobra.ExactArgs(1)}
+	command.Long = fmt.Sprintf("%s.\nAn ID cannot be verified, so its revocation is stored and has the exit status %d.", command.Short, unverifiedExitStatus)
+	var verificationErr error
+	command.PostRunE = func(*cobra.Command, []string) error { return verificationErr }
 	command.Flags().BoolVar(&flags.isJSON, "json", false, "print JSON")
 	return completeAdminCommand(flags, command, func(ctx context.Context, client *admin.Client, arguments []string) (admin.RevocationResult, error) {
 		token, err := auth.ParseTokenReference(arguments[0], func() (*auth.Keyring, error) {
@@ -179,11 +187,14 @@ func newRevokeCommand(configPath *string) *cobra.Command {
 		if err != nil {
 			return admin.RevocationResult{}, err
 		}
+		if !token.IsVerified {
+			verificationErr = errUnverifiedID
+		}
 		return admin.RevocationResult{TokenID: token.ID, IsVerified: token.IsVerified}, client.RevokeToken(ctx, operatorCaller, token)
 	}, func(output io.Writer, result admin.RevocationResult) error {
 		format := "Revoked token %s\n"
 		if !result.IsVerified {
-			format = "Unverified: a token with the ID %s is now refused, if one exists. A mistyped ID revokes nothing; to rule that out, pass the token or its link.\n"
+			format = "Unverified: a token with the ID %s is now refused, if one exists.\n"
 		}
 		_, err := fmt.Fprintf(output, format, result.TokenID)
 		return err

@@ -41,6 +41,8 @@ type Claims struct {
 	Lobby bool
 	// LessonID, if not zero, is the only lesson of the meeting to which the token admits.
 	LessonID int64
+	// IssuerTokenID, if set, is the ID of the API token whose revocation also revokes this token.
+	IssuerTokenID string
 }
 
 // Validate returns an error that names the first invalid field.
@@ -64,6 +66,9 @@ func (c *Claims) Validate() error {
 	}
 	if c.LessonID < 0 {
 		return fmt.Errorf("lesson ID is %d; expected a positive integer", c.LessonID)
+	}
+	if c.IssuerTokenID != "" && !tokenIDPattern.MatchString(c.IssuerTokenID) {
+		return fmt.Errorf("issuer_token_id is %.40q; expected %d lowercase hexadecimal digits", c.IssuerTokenID, 2*tokenIDBytes)
 	}
 	if c.PinnedZone != "" {
 		return ValidateID("pinned zone", c.PinnedZone)

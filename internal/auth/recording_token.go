@@ -16,9 +16,9 @@ func (k *Keyring) IssueRecorderToken(meetingID string, lessonID int64, expiresAt
 	return k.signPayload(recorderAudience, string(signaling.RoleRecorder), expiresAt, &payload{MeetingID: meetingID, LessonID: lessonID, Role: signaling.RoleViewer})
 }
 
-// IssuePlaybackToken returns a token that permits only the playback of one recording.
-func (k *Keyring) IssuePlaybackToken(recordingID, meetingID string, expiresAt time.Time) (string, error) {
-	return k.signPayload(playbackAudience, recordingID, expiresAt, &payload{MeetingID: meetingID})
+// IssuePlaybackToken returns a token that permits only the playback of one recording. See Claims.IssuerTokenID.
+func (k *Keyring) IssuePlaybackToken(recordingID, meetingID, issuerTokenID string, expiresAt time.Time) (string, error) {
+	return k.signPayload(playbackAudience, recordingID, expiresAt, &payload{MeetingID: meetingID, IssuerTokenID: issuerTokenID})
 }
 
 // VerifyPlaybackToken returns the recording that a token names, and the claims that a revocation can match.
@@ -30,7 +30,7 @@ func (k *Keyring) VerifyPlaybackToken(token string, now time.Time) (recordingID 
 	if !now.Before(content.ExpiresAt.Time) {
 		return "", nil, ErrExpired
 	}
-	claims := &Claims{TokenID: GetTokenID(token), MeetingID: content.MeetingID}
+	claims := &Claims{TokenID: GetTokenID(token), MeetingID: content.MeetingID, IssuerTokenID: content.IssuerTokenID}
 	if content.IssuedAt != nil {
 		claims.IssuedAt = content.IssuedAt.Time
 	}

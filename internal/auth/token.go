@@ -43,6 +43,8 @@ type payload struct {
 	PinnedZone   string         `json:"zone,omitempty"`
 	Lobby        bool           `json:"lobby,omitempty"`
 	LessonID     int64          `json:"lesson,omitempty"`
+	// IssuerTokenID is not the registered claim iss, to which portals may give any value.
+	IssuerTokenID string `json:"issuer_token_id,omitempty"`
 	// The remaining claims belong to API tokens.
 	Scopes          []Scope `json:"scopes,omitempty"`
 	MeetingIDPrefix string  `json:"meeting_prefix,omitempty"`
@@ -54,13 +56,14 @@ func (k *Keyring) IssueToken(claims Claims) (string, error) {
 		return "", err
 	}
 	content := &payload{
-		MeetingID:    claims.MeetingID,
-		Role:         claims.Role,
-		Name:         claims.Name,
-		DeclaredSize: claims.DeclaredSize,
-		PinnedZone:   claims.PinnedZone,
-		Lobby:        claims.Lobby,
-		LessonID:     claims.LessonID,
+		MeetingID:     claims.MeetingID,
+		Role:          claims.Role,
+		Name:          claims.Name,
+		DeclaredSize:  claims.DeclaredSize,
+		PinnedZone:    claims.PinnedZone,
+		Lobby:         claims.Lobby,
+		LessonID:      claims.LessonID,
+		IssuerTokenID: claims.IssuerTokenID,
 	}
 	if !claims.NotBefore.IsZero() {
 		content.NotBefore = jwt.NewNumericDate(claims.NotBefore)
@@ -85,6 +88,7 @@ func (k *Keyring) VerifyToken(token string, now time.Time) (Claims, error) {
 		PinnedZone:    content.PinnedZone,
 		Lobby:         content.Lobby,
 		LessonID:      content.LessonID,
+		IssuerTokenID: content.IssuerTokenID,
 	}
 	claims.TokenID = GetTokenID(token)
 	if content.IssuedAt != nil {

@@ -266,7 +266,7 @@ func (g *gateway) newHandler(providers *providerexchange.Monitor) http.Handler {
 	mux.Handle(signaling.Path, g.endpoint)
 	mux.Handle(httpapi.PathPrefix, httpapi.NewHandler(httpapi.Services{
 		GetCluster: g.environment.GetCluster, Keyring: g.router.keyring, CheckRevocation: g.revocations.CheckToken, PublicURL: g.options.PublicURL,
-		Admin: g.admin, Providers: providers, Logger: g.environment.Logger,
+		CheckRevocationQuota: g.revocations.CheckQuota, Admin: g.admin, Providers: providers, Logger: g.environment.Logger,
 	}))
 	downloads := httpapi.NewTeacherDownloadHandler(g.admin, g.router.verifyToken)
 	for _, path := range []string{httpapi.TeacherAttendancePath, httpapi.TeacherPollsPath, httpapi.TeacherCaptionsPath} {

@@ -3,29 +3,29 @@ package gateway_test
 import (
 	"encoding/json"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
 )
 
 func TestRevocationOfAPITokenCoversItsMeetingTokens(t *testing.T) {
-	knownbug.ExpectFailure(t, "meeting-token-outlives-issuer", "the meeting token outlives its issuer", func(t *testing.T) {
-		c := startCluster(t, localcluster.Options{Zones: []localcluster.Zone{{Name: "north", ForwarderCount: 1, GatewayCount: 1}}})
-		const tokenRequest = `{"meeting_id": "art", "participant_id": "teacher", "role": "teacher"}`
-		var issued admin.IssuedToken
-		require.NoError(t, json.Unmarshal([]byte(c.callAPI(t, http.StatusOK, http.MethodPost, "/v1/tokens", tokenRequest)), &issued))
-		c.runCommand(t, "token", "revoke", c.apiToken)
+	c := startCluster(t, localcluster.Options{Zones: []localcluster.Zone{{Name: "north", ForwarderCount: 1, GatewayCount: 1}}})
+	const tokenRequest = `{"meeting_id": "art", "participant_id": "teacher", "role": "teacher"}`
+	var issued admin.IssuedToken
+	require.NoError(t, json.Unmarshal([]byte(c.callAPI(t, http.StatusOK, http.MethodPost, "/v1/tokens", tokenRequest)), &issued))
+	// The scope meetings cannot revoke an API token, nor through it other tokens.
+	c.callAPI(t, http.StatusOK, http.MethodPut, "/v1/meetings/art/revocations/"+auth.GetTokenID(c.apiToken), "")
+	require.NoError(t, c.joinWithToken(t, 0, issued.Token))
+	require.NoError(t, c.joinWithToken(t, 0, c.signAsPortal(t, "other")))
 
-		// The gateway applies revocations in order, so it knows the first once it refuses the second.
-		markerToken := c.signAsPortal(t, "marker")
-		c.runCommand(t, "token", "revoke", markerToken)
-		require.Eventually(t, func() bool { return c.joinWithToken(t, 0, markerToken) != nil }, stepTimeout, pollInterval)
-		c.callAPI(t, http.StatusUnauthorized, http.MethodPost, "/v1/tokens", tokenRequest)
-
-		require.Error(t, c.joinWithToken(t, 0, issued.Token), "the meeting token outlives its issuer")
-	})
+	c.runCommand(t, "token", "revoke", c.apiToken)
+	c.apiToken = strings.TrimSpace(c.runCommand(t, "token", "--api", "portal", "--scope", "meetings"))
+	require.Eventually(t, func() bool { return len(c.describeMeeting(t, "art").Roster.Members) == 1 }, stepTimeout, pollInterval)
+	require.ErrorContains(t, c.joinWithToken(t, 0, issued.Token), "revoked with the API token", "the meeting token outlives its issuer")
+	c.addMember(t, 0, tokenRequest)
 }

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -39,6 +40,14 @@ func (c *testCluster) joinWithToken(t testing.TB, gatewayIndex int, token string
 	return err
 }
 
+// revokeBareID returns the output of a revocation that must have the exit status of an unverified ID.
+func (c *testCluster) revokeBareID(t *testing.T, arguments ...string) string {
+	command := exec.CommandContext(t.Context(), c.binary, append([]string{"token", "revoke", "--config", c.ConfigPath}, arguments...)...)
+	output, err := command.Output()
+	require.Equal(t, 3, command.ProcessState.ExitCode(), err)
+	return string(output)
+}
+
 func TestRevokeMeetingTokensOnRealCluster(t *testing.T) {
 	c := startCluster(t, localcluster.Options{Zones: []localcluster.Zone{{Name: "north", ForwarderCount: 1, GatewayCount: 2}}})
 	issueTeacherToken := func() string {
@@ -54,8 +63,8 @@ func TestRevokeMeetingTokensOnRealCluster(t *testing.T) {
 	c.callAPI(t, http.StatusOK, http.MethodPut, "/v1/meetings/art/revocations/"+auth.GetTokenID(c.apiToken), "")
 	c.callAPI(t, http.StatusOK, http.MethodPut, "/v1/meetings/art/revocations/"+auth.GetTokenID(portalToken), "")
 	require.Equal(t, "Revoked token "+auth.GetTokenID(teacherToken)+"\n", c.runCommand(t, "token", "revoke", teacherToken))
-	require.Regexp(t, "^Unverified: ", c.runCommand(t, "token", "revoke", "0123456789abcdef"))
-	require.JSONEq(t, `{"token_id":"0123456789abcdef","is_verified":false}`, c.runCommand(t, "token", "revoke", "0123456789abcdef", "--json"))
+	require.Regexp(t, "^Unverified: ", c.revokeBareID(t, "0123456789abcdef"))
+	require.JSONEq(t, `{"token_id":"0123456789abcdef","is_verified":false}`, c.revokeBareID(t, "0123456789abcdef", "--json"))
 	require.Eventually(t, func() bool { return len(c.describeMeeting(t, "art").Roster.Members) == 1 }, stepTimeout, pollInterval)
 	for gatewayIndex, token := range []string{teacherToken, portalToken} {
 		require.ErrorContains(t, c.joinWithToken(t, gatewayIndex, token), "the token was revoked")

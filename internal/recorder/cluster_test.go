@@ -178,7 +178,7 @@ func TestAPIControlsSharesAndDeletesRecording(t *testing.T) {
 
 	require.Contains(t, c.sendRequest("south", "DELETE", path, ""), "not_found")
 	c.waitForResponse("POST", path+"/links", `{"lifetime_s":0}`, "invalid_request")
-	expiredToken, err := c.keyring.IssuePlaybackToken(strings.TrimPrefix(path, "/v1/recordings/"), "north.math", time.Now().Add(-time.Minute))
+	expiredToken, err := c.keyring.IssuePlaybackToken(strings.TrimPrefix(path, "/v1/recordings/"), "north.math", "", time.Now().Add(-time.Minute))
 	require.NoError(t, err)
 	c.waitForResponse("GET", "/playback/"+expiredToken+"/audio-1.webm", "", "has expired")
 	c.waitForResponse("PATCH", path, `{"published":false}`, `"published":false`)

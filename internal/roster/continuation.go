@@ -29,7 +29,7 @@ func (p *Participant) estimateRecordBytes() int {
 }
 
 func (s *Session) estimateBytes() int {
-	return sessionOverheadBytes + len(s.ID) + len(s.Token.ID) + len(s.SlotLayers) + len(s.Refusal.Message)
+	return sessionOverheadBytes + len(s.ID) + len(s.Token.ID) + len(s.Token.IssuerID) + len(s.SlotLayers) + len(s.Refusal.Message)
 }
 
 // estimateEventBytes counts the copies for attendance and for the webhook.

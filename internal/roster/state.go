@@ -131,6 +131,7 @@ type Session struct {
 type Token struct {
 	ID          string
 	IssueUnixMs int64
+	IssuerID    string
 }
 
 // Refusal is the final answer to a request that was not applied. Its retry gets the same one.

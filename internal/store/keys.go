@@ -42,7 +42,8 @@ const (
 	// owner gateway writes it with the roster. Placement follows it to account for
 	// joins that no load report includes yet.
 	MemberCountPrefix = "m/"
-	// RevocationPrefix holds one empty key per revoked token, named TOKEN_ID or MEETING_ID/TOKEN_ID, and TokenCutoffKey.
+	// RevocationPrefix holds one key per revoked token, named TOKEN_ID or MEETING_ID/TOKEN_ID, and TokenCutoffKey.
+	// A token's value names the caller whose quota it uses, or is empty.
 	RevocationPrefix = "k/"
 	// SchoolPrefix holds one clusterpb.SchoolRecord per school, by name.
 	SchoolPrefix = "schools/"
@@ -55,6 +56,8 @@ const (
 	TokenCutoffKey = RevocationPrefix + "issued-before"
 	// MeetingTokenCutoffKey holds a value of TokenCutoffKey, a space, and the Unix second that replaces that value for meeting tokens.
 	MeetingTokenCutoffKey = RevocationPrefix + "meeting-issued-before"
+	// RevocationNoticeKey, in a shard, holds the key of the latest revocation. Its watchers get every one.
+	RevocationNoticeKey = "revocation-notice"
 	// LeaderKey holds the global leader's name. Its version is the leader epoch.
 	LeaderKey = ControlPrefix + "leader"
 	// TopologyKey holds a clusterpb.TopologyRecord. One of an earlier generation counts as absent.

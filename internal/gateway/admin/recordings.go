@@ -157,19 +157,19 @@ type PlaybackLink struct {
 	ExpiresAt time.Time `json:"expires_at"`
 }
 
-// IssuePlaybackLink returns a link at the gateway with gatewayURL. It plays while target is ready and published.
-func IssuePlaybackLink(keyring *auth.Keyring, gatewayURL string, target *eventdb.Recording, lifetime time.Duration) (PlaybackLink, error) {
+// IssuePlaybackLink returns a link at the gateway with gatewayURL. It plays while target is ready and published, and caller is not revoked.
+func IssuePlaybackLink(caller *auth.Caller, keyring *auth.Keyring, gatewayURL string, target *eventdb.Recording, lifetime time.Duration) (PlaybackLink, error) {
 	if lifetime < time.Second || lifetime > MaxPlaybackLifetime {
 		return PlaybackLink{}, RejectInput(fmt.Errorf("the lifetime is %.0f s; expected 1 to %.0f", lifetime.Seconds(), MaxPlaybackLifetime.Seconds()))
 	}
 	expiresAt := time.Now().Add(lifetime).UTC().Truncate(time.Second)
-	token, err := keyring.IssuePlaybackToken(target.ID, target.MeetingID, expiresAt)
+	token, err := keyring.IssuePlaybackToken(target.ID, target.MeetingID, caller.TokenID, expiresAt)
 	return PlaybackLink{web.GetPlaybackLink(gatewayURL, token), auth.GetTokenID(token), expiresAt}, err
 }
 
 // ShareRecording is IssuePlaybackLink with an audit record.
 func (c *Client) ShareRecording(ctx context.Context, caller *auth.Caller, keyring *auth.Keyring, gatewayURL string, target *eventdb.Recording, lifetime time.Duration) (PlaybackLink, error) {
-	link, err := IssuePlaybackLink(keyring, gatewayURL, target, lifetime)
+	link, err := IssuePlaybackLink(caller, keyring, gatewayURL, target, lifetime)
 	if err != nil {
 		return link, err
 	}

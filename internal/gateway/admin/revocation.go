@@ -30,6 +30,7 @@ var (
 	errCutoffUndecided    = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the store was just restored, and it is not known yet whether earlier tokens stay valid"}
 	errRevocationsUnknown = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the gateway has not read the revoked tokens from the store yet"}
 	errRevoked            = &signaling.Error{Code: signaling.CodeInvalidToken, Message: "the token was revoked"}
+	errIssuerRevoked      = &signaling.Error{Code: signaling.CodeInvalidToken, Message: "the token was revoked with the API token that issued it; issue a new one"}
 	errRevokedByRestore   = &signaling.Error{Code: signaling.CodeInvalidToken, Message: "a restore of the store has revoked the token, which was issued before it; issue a new one"}
 )
 
@@ -40,7 +41,8 @@ type RevocationResult struct {
 	IsVerified bool `json:"is_verified"`
 }
 
-// RevokeToken makes every gateway refuse token, and end its session. With token.MeetingID, only a token of that meeting is affected.
+// RevokeToken makes every gateway refuse token and the tokens that it has issued, and end their sessions.
+// With token.MeetingID, only a token of that meeting is affected.
 func (c *Client) RevokeToken(ctx context.Context, caller *auth.Caller, token auth.TokenReference) error {
 	change := newFleetChange(eventdb.ActionRevoke, token.ID)
 	if token.MeetingID != "" {
@@ -53,15 +55,26 @@ func (c *Client) RevokeToken(ctx context.Context, caller *auth.Caller, token aut
 		return err
 	}
 	return callStore(ctx, func(ctx context.Context) error {
-		return writeInOrder(ctx, c.store, revocation{token.MeetingID, token.ID}.buildWrite())
+		return storeRevocation(ctx, c.store, revocation{token.MeetingID, token.ID}, getRevoker(caller))
 	})
+}
+
+func storeRevocation(ctx context.Context, client *store.Client, revoked revocation, source revoker) error {
+	if err := writeInOrder(ctx, client, revoked.buildWrite(source)); err != nil {
+		return err
+	}
+	return announceRevocation(ctx, client, revoked)
 }
 
 // revocation applies to any token with tokenID if meetingID is empty.
 type revocation struct{ meetingID, tokenID string }
 
-func (r revocation) buildWrite() clientv3.Op {
-	return clientv3.OpPut(store.RevocationPrefix+path.Join(r.meetingID, r.tokenID), "")
+func (r revocation) formatKey() string {
+	return store.RevocationPrefix + path.Join(r.meetingID, r.tokenID)
+}
+
+func (r revocation) buildWrite(source revoker) clientv3.Op {
+	return clientv3.OpPut(r.formatKey(), formatRevoker(source))
 }
 
 func writeInOrder(ctx context.Context, client *store.Client, writes ...clientv3.Op) error {
@@ -116,7 +129,7 @@ func (s *revocationSet) addEntry(entry store.Entry) (err error) {
 	case store.MeetingTokenCutoffKey:
 		_, err = fmt.Sscan(string(entry.Value), &s.replacedCutoff, &s.replacementCutoff)
 	default:
-		s.revoked.addRevocation(parseRevocationKey(entry.Key))
+		s.revoked.addRevocation(parseRevocationKey(entry.Key), parseRevoker(string(entry.Value)))
 	}
 	return err
 }
@@ -125,6 +138,7 @@ func (s *revocationSet) addEntry(entry store.Entry) (err error) {
 func (r *Revocations) Follow(ctx context.Context, client *store.Client) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return r.followRevocations(ctx, client) })
+	tasks.Go(func() error { return r.followNotices(ctx, client.GetShards()) })
 	tasks.Go(func() error {
 		return client.Follow(ctx, store.RestoreHoldKey, func(update store.Update) error {
 			r.hasRestoreEnded.Store(len(update.Entries) == 0 || update.Entries[len(update.Entries)-1].IsDeleted)
@@ -168,10 +182,10 @@ func (r *Revocations) applyUpdate(update store.Update) (writes []clientv3.Op, _ 
 // mergePrevious adds what a restore has removed since previous, and returns the writes that store it again.
 // With the revocations complete, the restore's cutoff is not needed for meeting tokens, so links stay valid.
 func (s *revocationSet) mergePrevious(previous *revocationSet) (writes []clientv3.Op) {
-	for _, revoked := range previous.revoked.listRevocations() {
+	for revoked, source := range previous.revoked.copyRevocations() {
 		if !s.revoked.hasRevocation(revoked) {
-			s.revoked.addRevocation(revoked)
-			writes = append(writes, revoked.buildWrite())
+			s.revoked.addRevocation(revoked, source.Value())
+			writes = append(writes, revoked.buildWrite(source.Value()))
 		}
 	}
 	if s.getMeetingCutoff() != previous.getMeetingCutoff() && s.cutoffUnixSeconds != previous.cutoffUnixSeconds {
@@ -216,6 +230,8 @@ func (r *Revocations) CheckSessionToken(claims *auth.Claims) *signaling.Error {
 		return errRevocationsUnknown
 	case current.revoked.hasRevocation(revocation{tokenID: claims.TokenID}) || current.revoked.hasRevocation(revocation{claims.MeetingID, claims.TokenID}):
 		return errRevoked
+	case claims.IssuerTokenID != "" && current.revoked.hasRevocation(revocation{tokenID: claims.IssuerTokenID}):
+		return errIssuerRevoked
 	case claims.IssuedAt.IsZero() || claims.IssuedAt.Unix() >= current.getMeetingCutoff():
 		return nil
 	case current.cutoffUnixSeconds != current.replacedCutoff && !r.hasRestoreEnded.Load():

@@ -31,7 +31,7 @@ func (r *Revocations) writeMissing(ctx context.Context, client *Client) error {
 				token.MeetingID = ""
 			}
 			if revoked := (revocation{token.MeetingID, token.ID}); err == nil && !r.current.Load().revoked.hasRevocation(revoked) {
-				err = writeInOrder(ctx, client.store, revoked.buildWrite())
+				err = writeInOrder(ctx, client.store, revoked.buildWrite(revoker{}))
 			}
 		}
 		return err

@@ -34,7 +34,7 @@ func TestRestoreDoesNotReviveMeetingToken(t *testing.T) {
 	leaked := auth.Claims{MeetingID: "art", TokenID: "leaked", IssuedAt: time.Unix(100, 0)}
 	other := auth.Claims{MeetingID: "art", TokenID: "other", IssuedAt: time.Unix(100, 0)}
 	var surviving, restarted, afterTotalLoss Revocations
-	require.NoError(t, writeInOrder(t.Context(), client, revocation{"art", "leaked"}.buildWrite()))
+	require.NoError(t, writeInOrder(t.Context(), client, revocation{"art", "leaked"}.buildWrite(revoker{})))
 	stop := startFollower(&surviving)
 	waitForResult(&surviving, leaked, errRevoked)
 	stop()
@@ -73,11 +73,11 @@ func startRevocationFollower(t *testing.T, client *store.Client) (revocations *R
 func TestStaleCopyAcceptsOnlySessionTokens(t *testing.T) {
 	t.Parallel()
 	client := storetest.StartMember(t).GetClient()
-	require.NoError(t, writeInOrder(t.Context(), client, revocation{tokenID: "known"}.buildWrite()))
+	require.NoError(t, writeInOrder(t.Context(), client, revocation{tokenID: "known"}.buildWrite(revoker{})))
 	revocations, stop := startRevocationFollower(t, client)
 	require.Eventually(t, func() bool { return revocations.CheckToken(&auth.Caller{TokenID: "missed"}) == nil }, time.Minute, time.Millisecond)
 	stop()
-	require.NoError(t, writeInOrder(t.Context(), client, revocation{tokenID: "missed"}.buildWrite()))
+	require.NoError(t, writeInOrder(t.Context(), client, revocation{tokenID: "missed"}.buildWrite(revoker{})))
 	time.Sleep(maxRevocationAge)
 	require.Equal(t, errRevocationsStale, revocations.CheckToken(&auth.Caller{TokenID: "missed"}))
 	require.Equal(t, errRevocationsStale, revocations.CheckMeetingToken(&auth.Claims{TokenID: "missed"}))
@@ -116,4 +116,22 @@ func TestCostOfOneRevocationIsIndependentOfStoredCount(t *testing.T) {
 	for _, index := range []int{0, nextIndex - 1} {
 		require.Equal(t, errRevoked, revocations.CheckSessionToken(&auth.Claims{MeetingID: "math", TokenID: fmt.Sprintf("%016x", index)}))
 	}
+}
+
+func TestRevocationReachesGatewayThatReachesOnlyItsShard(t *testing.T) {
+	t.Parallel()
+	global := storetest.StartMember(t)
+	storetest.AddFirstShard(t, global.GetClient())
+	// This copy of the global group knows the shard, and gets no later write.
+	staleGlobal := storetest.StartMember(t).GetClient()
+	record, err := global.GetClient().ReadEntry(t.Context(), store.GetShardKey(1))
+	require.NoError(t, err)
+	require.NoError(t, writeInOrder(t.Context(), staleGlobal, clientv3.OpPut(record.Key, string(record.Value))))
+	revocations, _ := startRevocationFollower(t, staleGlobal)
+	leaked := &auth.Claims{MeetingID: "art", TokenID: "leaked"}
+	require.Eventually(t, func() bool { return revocations.CheckSessionToken(leaked) == nil }, time.Minute, time.Millisecond)
+
+	require.NoError(t, storeRevocation(t.Context(), storetest.Connect(t, global), revocation{"art", "leaked"}, revoker{}))
+	require.Eventually(t, func() bool { return revocations.CheckSessionToken(leaked) == errRevoked }, 30*time.Second, time.Millisecond)
+	require.Nil(t, revocations.CheckSessionToken(&auth.Claims{MeetingID: "math", TokenID: "leaked"}))
 }

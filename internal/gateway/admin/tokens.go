@@ -85,6 +85,7 @@ func (i TokenIssuer) IssueTokens(ctx context.Context, caller *auth.Caller, meeti
 	if err != nil {
 		return nil, err
 	}
+	claims.IssuerTokenID = caller.TokenID
 	tokens, changes, indexesByID := make([]IssuedToken, len(participants)), []Change{}, map[string]int{}
 	for index, participant := range participants {
 		participant.Role = cmp.Or(participant.Role, signaling.RoleStudent)
@@ -120,6 +121,7 @@ func (i TokenIssuer) IssueTokens(ctx context.Context, caller *auth.Caller, meeti
 }
 
 // IssueLaunchToken returns the token of a learning platform's user without a write to the store, so the log audits a teacher's.
+// It names no issuer, because lessons continue when their school replaces its secret.
 func (i TokenIssuer) IssueLaunchToken(ctx context.Context, caller *auth.Caller, meetingID string, options TokenOptions, participant Participant) (string, error) {
 	claims, err := i.buildSharedClaims(ctx, meetingID, options)
 	if err != nil {

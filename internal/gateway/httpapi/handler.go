@@ -59,6 +59,8 @@ type Services struct {
 	Keyring    *auth.Keyring
 	// CheckRevocation is admin.Revocations.CheckToken.
 	CheckRevocation func(*auth.Caller) error
+	// CheckRevocationQuota is admin.Revocations.CheckQuota.
+	CheckRevocationQuota func(*auth.Caller, auth.TokenReference) error
 	// PublicURL starts every meeting link.
 	PublicURL string
 	Admin     *admin.Client

@@ -64,7 +64,7 @@ func startTestServerOn(t testing.TB, cluster *config.Cluster) testServer {
 	t.Cleanup(adminClient.Close)
 	return testServer{NewHandler(Services{
 		GetCluster: config.NewCluster, Keyring: keyring, CheckRevocation: revocations.CheckToken, PublicURL: "https://meet.example",
-		Admin: adminClient, Logger: slog.New(slog.NewTextHandler(log, nil)),
+		CheckRevocationQuota: revocations.CheckQuota, Admin: adminClient, Logger: slog.New(slog.NewTextHandler(log, nil)),
 	}), keyring, log, client, stopIngester}
 }
 

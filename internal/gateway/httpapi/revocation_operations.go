@@ -21,5 +21,8 @@ func (h *handler) revokeToken(request *apiRequest) (any, error) {
 		}
 		token.MeetingID = request.meetingID
 	}
+	if err := h.CheckRevocationQuota(request.caller, token); err != nil {
+		return nil, err
+	}
 	return admin.RevocationResult{TokenID: token.ID, IsVerified: token.IsVerified}, h.Admin.RevokeToken(request.Context(), request.caller, token)
 }

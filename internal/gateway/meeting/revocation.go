@@ -49,7 +49,7 @@ func (m *Meeting) checkSessionToken(s *session) *signaling.Error {
 	if token.ID == "" || token.ID == resumed.TokenID {
 		return nil
 	}
-	claims := &auth.Claims{TokenID: token.ID, MeetingID: resumed.MeetingID, ParticipantID: resumed.ParticipantID}
+	claims := &auth.Claims{TokenID: token.ID, IssuerTokenID: token.IssuerID, MeetingID: resumed.MeetingID, ParticipantID: resumed.ParticipantID}
 	if token.IssueUnixMs != 0 {
 		claims.IssuedAt = time.UnixMilli(token.IssueUnixMs)
 	}
@@ -65,5 +65,5 @@ func (m *Meeting) findRevocation(claims *auth.Claims) *signaling.Error {
 }
 
 func describeToken(claims *auth.Claims) roster.Token {
-	return roster.Token{ID: claims.TokenID, IssueUnixMs: max(claims.IssuedAt.UnixMilli(), 0)}
+	return roster.Token{ID: claims.TokenID, IssueUnixMs: max(claims.IssuedAt.UnixMilli(), 0), IssuerID: claims.IssuerTokenID}
 }

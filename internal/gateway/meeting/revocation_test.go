@@ -12,7 +12,7 @@ import (
 func (c *fakeCluster) revokeToken(tokenID string) {
 	c.owner.queueTask(func() {
 		c.owner.services.CheckRevocation = func(claims *auth.Claims) *signaling.Error {
-			if claims.TokenID == tokenID {
+			if claims.TokenID == tokenID || claims.IssuerTokenID == tokenID {
 				return &signaling.Error{Code: signaling.CodeInvalidToken}
 			}
 			return nil
@@ -23,7 +23,7 @@ func (c *fakeCluster) revokeToken(tokenID string) {
 
 func (c *fakeCluster) joinWithToken(participantID, tokenID string) *participant {
 	member := c.newParticipant(participantID, signaling.RoleTeacher)
-	member.claims.TokenID, member.join.SessionID = tokenID, tokenID
+	member.claims.TokenID, member.claims.IssuerTokenID, member.join.SessionID = tokenID, "issuer-of-"+tokenID, tokenID
 	member.sendJoin()
 	return member
 }
@@ -49,13 +49,15 @@ func TestRevocationEndsOnlySessionOfItsToken(t *testing.T) {
 }
 
 func TestRevocationEndsSessionThatResumedWithAnotherToken(t *testing.T) {
-	runMeeting(t, func(t *testing.T, c *fakeCluster) {
-		target := c.joinWithToken("target", "leaked")
-		c.replaceOwner()
-		target.claims.TokenID, target.claims.Role = "valid", signaling.RoleStudent
-		require.NotNil(t, target.resume().Joined)
-		c.revokeToken("leaked")
-		require.Empty(t, c.readStoredRoster().Members)
-		require.Equal(t, signaling.CodeInvalidToken, target.findErrorCode())
-	})
+	for _, revokedID := range []string{"leaked", "issuer-of-leaked"} {
+		runMeeting(t, func(t *testing.T, c *fakeCluster) {
+			target := c.joinWithToken("target", "leaked")
+			c.replaceOwner()
+			target.claims.TokenID, target.claims.IssuerTokenID, target.claims.Role = "valid", "", signaling.RoleStudent
+			require.NotNil(t, target.resume().Joined)
+			c.revokeToken(revokedID)
+			require.Empty(t, c.readStoredRoster().Members)
+			require.Equal(t, signaling.CodeInvalidToken, target.findErrorCode())
+		})
+	}
 }

@@ -267,6 +267,7 @@ func convertSession(session *roster.Session) *clusterpb.ParticipantRecord_Sessio
 		LessonId:           session.LessonID,
 		TokenId:            session.Token.ID,
 		TokenIssueUnixMs:   session.Token.IssueUnixMs,
+		TokenIssuerId:      session.Token.IssuerID,
 
 		RefusedRequestId:     session.Refusal.RequestID,
 		RefusalCode:          string(session.Refusal.Code),
@@ -293,7 +294,7 @@ func restoreSession(record *clusterpb.ParticipantRecord_Session) roster.Session 
 		HasMedia:           record.GetHasMedia(),
 		EndReason:          roster.EndReason(record.GetEndReason()),
 		LessonID:           record.GetLessonId(),
-		Token:              roster.Token{ID: record.GetTokenId(), IssueUnixMs: record.GetTokenIssueUnixMs()},
+		Token:              roster.Token{ID: record.GetTokenId(), IssueUnixMs: record.GetTokenIssueUnixMs(), IssuerID: record.GetTokenIssuerId()},
 
 		Refusal:              roster.Refusal{RequestID: record.GetRefusedRequestId(), Code: signaling.ErrorCode(record.GetRefusalCode()), Message: record.GetRefusalMessage()},
 		RefusedChatRequestID: record.GetRefusedChatRequestId(),

@@ -126,7 +126,7 @@ func (h *handler) describeRecording(request *apiRequest, recording lessonRecordi
 		}
 	}
 	for index, part := range recording {
-		link, err := admin.IssuePlaybackLink(h.Keyring, request.school.GatewayUrl, &part, playbackLifetime)
+		link, err := admin.IssuePlaybackLink(request.caller, h.Keyring, request.school.GatewayUrl, &part, playbackLifetime)
 		if err != nil {
 			return info, err
 		}
