@@ -44,3 +44,12 @@ func TestParseReferenceOfFutureMeetingLink(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, TokenReference{GetTokenID(token), claims.MeetingID, claims.ParticipantID, true}, reference)
 }
+
+func TestPlaybackTokenNamesItsIssuer(t *testing.T) {
+	keyring := createKeyring(t, oldKeyLine)
+	token, err := keyring.IssuePlaybackToken("recording", "math", "0123456789abcdef", time.Now().Add(time.Hour))
+	require.NoError(t, err)
+	_, claims, err := keyring.VerifyPlaybackToken(token, time.Now())
+	require.NoError(t, err)
+	require.Equal(t, "0123456789abcdef", claims.IssuerTokenID)
+}

@@ -1,13 +1,17 @@
 # shard-add-blocks-joins
 
-**Found by** a model's review of the journal, and by the model tester `shards` as a lead. Open.
+**Found by** a model's review of the journal, and by the model tester `shards` as a lead.
 
-**How it shows.** The moving meetings keep their media, but take no request until the new shard serves. That grows with the timetable ([figures](large-shard-addition-never-ends.md)). If one of three new members fails meanwhile, they wait until it, or an empty machine with its addresses, runs. An addition cannot be canceled.
+**How it showed.** If one of three new members failed during `shard add`, the moving meetings took no request until it, or an empty machine with its addresses, ran.
 
-**Cause.** The sources refuse those meetings' writes before the copy. The copy then starts as any stopped group does, with three of three members.
+**Cause.** The sources refuse those meetings' writes before the copy. The copy then started as any stopped group does, with three of three members, because a disk may have lost votes and acknowledgements.
 
-**Rejected.** Two members with only the copy cannot know that the third has not committed with one of them, whose disk was then rolled back. The global group's state `copying` does not exclude that, because gateways commit to the shard before that state ends.
+**Fix.** A member that has never run has lost none, and the global group now proves that. While the shard is being copied, a member without a log creates its own key there before it can vote. The process that has created it needs only Raft's majority. Any later process of that member follows the usual rule.
 
-**Not attempted.** A copy before the freeze, followed by the source's log, would shorten the wait. A cancellation needs a shard count that can fall, which every guard and client excludes.
+**Rejected.** The state `copying` alone proves nothing, because gateways commit to the shard before it ends. A key that only the members of such a start create would miss one that has joined a running leader and then lost its disk.
 
-**Test.** `TestNewShardStartsWithoutItsThirdMember` is an expected failure.
+**Cost.** A shard member with an empty or just restored disk waits for the global group.
+
+**What remains.** The meetings wait for [the copy itself](large-shard-addition-never-ends.md), as the manual says. Two failures among three new members stop the shard, as they stop any group. A cancellation would need a shard count that can fall, which every guard and client excludes.
+
+**Test.** `TestNewShardStartsWithoutItsThirdMember`, which also shows that a member that has voted and lost its disk waits.
