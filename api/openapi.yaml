@@ -680,7 +680,7 @@ paths:
     put:
       operationId: revokeToken
       tags: [fleet]
-      summary: Revoke one token of either kind on every gateway, permanently.
+      summary: Revoke one token of either kind on every gateway, permanently. That of an API token covers the tokens that it has issued.
       responses: &revocationResponses
         "200":
           description: The revocation is stored.
@@ -701,6 +701,7 @@ paths:
       operationId: revokeMeetingToken
       tags: [meetings]
       summary: Revoke one token of this meeting permanently, and end its session.
+      description: The API tokens of one meeting ID prefix may make 100,000 revocations.
       responses: *revocationResponses
   /v1/webhook/backlog:
     get:

@@ -10,6 +10,6 @@
 
 **Cost.** A check takes a read lock.
 
-**Limit.** Revocations are permanent, and have no quota.
+Their number now has [a quota](revocations-are-unbounded.md).
 
 **Test.** `TestCostOfOneRevocationIsIndependentOfStoredCount`.

@@ -10,6 +10,6 @@
 
 **Cost.** All of those stop 3 s after the loss of the global group, which a gateway cannot tell from its own isolation. Before, tokens were issued throughout. Each gateway makes two more requests per second.
 
-**Limit.** An owner that is cut off from the global group but reaches its shard keeps a revoked session until the meeting has another owner, which takes about 7 s.
+An owner that reaches only its shard [learns of revocations there](cut-off-owner-keeps-revoked-session.md).
 
 **Test.** `TestCopyIsRecentOnlyWhileItsOwnWatchDelivers`, `TestStaleCopyAcceptsOnlySessionTokens`, and `ServeRunningMeetingsWithoutGlobalGroup` in `TestShardMeetingsOnRealCluster`. `KeepRosterThroughOutageOfStoreAndOwners` took its token from the API during the outage, and now issues it before.
