@@ -121,7 +121,7 @@ func (l *Leader) advanceDueScan(scan *dueScan) (isComplete bool) {
 		last, readCount = schedule, readCount+1
 		if count := l.countAwaitedMembers(schedule); count > 0 && !scan.countedMeetingIDs[schedule.MeetingId] {
 			scan.countedMeetingIDs[schedule.MeetingId] = true
-			scan.memberCounts[reservationKey{schedule.OriginZone, schedule.CallerPrefix}] += count
+			scan.memberCounts[reservationKey{l.selectReservationZone(schedule.OriginZone), schedule.CallerPrefix}] += count
 			scan.callerTotals[schedule.CallerPrefix] += count
 		}
 	}

@@ -123,12 +123,15 @@ func TestScheduleOutlivesItsRemovedZone(t *testing.T) {
 	leader, schedule := newScheduleLeader(t), newSchedule("math", monday, 9)
 	_, err := commitSchedules(t, leader, &clusterpb.SetScheduleRequest{Schedule: schedule})
 	require.NoError(t, err)
-	leader.cluster.FindZone(schedule.OriginZone).Name = "replacement"
+	replaced, err := config.Generate([]string{"replacement=192.0.2.1"})
+	require.NoError(t, err)
+	leader = NewLeader(0, replaced, rand.New(rand.NewPCG(1, 2)), State{Schedules: timetable.NewIndex(listSchedules(leader, nil)...), WallTime: monday})
 	onDemand := newSchedule("art", monday, 20)
 	onDemand.OnDemand = &clusterpb.OnDemandLesson{}
 	_, err = commitSchedules(t, leader, &clusterpb.SetScheduleRequest{Schedules: []*clusterpb.Schedule{newSchedule("math", monday, 10), onDemand}})
 	require.NoError(t, err)
-	require.Equal(t, "replacement", leader.selectReservationZone(schedule.OriginZone))
+	leader.AdvanceSchedules(monday)
+	require.Equal(t, 30, leader.fleet.FindZone("replacement").ScheduledMemberCount)
 	_, err = commitSchedules(t, leader, &clusterpb.SetScheduleRequest{Schedule: newSchedule("new", monday, 10)})
 	require.ErrorContains(t, err, "is not a home zone")
 }
