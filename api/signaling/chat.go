@@ -8,6 +8,7 @@ const MaxChatBytes = 1000
 type Chat struct {
 	Text string `json:"text"`
 	// To makes the message private, for the member with this participant ID. It or the sender must be a teacher.
+	// An empty or null value is refused, so a public message omits the field.
 	To string `json:"to,omitempty"`
 	// AllRooms sends a teacher's message to everybody.
 	AllRooms bool `json:"all_rooms,omitempty"`

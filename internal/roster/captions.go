@@ -66,8 +66,10 @@ func (r *Roster) CanReadCaption(reader *Participant, caption *Caption) bool {
 		return false
 	}
 	move := reader.findMoveAt(caption.Version)
+	// The join precedes the caption's commit, so a later JoinUnixMs is from another owner's clock.
+	isAfterJoin := caption.StartUnixMs >= reader.Session.JoinUnixMs || caption.UnixMs < reader.Session.JoinUnixMs
 	return caption.Version >= reader.Session.JoinVersion && caption.Room == move.Room &&
-		(reader.ID == caption.SpeakerID || caption.StartUnixMs >= max(reader.Session.JoinUnixMs, move.UnixMs))
+		(reader.ID == caption.SpeakerID || isAfterJoin && caption.StartUnixMs >= move.UnixMs)
 }
 
 // ListRecentCaptions returns the captions that a resuming client may have missed, in the order of their commits.

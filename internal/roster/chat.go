@@ -138,7 +138,7 @@ func (d *draft) mayLoseChat(request *Request) bool {
 
 // addChatMessage completes message, which describes a sender in room.
 func (d *draft) addChatMessage(message signaling.ChatMessage, chat *signaling.Chat, room uint8) {
-	message.Text, message.UnixMs, message.AllRooms = chat.Text, d.unixMs, chat.AllRooms
+	message.Text, message.UnixMs, message.AllRooms = chat.Text, d.orderedUnixMs, chat.AllRooms
 	if chat.To != "" {
 		message.To, message.ToName = chat.To, d.findRecord(chat.To).Name
 	} else if !chat.AllRooms {

@@ -104,6 +104,8 @@ type pendingCommit struct {
 	// isContinuation is set if an earlier commit has left its action unfinished.
 	isContinuation   bool
 	mayRestrictMedia bool
+	// orderedUnixMs is that of the draft.
+	orderedUnixMs int64
 	// expiringIDs has the members that the commit expires. unconfirmedIDs becomes presence.confirmedIDs. Both are sorted.
 	expiringIDs, unconfirmedIDs []string
 }
@@ -125,8 +127,8 @@ func (r *Roster) BeginCommit(wallTime time.Time) *Commit {
 }
 
 func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
-	pending := &pendingCommit{isContinuation: r.hasUnfinishedAction()}
 	d := newDraft(r, wallTime)
+	pending := &pendingCommit{isContinuation: r.hasUnfinishedAction(), orderedUnixMs: d.orderedUnixMs}
 	d.stopRestoredRecording()
 	switch {
 	case pending.isContinuation:
@@ -236,6 +238,11 @@ func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version 
 	if commit.Head != nil {
 		r.head, r.chat.isGapUnwritten = *commit.Head, false
 		r.head.Version = version
+	}
+	if r.head.Lesson.ID == 0 {
+		r.lastOrderedUnixMs = 0
+	} else if len(commit.Events) > 0 || commit.Chat != nil {
+		r.lastOrderedUnixMs = pending.orderedUnixMs
 	}
 	if pending.mayRestrictMedia || !r.head.HasUnenforcedRestriction {
 		r.enforcement = enforcement{}

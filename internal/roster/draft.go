@@ -17,7 +17,9 @@ type draft struct {
 
 	roster *Roster
 	unixMs int64
-	head   Head
+	// orderedUnixMs is the result of Roster.computeOrderedTime.
+	orderedUnixMs int64
+	head          Head
 	// edited has copies of the changed records, and editedByID indexes it.
 	edited                    []*Participant
 	editedByID                map[string]*Participant
@@ -43,6 +45,7 @@ func newDraft(r *Roster, wallTime time.Time) *draft {
 		waitingCount: r.GetWaitingCount(),
 
 		roomParticipantCount: r.roomParticipantCount,
+		orderedUnixMs:        r.computeOrderedTime(wallTime.UnixMilli()),
 	}
 }
 
@@ -240,7 +243,7 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 	participant.Session = Session{
 		ID:                 request.SessionID,
 		ConnectionSequence: request.ConnectionSequence,
-		JoinUnixMs:         d.unixMs,
+		JoinUnixMs:         d.orderedUnixMs,
 		LessonID:           d.head.Lesson.ID,
 		Token:              join.Token,
 		SlotLayers:         join.SlotLayers,
@@ -322,7 +325,7 @@ func (d *draft) logSessionEvent(kind EventKind, participant *Participant, reason
 	d.byteCount += participant.estimateEventBytes()
 	d.events = append(d.events, Event{
 		Kind:          kind,
-		UnixMs:        d.unixMs,
+		UnixMs:        d.orderedUnixMs,
 		LessonID:      d.head.Lesson.ID,
 		ParticipantID: participant.ID,
 		Name:          participant.Name,

@@ -44,7 +44,10 @@ var participantActions = map[signaling.Action]func(*draft, *Participant, *Reques
 // actionsOnTeachers are those that a teacher may apply to a teacher.
 var actionsOnTeachers = []signaling.Action{signaling.ActionLowerHand, signaling.ActionSpotlight, signaling.ActionUnspotlight}
 
-var errTargetIsTeacher = &signaling.Error{Code: signaling.CodeForbidden, Message: "a teacher cannot moderate a teacher"}
+var (
+	errTargetIsTeacher = &signaling.Error{Code: signaling.CodeForbidden, Message: "a teacher cannot moderate a teacher"}
+	errTargetIsMuted   = &signaling.Error{Code: signaling.CodeForbidden, Message: "participant_id has the permission muted; send reset_permission before allow_to_speak"}
+)
 
 // targetsTeacher reports whether r is a member's request and target, which may be nil, is a teacher.
 func (r *Request) targetsTeacher(target *Participant) bool {
@@ -118,6 +121,9 @@ func (d *draft) checkModeration(request *Request) *signaling.Error {
 	}
 	if moderate.Action == signaling.ActionMute && !target.IsMember() && d.roster.muteCount >= signaling.MaxMeetingSize {
 		return &signaling.Error{Code: signaling.CodeInvalidRequest, Message: fmt.Sprintf("participant_id is no member, and the lesson has reached its limit of %d mutes", signaling.MaxMeetingSize)}
+	}
+	if moderate.Action == signaling.ActionAllowToSpeak && target != nil && target.Permission == signaling.PermissionMuted {
+		return errTargetIsMuted
 	}
 	if moderate.Action == signaling.ActionSpotlight {
 		return d.checkSpotlight(target)

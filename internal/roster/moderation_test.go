@@ -136,3 +136,17 @@ func TestAbsencePolicyAppliesWhenLastTeacherIsGone(t *testing.T) {
 		require.Equal(t, expected.isMuted, w.GetSettings().MuteAll, policy)
 	}
 }
+
+func TestAllowToSpeakLiftsNoMute(t *testing.T) {
+	w := startClass(t)
+	for _, participantID := range []string{"a", "absent"} {
+		w.moderate(signaling.ActionMute, participantID)
+		w.requireCode(signaling.CodeForbidden, w.makeModeration(signaling.ActionAllowToSpeak, participantID))
+		w.moderate(signaling.ActionStopAudio, participantID)
+		require.Equal(t, signaling.PermissionMuted, w.FindParticipant(participantID).Permission)
+	}
+	w.requireCode(signaling.CodeForbidden, w.makeUnmute("a"))
+	w.moderate(signaling.ActionResetPermission, "a")
+	w.moderate(signaling.ActionAllowToSpeak, "a")
+	w.requireCode("", w.makeUnmute("a"))
+}

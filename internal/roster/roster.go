@@ -55,6 +55,8 @@ type Roster struct {
 	captions []Caption
 	// roomParticipantCount is the number of records in breakout rooms.
 	roomParticipantCount int
+	// lastOrderedUnixMs is the last draft.orderedUnixMs of the running lesson, or zero.
+	lastOrderedUnixMs int64
 
 	presence presence
 	lobby    lobbyIndex
@@ -88,6 +90,7 @@ func New(state State, options Options, now time.Duration) *Roster {
 		lobby:     lobbyIndex{waitingIDs: map[string]uint64{}, disconnectTimes: map[string]time.Duration{}},
 	}
 	r.isRevived = state.MayLackChat && r.head.Lesson.ID != 0
+	r.lastOrderedUnixMs = findLastOrderedTime(state)
 	r.chat = newChatLog(state.Chat, r.isRevived)
 	r.polls.applyCommit(&Commit{Polls: state.Polls, Ballots: state.Ballots}, state.Version)
 	byVersion := slices.SortedStableFunc(slices.Values(state.Participants), func(a, b *Participant) int { return cmp.Compare(a.Version, b.Version) })

@@ -107,7 +107,7 @@
  * Chat sends a text to the members of the sender's room. The store keeps it until the lesson ends. It is acknowledged after it has been stored and sent.
  * @typedef {object} Chat
  * @property {string} text
- * @property {string} [to] To makes the message private, for the member with this participant ID. It or the sender must be a teacher.
+ * @property {string} [to] To makes the message private, for the member with this participant ID. It or the sender must be a teacher. An empty or null value is refused, so a public message omits the field.
  * @property {boolean} [all_rooms] AllRooms sends a teacher's message to everybody.
  * @property {number} [room] Room, if set, refuses the message unless the sender is still in that room. For the HTTP API it selects the room.
  */

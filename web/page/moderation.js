@@ -187,7 +187,7 @@ export class TeacherControls {
     const room = findMember()?.room ?? 0;
     if (findMember() && room !== session.room && !(await this.#actions.runAction({ key: 'room', label: describeRoomEntry(room) }, () => session.enterRoom(room)))) return;
     const participant = findMember();
-    // allow_to_speak would replace the block, which another teacher may just have set.
+    // The gateway's refusal would not name the block, which another teacher may just have set.
     if (participant?.permission === 'muted') showNotice(translate('The microphone of {name} is blocked. Unblock it first.', { name: getDisplayName(participant) }));
     else if (participant) await this.moderate('allow_to_speak', { participant });
   }

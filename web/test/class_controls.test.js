@@ -2,7 +2,6 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { pressButton, waitForText, waitForVideo } from './support/browser.js';
 import { getText, getValue, moderate, reloadPage, startClassPages } from './support/class_pages.js';
-import { expectFailure } from './support/known_bug.js';
 import { openDetails, openSection } from './support/screens.js';
 
 const PHONE = { width: 360, height: 640 };
@@ -51,10 +50,8 @@ test('each control does what its label says, once, and the page tells its effect
     for (const selector of ['#people', `${STUDENT_ROW} .actions`, 'dialog [value="allow_to_speak"]']) await pressButton(teacher, selector);
     await teacher.waitForFunction(() => globalThis.pendingCall !== undefined, { polling: 50 });
     await teacher.evaluate(() => globalThis.pendingCall.catch(() => {}));
-    await expectFailure('concurrent-call-lifts-block', /permission is speak/, async () => {
-      const permission = await getPermission(teacher);
-      assert.equal(permission, 'muted', `permission is ${permission}`);
-    });
+    assert.equal(await getPermission(teacher), 'muted');
+    await teacher.waitForSelector('#failed-actions li');
   });
 
   await testClass('the teacher can end the turn of a student who has muted themself', async ({ joinAs }) => {

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
+	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 )
 
 // listOperations returns the authenticated operations by their http.ServeMux patterns.
@@ -107,7 +107,6 @@ func (h *handler) moderateMeeting(request *apiRequest) (any, error) {
 func (h *handler) sendChat(request *apiRequest) (any, error) {
 	var body struct {
 		signaling.Chat
-		// A variable that the caller left empty must not make a private message public.
 		To json.RawMessage `json:"to"`
 	}
 	lessonID, err := request.parseLessonID()
@@ -115,7 +114,7 @@ func (h *handler) sendChat(request *apiRequest) (any, error) {
 		return nil, err
 	}
 	if body.To != nil && (json.Unmarshal(body.To, &body.Chat.To) != nil || body.Chat.To == "") {
-		return nil, admin.RejectInput(errors.New("to is empty or no string; expected a participant ID"))
+		return nil, admin.RejectInput(meeting.ErrEmptyRecipient)
 	}
 	return h.Admin.SendChat(request.Context(), request.caller.ID, request.meetingID, lessonID, &body.Chat)
 }

@@ -1,6 +1,7 @@
 package meeting
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,11 +10,11 @@ import (
 )
 
 // joinAfterLiftedAction joins with role after the API has applied imposed to that participant, and a teacher lifted.
-func (c *fakeCluster) joinAfterLiftedAction(t *testing.T, role signaling.Role, imposed, lifted signaling.Action) *participant {
+func (c *fakeCluster) joinAfterLiftedAction(t *testing.T, role signaling.Role, imposed signaling.Action, lifted ...signaling.Action) *participant {
 	teacher, target := c.addTeacher(), c.newParticipant("target", role)
 	require.Nil(t, c.owner.RunCall(&Call{CallerID: "portal", Moderate: &signaling.Moderate{Action: imposed, ParticipantID: "target"}}).Error)
-	for range 2 {
-		teacher.moderate(lifted, "target")
+	for _, action := range slices.Repeat(lifted, 2) {
+		teacher.moderate(action, "target")
 	}
 	target.sendJoin()
 	return target
@@ -32,10 +33,10 @@ func TestTeacherCannotUnbanTeacherBeforeFirstJoin(t *testing.T) {
 }
 
 func TestTeacherCannotUnmuteTeacherBeforeFirstJoin(t *testing.T) {
-	for _, lifted := range []signaling.Action{signaling.ActionAllowToSpeak, signaling.ActionResetPermission} {
+	for _, lifted := range [][]signaling.Action{{signaling.ActionResetPermission, signaling.ActionAllowToSpeak}, {signaling.ActionResetPermission}} {
 		for _, role := range []signaling.Role{signaling.RoleTeacher, signaling.RoleStudent} {
 			runMeeting(t, func(t *testing.T, c *fakeCluster) {
-				c.joinAfterLiftedAction(t, role, signaling.ActionMute, lifted)
+				c.joinAfterLiftedAction(t, role, signaling.ActionMute, lifted...)
 				target := c.owner.roster.FindParticipant("target")
 				require.True(t, target.IsMember())
 				require.Equal(t, role == signaling.RoleStudent, target.CanSpeak(signaling.Settings{}), role)

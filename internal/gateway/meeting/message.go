@@ -35,6 +35,9 @@ var retryIntervalsMs = map[signaling.ErrorCode]uint32{
 // ErrReconnect ends a connection whose meeting has another owner now, or soon.
 var ErrReconnect = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "the meeting changes its owner; reconnect and repeat any unanswered request", SameGateway: true}
 
+// ErrEmptyRecipient keeps a variable that the caller left empty from making a private message public.
+var ErrEmptyRecipient = errors.New("to is empty or no string; expected a participant ID, or no such field for a public message")
+
 // Message is a valid client message.
 type Message struct {
 	signaling.ClientMessage
@@ -62,6 +65,9 @@ func ParseMessageContext(ctx context.Context, payload []byte) (*Message, *signal
 	err := json.Unmarshal(payload, &message.ClientMessage)
 	if err == nil {
 		err = cmp.Or(jsonunicode.Validate(payload), message.validate())
+	}
+	if err == nil && message.Chat != nil && message.Chat.To == "" {
+		err = validateAbsentRecipient(payload)
 	}
 	if err != nil {
 		return message, &signaling.Error{Code: signaling.CodeInvalidRequest, Message: err.Error()}
@@ -99,6 +105,19 @@ func (m *Message) validate() error {
 		return ValidateCaption(m.Caption)
 	}
 	return nil
+}
+
+// validateAbsentRecipient returns ErrEmptyRecipient if the chat in payload has the field to.
+func validateAbsentRecipient(payload []byte) error {
+	var message struct {
+		Chat struct {
+			To json.RawMessage `json:"to"`
+		} `json:"chat"`
+	}
+	if err := json.Unmarshal(payload, &message); err != nil || message.Chat.To == nil {
+		return err
+	}
+	return ErrEmptyRecipient
 }
 
 // ValidateChat checks what does not depend on the roster's content.

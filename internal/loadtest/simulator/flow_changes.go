@@ -100,11 +100,20 @@ func (m *member) handleAnswer(requestID uint64, acknowledgement *signaling.Ackno
 	case refusal.RetryAfterMs > 0:
 		r.Schedule(time.Duration(refusal.RetryAfterMs)*time.Millisecond, func() { m.sendIfPending(request) })
 		return
-	case refusal.Code != signaling.CodeForbidden || request.Change == nil || request.Change.Microphone == nil:
+	case refusal.Code != signaling.CodeForbidden || !m.mayBeForbidden(request):
 		r.addViolation("a member of %s got the final error %v", meetingID, refusal)
 	}
 	r.recordLatency(request)
 	*slot = nil
+}
+
+// mayBeForbidden reports whether a mute can explain the refusal of request. Only the host moderates, one request at a time.
+func (m *member) mayBeForbidden(request *pendingRequest) bool {
+	if stored := m.run.store.rosters[m.session.meeting.id]; stored != nil && request.Moderate != nil && request.Moderate.Action == signaling.ActionAllowToSpeak {
+		target := stored.FindParticipant(request.Moderate.ParticipantID)
+		return target != nil && target.Permission == signaling.PermissionMuted
+	}
+	return request.Change != nil && request.Change.Microphone != nil
 }
 
 // recordLatency adds the age of request, which may be nil, to the distribution of its kind.

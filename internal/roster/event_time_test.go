@@ -1,0 +1,53 @@
+package roster_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/roster"
+)
+
+func (w *writer) getJoinTime(participantID string) int64 {
+	return w.FindParticipant(participantID).Session.JoinUnixMs
+}
+
+// Attendance is sorted by JoinUnixMs.
+func TestJoinTimesKeepTheirOrderAfterTakeoverBySlowClock(t *testing.T) {
+	w := startClass(t)
+	w.wallTime = w.wallTime.Add(-time.Minute)
+	w.takeOver()
+	w.addMembers(signaling.RoleStudent, "second", "third")
+	require.Greater(t, w.getJoinTime("second"), w.getJoinTime("a"))
+	require.Greater(t, w.getJoinTime("third"), w.getJoinTime("second"))
+	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "spoken"}))
+	require.Equal(t, []string{"spoken"}, w.listCaptionTexts("third"))
+
+	w.wallTime = w.wallTime.Add(2 * time.Minute)
+	w.addMembers(signaling.RoleStudent, "fourth")
+	require.Equal(t, w.wallTime.UnixMilli(), w.getJoinTime("fourth"))
+}
+
+// The meeting page counts a message as unread if its time is after that of the last read one.
+func TestChatTimesIncreaseAfterTakeoverBySlowClock(t *testing.T) {
+	w := startClass(t)
+	for _, offset := range []time.Duration{time.Minute, -time.Second} {
+		w.wallTime = w.wallTime.Add(offset)
+		w.takeOver()
+		w.requireCode("", w.makeRequest("teacher", roster.Request{Chat: &signaling.Chat{Text: "text"}}))
+	}
+	state, _ := w.store.ReadState()
+	require.Greater(t, state.Chat[1].Messages[0].UnixMs, state.Chat[0].Messages[0].UnixMs)
+}
+
+func TestFastClockAffectsNoLaterLesson(t *testing.T) {
+	w := startClass(t)
+	w.requireCode("", w.makeModeration(signaling.ActionEnd, ""))
+	w.wallTime = w.wallTime.Add(-time.Minute)
+	w.addMembers(signaling.RoleTeacher, "next")
+	w.takeOver()
+	w.addMembers(signaling.RoleStudent, "student")
+	require.Equal(t, w.wallTime.UnixMilli(), w.getJoinTime("student"))
+}
