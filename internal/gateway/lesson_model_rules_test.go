@@ -72,6 +72,8 @@ type modelLesson struct {
 	lastStartableTime time.Time
 	// listedIDs has the lobby that a teacher has read last, without those who were removed since.
 	listedIDs map[string]bool
+	// returnRefusals has the sessions that rule 6 has moved from here, each with the status of its return by rule 11, or empty.
+	returnRefusals map[*modelSession]string
 }
 
 type modelBeginning struct {
@@ -96,6 +98,7 @@ func newLessonModel(now time.Time) *lessonModel {
 
 func (m *lessonModel) addLesson() *modelLesson {
 	l := &modelLesson{label: fmt.Sprint("scheduled-", len(m.lessons)), members: map[string]*modelSession{}, lobby: map[string]*modelSession{}}
+	l.returnRefusals = map[*modelSession]string{}
 	l.resetDecisions()
 	m.lessons = append(m.lessons, l)
 	return l
@@ -220,6 +223,8 @@ func (m *lessonModel) joinLesson(s *modelSession, named *modelLesson) {
 		s.status = "meeting_ended"
 	case l.bannedIDs[s.participantID]:
 		s.status = "banned"
+	case l.returnRefusals[s] != "":
+		s.status = l.returnRefusals[s]
 	case l.Locked && !l.isEnded && !s.isTeacher && !l.admittedIDs[s.participantID] && previous == nil:
 		s.status = "locked"
 	default:
@@ -294,6 +299,9 @@ func (m *lessonModel) applyAction(l *modelLesson, action, participantID string) 
 		for _, s := range slices.AppendSeq(slices.Collect(maps.Values(l.members)), maps.Values(l.lobby)) {
 			m.endSession(s, "meeting_ended")
 		}
+		for s, status := range l.returnRefusals {
+			l.returnRefusals[s] = cmp.Or(status, "meeting_ended")
+		}
 		l.endLesson(true)
 	}
 	for _, member := range l.members {
@@ -305,6 +313,11 @@ func (m *lessonModel) evictParticipant(l *modelLesson, participantID, reason str
 	m.endSession(cmp.Or(l.members[participantID], l.lobby[participantID]), reason)
 	delete(l.admittedIDs, participantID)
 	delete(l.listedIDs, participantID)
+	for s := range l.returnRefusals {
+		if s.participantID == participantID {
+			l.returnRefusals[s] = "removed"
+		}
+	}
 }
 
 func (l *modelLesson) endLesson(needsTeacher bool) {
@@ -327,6 +340,9 @@ func (m *lessonModel) applyTimeouts(l *modelLesson) {
 		l.lastStartableTime = m.now
 	}
 	l.isEnded = l.isEnded && m.now.Sub(l.lastUseTime) < modelEmptyTimeout
+	if m.now.Sub(l.lastUseTime) >= modelEmptyTimeout && !l.isRunning {
+		clear(l.returnRefusals)
+	}
 	if len(l.members) > 0 {
 		return
 	}
@@ -383,6 +399,7 @@ func (m *lessonModel) reviewLobby(l *modelLesson) bool {
 			m.addMember(s)
 		case !s.hasLessonClaim && !l.hasTeacher() && l != open && (open.schedule != nil || len(open.members) > 0):
 			if m.endSession(s, "meeting_ended"); s.rejoinLabel == "" {
+				l.returnRefusals[s] = ""
 				m.joinLesson(s, nil)
 			}
 		case s.hasLessonClaim && l.isOver() && m.now.Sub(l.lastStartableTime) > modelDeletionTimeout:

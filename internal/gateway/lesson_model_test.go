@@ -19,7 +19,6 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/ordered"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
@@ -63,7 +62,7 @@ func TestTakeoverDoesNotProlongLobbyOfDeletedLesson(t *testing.T) {
 }
 
 func TestModelAgreesOnRemovalOfRedirectedJoin(t *testing.T) {
-	knownbug.ExpectFailure(t, "model-lacks-removal-of-redirected-join", `Status:"removed"`, func(t *testing.T) { runWithModel(t, 11504284, (*modelRun).runSteps) })
+	runWithModel(t, 11504284, (*modelRun).runSteps)
 }
 
 // modelRun applies each operation to both the model and the product.

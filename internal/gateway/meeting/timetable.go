@@ -46,7 +46,7 @@ func decodeLessons(assignment *clusterpb.Assignment) *assignedLessons {
 	lessons := &assignedLessons{all: lesson.DecodeAll(assignment.Lessons), ownID: assignment.UnscheduledLessonId, hasUnscheduledMembers: assignment.HasUnscheduledMembers}
 	lessons.unscheduledUntilUnixMs, lessons.awaitsImport = assignment.UnscheduledUntilUnixMs, assignment.AwaitsImport
 	lessons.openLessonAwaitsImport = assignment.OpenLessonAwaitsImport
-	if lesson.Find(lessons.all, lessons.ownID) == nil {
+	if lesson.Find(lessons.all, lessons.ownID) == nil && (lessons.ownID == 0 || !lessons.awaitsImport) {
 		_, lessons.ownID = lesson.ParseKey(assignment.MeetingId)
 	}
 	return lessons

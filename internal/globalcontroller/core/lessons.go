@@ -139,8 +139,8 @@ func (l *Leader) buildLessons(target *meeting) []*clusterpb.Lesson {
 	meetingID, _ := lesson.ParseKey(target.id)
 	lessonID := target.getLessonID()
 	current, validity := l.schedules.findCurrent(meetingID)
-	if len(l.schedules.listRecentDeletions(meetingID)) > 0 {
-		// Each scan reevaluates isOpenLessonAwaitingImport.
+	if len(l.schedules.listRecentDeletions(meetingID)) > 0 || target.id == meetingID && l.isAwaitingImport(target) {
+		// Each scan reevaluates isOpenLessonAwaitingImport and isAwaitingImport.
 		validity = unixInterval{}
 	}
 	if target.lessonsValidity = validity; current == nil {

@@ -43,7 +43,7 @@ func (l *Leader) SetRosterHeads(heads map[string]*clusterpb.RosterHeadRecord, ha
 		if stored := l.findUnrecordedEnd(target); stored != nil && l.schedules.pendingCounts[getLessonKey(stored)] == 0 && l.isWritable(key) {
 			l.writeSchedule(l.buildDeletion(stored, l.schedules.wallTime), func() {})
 		}
-		if meetingID, _ := lesson.ParseKey(key); target != l.findUnscheduled(meetingID) {
+		if meetingID, _ := lesson.ParseKey(key); target != l.findUnscheduled(meetingID) || l.isAwaitingImport(target) {
 			continue
 		}
 		if target.unscheduledLessonID != head.LessonId {

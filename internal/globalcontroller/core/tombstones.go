@@ -28,9 +28,9 @@ func buildTombstone(stored *clusterpb.Schedule, wallTime time.Time) ScheduleChan
 	return ScheduleChange{Schedule: tombstone, IsRemoved: timetable.ComputeExpiry(tombstone) < wallTime.UnixMilli()}
 }
 
-// findRestorable returns the deleted lesson that the new schedule imports again, or nil.
+// findRestorable returns the last deleted of the lessons that the new schedule imports again, or nil.
 // A class that is present is recognized by its title alone, because a new ID would split it.
-func (l *Leader) findRestorable(schedule *clusterpb.Schedule) *clusterpb.Schedule {
+func (l *Leader) findRestorable(schedule *clusterpb.Schedule) (restorable *clusterpb.Schedule) {
 	isSameLesson := func(deleted *clusterpb.Schedule) bool {
 		return deleted.GetIsRestorable() && deleted.Title == schedule.Title &&
 			(deleted.EndUnixMs == schedule.EndUnixMs && deleted.DeclaredSize == schedule.DeclaredSize || l.findLessonMeeting(deleted).isRunning())
@@ -40,28 +40,34 @@ func (l *Leader) findRestorable(schedule *clusterpb.Schedule) *clusterpb.Schedul
 		return deleted
 	}
 	for tombstone := range index.ScanTombstones(schedule.MeetingId, schedule.StartUnixMs, schedule.StartUnixMs+1) {
-		if isSameLesson(tombstone) {
-			return tombstone
+		if isSameLesson(tombstone) && tombstone.DeletionUnixMs >= restorable.GetDeletionUnixMs() {
+			restorable = tombstone
 		}
 	}
-	return nil
+	return restorable
 }
 
 // isAwaitingImport returns Assignment.awaits_import. Another lesson at the same start shows that the import has changed this one.
+// An adopted lesson waits only for lesson.CancellationTimeout, because the unscheduled lessons need its key.
 func (l *Leader) isAwaitingImport(target *meeting) bool {
-	meetingID, lessonID := lesson.ParseKey(target.id)
-	stored := l.schedules.FindByID(meetingID, lessonID)
-	return stored.GetIsRestorable() && l.schedules.SelectIndex(meetingID).FindByStart(meetingID, stored.StartUnixMs) == nil
+	meetingID, _ := lesson.ParseKey(target.id)
+	stored := l.schedules.FindByID(meetingID, target.getLessonID())
+	return stored.GetIsRestorable() && (target.id != meetingID || l.schedules.isRecentDeletion(stored)) &&
+		l.schedules.SelectIndex(meetingID).FindByStart(meetingID, stored.StartUnixMs) == nil
 }
 
-// listRecentDeletions returns the restorable tombstones, in order of their start, that are younger than
-// lesson.CancellationTimeout and could change the result of findCurrent.
+// isRecentDeletion reports whether deleted is restorable and younger than lesson.CancellationTimeout.
+func (x *scheduleIndex) isRecentDeletion(deleted *clusterpb.Schedule) bool {
+	// Another leader's clock may have been ahead.
+	return deleted.IsRestorable && x.wallTime.Sub(time.UnixMilli(deleted.DeletionUnixMs)).Abs() < lesson.CancellationTimeout
+}
+
+// listRecentDeletions returns the tombstones with isRecentDeletion, in order of their start, that could change the result of findCurrent.
 func (x *scheduleIndex) listRecentDeletions(meetingID string) (deletions []*clusterpb.Schedule) {
 	unixMs, index := x.wallTime.UnixMilli(), x.SelectIndex(meetingID)
 	fromUnixMs, untilUnixMs := index.FindPrevious(meetingID, unixMs+1).GetStartUnixMs()+1, cmp.Or(index.FindNext(meetingID, unixMs).GetStartUnixMs(), math.MaxInt64)
 	for tombstone := range index.ScanTombstones(meetingID, fromUnixMs, untilUnixMs) {
-		// Another leader's clock may have been ahead.
-		if tombstone.IsRestorable && x.wallTime.Sub(time.UnixMilli(tombstone.DeletionUnixMs)).Abs() < lesson.CancellationTimeout {
+		if x.isRecentDeletion(tombstone) {
 			if deletions = append(deletions, tombstone); tombstone.StartUnixMs > unixMs {
 				break
 			}
@@ -71,7 +77,7 @@ func (x *scheduleIndex) listRecentDeletions(meetingID string) (deletions []*clus
 }
 
 // isOpenLessonAwaitingImport returns Assignment.open_lesson_awaits_import for the meeting of key: one of
-// listRecentDeletions would be open, and a join without a lesson ID would enter another existing lesson instead.
+// listRecentDeletions would be open, and a join without a lesson ID would enter or start another lesson instead.
 func (l *Leader) isOpenLessonAwaitingImport(key string) bool {
 	meetingID, _ := lesson.ParseKey(key)
 	deletions := l.schedules.listRecentDeletions(meetingID)
@@ -89,5 +95,5 @@ func (l *Leader) isOpenLessonAwaitingImport(key string) bool {
 		})
 	}
 	openID := lesson.Resolve(lesson.DecodeAll(describeLessons(0, append(deletions, previous, next)...)), unixMs)
-	return cmp.Or(previous, next) != nil && openID != previous.GetLessonId() && openID != next.GetLessonId()
+	return openID != previous.GetLessonId() && openID != next.GetLessonId()
 }

@@ -76,7 +76,7 @@ func ComputeExpiry(schedule *clusterpb.Schedule) int64 {
 	case clusterpb.ScheduleState_SCHEDULE_STATE_DELETED:
 		return 0
 	case clusterpb.ScheduleState_SCHEDULE_STATE_TOMBSTONE:
-		return lesson.ComputeExpiry(max(schedule.LessonId, schedule.StartUnixMs), 0)
+		return max(lesson.ComputeExpiry(max(schedule.LessonId, schedule.StartUnixMs), schedule.EndUnixMs), schedule.DeletionUnixMs+lesson.CancellationTimeout.Milliseconds())
 	default:
 		return lesson.ComputeExpiry(schedule.StartUnixMs, schedule.EndUnixMs)
 	}

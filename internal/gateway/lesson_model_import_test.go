@@ -1,0 +1,111 @@
+package gateway
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+// TestRepeatedImportsChangeNoLesson is TestLessonsMatchModelUnderFaults with imports, of which the model is not told.
+func TestRepeatedImportsChangeNoLesson(t *testing.T) {
+	for offset := range *modelSeedCount / 4 {
+		seed := *modelFirstSeed + offset
+		t.Run(strconv.Itoa(seed), func(t *testing.T) {
+			t.Parallel()
+			runWithModel(t, uint64(seed), func(r *modelRun) {
+				for startTime := time.Now(); time.Since(startTime) < modelRunDuration; {
+					if r.runStep(); r.drawPercent(25) {
+						r.runImportStep()
+					}
+				}
+			})
+		})
+	}
+}
+
+// runImportStep does nothing while the model has a deleted lesson, whose removal an import can advance, or one that is about to expire.
+func (r *modelRun) runImportStep() {
+	scheduled := r.model.listScheduled()
+	isUnsuitable := func(l *modelLesson) bool {
+		return l.isDeleted && (!l.isRemoved || mayBeRemembered(l)) || slices.Contains(scheduled, l) && time.Since(l.schedule.start) > 110*time.Minute
+	}
+	if len(scheduled) == 0 || slices.ContainsFunc(r.model.lessons, isUnsuitable) {
+		return
+	}
+	endTime := time.Now().Add(modelStepDuration)
+	r.logOperation("import")
+	r.repeatImport(4 * time.Second / time.Duration(len(scheduled)))
+	r.advanceAndCompare(time.Until(endTime))
+}
+
+func TestImportKeepsEmptyAdoptedLesson(t *testing.T) {
+	runWithModel(t, 0, func(r *modelRun) {
+		teacher := r.requireJoin("t1", "joined")
+		adopted := r.addLessonAfter(0)
+		r.advanceAndCompare(time.Second)
+		r.sendAction(teacher, "end", "")
+		student := r.startSession(modelSession{participantID: "s1", hasLessonClaim: true}, adopted, signaling.Join{})
+		r.advanceAndCompare(4 * time.Second)
+		r.repeatImport(10 * time.Second)
+		r.advanceAndCompare(2 * time.Minute)
+		r.requireJoin("t1", "joined")
+		require.Equal(r.t, r.lessonIDs[adopted], student.client.lessonID)
+	})
+}
+
+func TestEmptyAdoptedLessonIsUnscheduledAgainWithoutItsImport(t *testing.T) {
+	runWithModel(t, 0, func(r *modelRun) {
+		teacher := r.requireJoin("t1", "joined")
+		adopted := r.addLessonAfter(0)
+		r.advanceAndCompare(time.Second)
+		r.sendAction(teacher, "end", "")
+		named := r.startSession(modelSession{participantID: "s1", hasLessonClaim: true}, adopted, signaling.Join{})
+		student := r.requireJoin("s2", "waiting")
+		r.deleteAllSchedules()
+		time.Sleep(time.Second)
+		teacher = r.startSession(*teacher.modelSession, nil, signaling.Join{})
+		r.requireStatusAfter(modelDeletionTimeout+4*time.Second, teacher, "joined")
+		r.requireStatusAfter(0, student, "joined")
+		r.requireStatusAfter(0, named, string(signaling.CodeMeetingEnded))
+		r.cluster.update(func() {
+			require.NotEqual(r.t, r.lessonIDs[adopted], teacher.client.lessonID)
+			require.Equal(r.t, teacher.client.lessonID, student.client.lessonID)
+		})
+	})
+}
+
+func TestJoinDuringImportStartsNoUnscheduledLesson(t *testing.T) {
+	runWithModel(t, 0, func(r *modelRun) {
+		scheduled := r.storeSchedule(nil, modelSchedule{start: time.Now().Add(time.Minute), bannedIDs: []string{"s2"}})
+		records := r.deleteAllSchedules()
+		for _, participantID := range []string{"t1", "s1", "s2"} {
+			r.startSession(modelSession{participantID: participantID, isTeacher: participantID == "t1"}, nil, signaling.Join{})
+		}
+		time.Sleep(10 * time.Second)
+		r.importSchedule(records[0])
+		r.advanceAndCompare(4 * time.Second)
+		require.Equal(r.t, r.lessonIDs[scheduled], r.sessions[0].client.lessonID)
+	})
+}
+
+func TestClosedLessonNeedsAdmissionDuringImport(t *testing.T) {
+	runWithModel(t, 0, func(r *modelRun) {
+		closed := r.addLessonAfter(-time.Hour)
+		r.requireJoin("t1", "joined")
+		r.addLessonAfter(time.Minute)
+		r.advanceAndCompare(time.Second)
+		records := r.deleteAllSchedules()
+		time.Sleep(time.Second)
+		student := r.startSession(modelSession{participantID: "s1"}, closed, signaling.Join{})
+		for _, record := range records {
+			r.requireStatusAfter(10*time.Second, student, "waiting")
+			r.importSchedule(record)
+		}
+		r.advanceAndCompare(2 * time.Minute)
+	})
+}
