@@ -35,6 +35,8 @@ The response is the meeting page with the token in it, because a browser's histo
 | Refuse a navigation that no platform page has started (`Sec-Fetch-Site: none`) | It would stop a click in the history, but also the platforms' mobile apps, which open the system's browser. Any other page with the link passes |
 | Require `createTime` | It is optional in BigBlueButton's API, so other clients would stop working |
 
+No rule can refuse a copy and accept the original, because they are the same bytes. Canvas's `join_url` has only the user's name, ID, avatar and pronouns, the meeting, a password and `createTime`; Greenlight's `join_meeting` has the name, role, avatar, meeting and `createTime`. A second click in one lesson therefore repeats the URL, and without `createTime` so does a click in the next lesson. All three platforms send `createTime`, so requiring it would protect none of their users, and would stop every join of the other clients, whose schools cannot change them. Seven of ten test programs that models wrote from the documents omit it.
+
 ## LTI's nonces
 
 | Option | Result |

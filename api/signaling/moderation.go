@@ -90,7 +90,7 @@ const (
 	// ActionMute sets PermissionMuted and turns off microphone and screen.
 	ActionMute Action = "mute"
 	// ActionAllowToSpeak sets PermissionSpeak and Member.AskedToSpeak, and lowers the hand. It turns nothing on.
-	// It replaces PermissionMuted, so offer it only for a member without that.
+	// It is refused with CodeForbidden for a participant with PermissionMuted, which only ActionResetPermission clears.
 	ActionAllowToSpeak Action = "allow_to_speak"
 	// ActionResetPermission clears the permission.
 	ActionResetPermission Action = "reset_permission"

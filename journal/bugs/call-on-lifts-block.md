@@ -4,12 +4,14 @@
 
 **How it showed.** After a blocked student's turn, the student could unmute for the rest of the lesson.
 
-**Cause.** A member has one permission, which `allow_to_speak` replaces.
+**Cause.** A member has one permission, which `allow_to_speak` replaced.
 
-**Fix.** The page offers no call on a blocked student, and checks the permission again at the click. The teacher unblocks the microphone first.
+**Fix.** The roster refuses `allow_to_speak` for a muted participant with `forbidden`. The page offers no call on a blocked student.
 
-**Rejected.** Restoring the block after the turn in the roster. The protocol documents that `allow_to_speak` sets the permission, and programs use it to end a `mute`.
+**Failed attempt.** The page's check alone left programs, and [a call in transit](concurrent-call-lifts-block.md).
 
-**Cost.** If one teacher blocks a student within the round trip of another's call, the later action holds.
+**Rejected.** Restoring the block after the turn: a program that unblocks with `allow_to_speak` would lose that silently at the next `mute_all`, and a call in transit would still let a blocked student speak. A field that names the permission which the caller has seen: it protects only the callers that send it.
 
-**Test.** `web/test/class_controls.test.js`. `TestMuteOutlastsTurnToSpeak` is an expected failure for the protocol.
+**Cost.** A program that ended a `mute` with `allow_to_speak` must send `reset_permission` first. The load scenarios' hosts get that refusal too, which the simulator accepts only if its store has the mute.
+
+**Test.** `TestAllowToSpeakLiftsNoMute`, `web/test/class_controls.test.js`.

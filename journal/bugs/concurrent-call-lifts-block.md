@@ -1,11 +1,11 @@
 # concurrent-call-lifts-block
 
-**Open. Found by** the model tester `verify-platforms`. It is what remains of [call-on-lifts-block](call-on-lifts-block.md).
+**Found by** the model tester `verify-platforms`.
 
-**How it shows.** A teacher whose messages take 500 ms presses **Call on**, and a colleague blocks that student's microphone meanwhile. The student then has the permission to speak, in both runs in Chromium. If the call arrives first, the block stays.
+**How it showed.** A teacher whose messages took 500 ms pressed **Call on**, and a colleague blocked that student's microphone meanwhile. The student then had the permission to speak, in both runs in Chromium.
 
-**Cause.** Only the page checks for a block. In the roster, `allow_to_speak` replaces any permission.
+**Cause.** Only the page checked for a block.
 
-**Next idea.** The page's request could name the permission that it saw, and the roster could refuse another. Refusing every `allow_to_speak` for a blocked member would break clients that unblock with it.
+**Fix.** That of [call-on-lifts-block](call-on-lifts-block.md): the roster refuses the call, and the page reports it as not done.
 
-**Test.** `class_controls.test.js`, as an expected failure.
+**Test.** `class_controls.test.js`.

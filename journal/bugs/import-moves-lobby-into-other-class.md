@@ -26,6 +26,6 @@
 
 **Cost.** Without that import, or if it moves the open lesson's start, such joins wait for up to a minute, and longer if no leader can clear the flag. Each assignment's write scans its meeting's tombstones between the two lessons around the present. Both fields are additive.
 
-**Limit.** If no lesson is left, a join between both requests starts an unscheduled one, as before.
+That fix left [the case without another lesson](import-starts-unscheduled-lesson.md).
 
 **Test.** `TestNewcomerDuringImportEntersNoPreviousClass`, `TestNewcomerWaitsOnlyForImportOfOpenLesson`.
