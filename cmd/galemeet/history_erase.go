@@ -16,7 +16,7 @@ type erasureResult struct {
 	RecordCount           int64               `json:"erased_record_count"`
 	DeletedRecordingCount int                 `json:"deleted_recording_count"`
 	KeptRecordings        []eventdb.Recording `json:"kept_recordings"`
-	// UnfinishedRecordings has the other recordings of the participant's lessons whose participants are not final.
+	// UnfinishedRecordings has the recordings of the participant's lessons that are neither finished nor in KeptRecordings.
 	UnfinishedRecordings []eventdb.Recording `json:"unfinished_recordings"`
 
 	deletesRecordings bool
@@ -39,8 +39,12 @@ func newEraseCommand(flags *adminFlags) *cobra.Command {
 			return slices.ContainsFunc(result.KeptRecordings, func(kept eventdb.Recording) bool { return kept.ID == unfinished.ID })
 		})
 		for ; err == nil && *deletesRecordings && len(result.KeptRecordings) > 0; result.KeptRecordings = result.KeptRecordings[1:] {
-			err = client.DeleteRecording(ctx, operatorCaller, &result.KeptRecordings[0])
-			result.DeletedRecordingCount++
+			if target := &result.KeptRecordings[0]; target.IsFinished() {
+				err = client.DeleteRecording(ctx, operatorCaller, target)
+				result.DeletedRecordingCount++
+			} else {
+				result.UnfinishedRecordings = append(result.UnfinishedRecordings, *target)
+			}
 		}
 		if result.deletesRecordings = *deletesRecordings; err == nil && *deletesRecordings {
 			err = client.EraseRecordings(ctx, arguments[0])

@@ -25,6 +25,9 @@ func startHistoryWorkers(environment *node.Environment, storeClient *store.Clien
 	if err := database.Prepare(environment.Config); err != nil {
 		return nil, err
 	}
+	if err := database.HoldDiskReserve(environment.Config); err != nil {
+		environment.Logger.Warn("the history database has no disk reserve", "error", err)
+	}
 	opened, err := database.Open(environment.Config)
 	if err != nil {
 		return nil, err

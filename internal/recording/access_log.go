@@ -1,8 +1,8 @@
 package recording
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,14 +12,14 @@ import (
 	"github.com/galewood-learning/galemeet/internal/recording/storage"
 )
 
-// The storage has an access log: one directory per day, with an object for each deletion and each change of a publication.
-// It outlives a restore of the history database, which would otherwise list a deleted recording or play an unpublished one.
+// The storage has access logs, with an object for each deletion and each change of a publication. They outlive a restore
+// of the history database, which would otherwise list a deleted recording or play an unpublished one.
 
 const (
-	accessLogPrefix = "access-"
-	// tombstoneSuffix follows a recording ID. The object is empty.
-	tombstoneSuffix   = ".deleted"
-	publicationSuffix = ".publication"
+	// deletionLogPrefix precedes a date, so that a search lists few logs. Each object is empty, and named by a recording ID.
+	deletionLogPrefix = "deletions-"
+	// publicationLogPrefix precedes the digest of a lesson, so that a playback lists only its own log.
+	publicationLogPrefix = "publications-"
 )
 
 // Publication is a command that has published or unpublished recordings.
@@ -33,42 +33,53 @@ type Publication struct {
 	IsPublished bool   `json:"published"`
 }
 
-func formatAccessLogName(now time.Time) string {
-	return accessLogPrefix + now.UTC().Format(time.DateOnly)
+// IsAccessLog reports whether a result of Storage.IterateRecordingIDs names an access log.
+func IsAccessLog(name string) bool {
+	return strings.HasPrefix(name, deletionLogPrefix) || strings.HasPrefix(name, publicationLogPrefix)
 }
 
-// ParseAccessLogName returns the end of the day that a result of Storage.IterateRecordingIDs covers, if it names a part of the access log.
-func ParseAccessLogName(name string) (endTime time.Time, isAccessLog bool) {
-	startTime, err := time.Parse(accessLogPrefix+time.DateOnly, name)
-	return startTime.AddDate(0, 0, 1), err == nil
+// GetPublicationLogName returns the name of the access log with a lesson's publications.
+func GetPublicationLogName(meetingID string, lessonID int64) string {
+	return publicationLogPrefix + MakeID(meetingID, lessonID, 0)
 }
 
-// WriteTombstone adds a deletion to the access log.
-func WriteTombstone(ctx context.Context, objects storage.Storage, recordingID string, now time.Time) error {
-	return objects.CreateObject(ctx, formatAccessLogName(now), recordingID+tombstoneSuffix, nil)
+// WriteDeletion adds a deletion to the access log of the current day.
+func WriteDeletion(ctx context.Context, objects storage.Storage, recordingID string) error {
+	return objects.CreateObject(ctx, deletionLogPrefix+time.Now().UTC().Format(time.DateOnly), recordingID, nil)
 }
 
-// WritePublication adds publication to the access log.
-func WritePublication(ctx context.Context, objects storage.Storage, publication Publication, now time.Time) error {
+// WritePublication adds publication to the access log of its lesson.
+func WritePublication(ctx context.Context, objects storage.Storage, publication Publication) error {
 	content, _ := json.Marshal(publication) // It has only strings, integers and booleans.
-	return objects.CreateObject(ctx, formatAccessLogName(now), fmt.Sprintf("%.16x%s", sha256.Sum256(content), publicationSuffix), content)
+	return objects.CreateObject(ctx, GetPublicationLogName(publication.MeetingID, publication.LessonID), fmt.Sprintf("%016x", publication.StoreVersion), content)
 }
 
-// ReadAccessLog returns the entries of the day with logName. With an error, it still returns the readable ones.
-func ReadAccessLog(ctx context.Context, objects storage.Storage, logName string) (deletedIDs []string, publications []Publication, _ error) {
+// AccessLog is the result of ReadAccessLog.
+type AccessLog struct {
+	DeletedIDs   []string
+	Publications []Publication
+	// LastWriteTime is that of the storage's clock.
+	LastWriteTime time.Time
+}
+
+// ReadAccessLog returns the readable entries also with an error. A log that does not exist is empty.
+func ReadAccessLog(ctx context.Context, objects storage.Storage, logName string) (log AccessLog, _ error) {
 	listed, err := objects.ListObjects(ctx, logName)
 	for _, object := range listed {
-		if recordingID, isTombstone := strings.CutSuffix(object.Name, tombstoneSuffix); isTombstone && ValidateID(recordingID) == nil {
-			deletedIDs = append(deletedIDs, recordingID)
-		} else if strings.HasSuffix(object.Name, publicationSuffix) {
-			var publication Publication
-			content, readErr := objects.ReadObject(ctx, logName, object.Name)
-			if readErr = errors.Join(readErr, json.Unmarshal(content, &publication)); readErr == nil {
-				publications = append(publications, publication)
-			} else if err == nil {
-				err = fmt.Errorf("read %s/%s: %w", logName, object.Name, readErr)
-			}
+		if object.CreationTime.After(log.LastWriteTime) {
+			log.LastWriteTime = object.CreationTime
+		}
+		if strings.HasPrefix(logName, deletionLogPrefix) {
+			log.DeletedIDs = append(log.DeletedIDs, object.Name)
+			continue
+		}
+		var publication Publication
+		content, readErr := objects.ReadObject(ctx, logName, object.Name)
+		if readErr = errors.Join(readErr, json.Unmarshal(content, &publication)); readErr != nil {
+			err = cmp.Or(err, fmt.Errorf("read %s/%s: %w", logName, object.Name, readErr))
+		} else {
+			log.Publications = append(log.Publications, publication)
 		}
 	}
-	return deletedIDs, publications, err
+	return log, err
 }

@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -23,6 +24,15 @@ type Changes []Change
 
 // HasEnd reports whether the last change has ended the recording.
 func (c Changes) HasEnd() bool { return len(c) > 0 && c[len(c)-1].Status == "" }
+
+// Merge returns the changes of both lists up to the first end. A restore of the store repeats the end.
+func (c Changes) Merge(other Changes) Changes {
+	merged := slices.SortedFunc(slices.Values(slices.Concat(c, other)), func(a, b Change) int { return cmp.Compare(a.RosterVersion, b.RosterVersion) })
+	if endIndex := slices.IndexFunc(merged, func(change Change) bool { return change.Status == "" }); endIndex >= 0 {
+		merged = merged[:endIndex+1]
+	}
+	return slices.Compact(merged)
+}
 
 func (c Changes) findSession(session uint64) int {
 	return slices.IndexFunc(c, func(change Change) bool {

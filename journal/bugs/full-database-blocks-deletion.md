@@ -1,11 +1,13 @@
 # full-database-blocks-deletion
 
-**Open. Found by** a model tester of the operator's commands.
+**Found by** a model tester of the operator's commands.
 
-**How it shows.** On a full SQLite disk, `recording delete`, `prune` and `history erase` fail. By default the recordings share that disk, so no command can free it. The deletion of a recording stays in the outbox, and applies once other files have made space.
+**How it showed.** On a full SQLite disk, `recording delete`, `prune` and `history erase` failed. By default the recordings share that disk, so no command could free it.
 
-**Cause.** SQLite must write its log to delete a row, and a recording's media is deleted only after its row has been marked. The opposite order would leave a listed recording without media.
+**Cause.** SQLite must write its log to delete a row, and a recording's media was deleted only after its row had been marked.
 
-**Next idea.** No fix was tried. Gateways could hold a reserve file beside the database, as store members do, and recorders stop writing before it is needed.
+**Fix.** A deletion is final once the outbox has it, so it now deletes the media in `recording.directory` before it waits for the database. A gateway allocates `history.db.reserve` at its start. `prune` and `history erase` release that space, and take it again afterwards if it fits.
 
-**Test.** `TestDeletionOfARecordingFreesTheFullDiskOfTheEmbeddedDatabase`, an expected failure. It covers the recording only.
+**Cost.** 32 MiB of disk. If the database fails during a deletion, the recording stays listed without media until it returns.
+
+**Test.** `TestErasureAndPruneWorkOnAFullDisk`, on a real file system. `TestDeletionOfARecordingFreesTheFullDiskOfTheEmbeddedDatabase` used to make every write fail for ever, which no fix could pass; its writes now work once the media is gone.

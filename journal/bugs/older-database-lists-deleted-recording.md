@@ -1,13 +1,15 @@
 # older-database-lists-deleted-recording
 
-**Open. Found by** a model tester of the operator's commands.
+**Found by** a model tester of the operator's commands.
 
-**How it shows.** A database is restored from before the outbox's oldest record. A recording that was deleted since is listed as `ready` and gets links, but has no media. One that was unpublished since is published again, and its links play.
+**How it showed.** A database was restored from before the outbox's oldest record. A recording that had been deleted since was listed as `ready`, without media. One that had been unpublished since played again.
 
-**Cause.** Only the database and the outbox have a recording's deletion and publication. The audit log's `history_gap` names the lost period.
+**Cause.** Only the database and the outbox had a recording's deletion and publication.
 
-**Rejected design.** Marking a recording as deleted when the storage lacks it would delete every recording of a cluster that is briefly configured with another bucket. It was not built.
+**Fix.** The storage has access logs. The finisher adds each deletion to that of its day, and the API each publication to that of its lesson, before it answers. The search of the storage, which now starts with each term of the finisher, first repeats both. A playback repeats its lesson's publications itself, so that no link plays before the search. A publication keeps its version, so later commands keep their effect. A log is deleted a week after the retention.
 
-**Next idea.** Keep a record of each deletion and publication in the storage, and apply those in the search for unlisted recordings.
+**Rejected designs.** Marking a recording as deleted when the storage lacks it would delete every recording of a cluster that is briefly configured with another bucket. The first fix kept publications by day too, and left the link working until the search.
 
-**Test.** `TestOlderDatabaseListsNoRecordingThatWasDeletedSince`, an expected failure. It covers the deletion only.
+**Cost.** One empty object per deletion, and one small one per publication. Each playback request lists one more prefix. While the storage is down, a change of `published` applies but answers 503. Until the search, the list can still show the earlier state, and a deleted recording without media.
+
+**Test.** `TestOlderDatabaseGetsTheLaterDeletionsAndPublications`, `TestRestoredDatabasePlaysNoUnpublishedRecording`, `TestAccessLogOutlastsTheRetentionAndIsThenDeleted`.

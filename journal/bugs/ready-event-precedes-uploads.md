@@ -10,6 +10,6 @@
 
 **Cost.** One call to the leader per batch. Recordings are not finished without a leader. A receiver can get several `recording_ready` for one recording.
 
-**Open.** The first event is still incomplete if such a recorder returns. Nothing shows whether it will, so waiting would only delay the event of every recording whose recorder is lost.
+**Open: no fix is possible.** The first event is still incomplete if such a recorder returns. Take two runs in which a recorder with spooled segments falls silent. It never returns in one, and returns after any chosen time in the other. Until then, the finisher sees the same in both. It must announce the first run's recording at some time, so it announces the second's then too. When the segments arrive, it can only discard a part of the lesson or let the recording grow. It does the latter. Until then, the missing part is a marked gap.
 
 **Test.** `TestRecordingWaitsForARecorderWithoutALease`, `TestEachResultOfARecordingIsAnnouncedOnce`. `TestRecordingDoesNotGrowAfterItsReadyEvent` is an expected failure.

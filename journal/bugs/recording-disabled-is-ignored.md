@@ -6,10 +6,10 @@
 
 **Cause.** The gateway read the flag from the current schedule, and the roster ignored every refusal while a recorder ran. A `PATCH` validated only its own fields, and `create` skipped the flag if `record` was stored.
 
-**Fix.** The flag is in the roster's head until the lesson ends. It refuses a start, a resumption and a wider scope, and cancels a recording that waits for its first member. The leader validates the merged policy, and `create` clears `record`.
+**Fix.** The flag is in the roster's head until the lesson ends. It stops the lesson's recording, and refuses every start. The leader validates the merged policy, and `create` clears `record`.
 
-**Rejected and wrong guesses.** Stopping a running recording was not done: the API promises that the flag stops none, and `stop_recording` exists.
+**Rejected and wrong guesses.** The first fix kept a running recording, as the API of b5090c41 promised. A school that withdrew its consent then got a 200, and was still recorded.
 
-**Cost.** One stored field. A `PATCH` that would leave both `record` and `recording_disabled` gets 400.
+**Cost.** One stored field. A portal can no longer use the flag to forbid only further starts. A `PATCH` that would leave both `record` and `recording_disabled` gets 400.
 
-**Test.** `TestRecordingDisabledRefusesAWiderScopeAndOutlastsAnEdit`, `TestRecordingDisabledCancelsARecordingThatHasNotStarted`, `TestPartialUpdateValidatesTheMergedPolicy`, `TestServeBigBlueButtonAPIOnRealCluster/DisableRecordingByRepeatedCreate`.
+**Test.** `TestRecordingDisabledStopsTheRecordingAndOutlastsAnEdit`, `TestRecordingDisabledStopsARunningRecording`, `TestRecordingDisabledCancelsARecordingThatHasNotStarted`, `TestPartialUpdateValidatesTheMergedPolicy`, `TestServeBigBlueButtonAPIOnRealCluster/DisableRecordingByRepeatedCreate`.

@@ -6,7 +6,7 @@
 
 **Cause.** Only a recorder stored captions, and only those of speech that began in its own session.
 
-**Fix.** The roster keeps the recorded period of teachers and of students across recorders, and marks each caption within it. The finisher adds the marked captions of the history that no segment has. In a lesson with automatic captions, it waits until 10 s after the stop.
+**Fix.** The roster keeps the recorded period of teachers and of students across recorders, and marks each caption within it. The finisher adds the marked captions of the history that no segment has. With [automatic captions](stop-omits-first-caption.md), it waits until 10 s after the stop.
 
 **Rejected and wrong guesses.** The first fix repeated the last 20 s of captions to the next recorder. That covers no stop, long pause or long partition.
 

@@ -146,21 +146,29 @@ func (b *recordingBatch) writeRows(ctx context.Context, transaction *database.Tr
 	return err
 }
 
-// HasPublication reports whether the database has the command of publication, or has deleted its recording.
-func (t *Tables) HasPublication(ctx context.Context, publication *recording.Publication) (bool, error) {
-	return database.QueryValue[bool](ctx, t.database, `SELECT EXISTS (SELECT 1 FROM recording_updates WHERE meeting_id = $1 AND lesson_id = $2 AND store_version = $3)
-		OR EXISTS (SELECT 1 FROM recordings WHERE recording_id = $4 AND state = 'deleted')`,
-		publication.MeetingID, publication.LessonID, int64(publication.StoreVersion), publication.RecordingID)
-}
-
-// RestorePublication inserts a command that the database has lost. Later commands keep their effect.
-func (t *Tables) RestorePublication(ctx context.Context, publication *recording.Publication) error {
+// RestorePublications inserts the commands that the database has lost, and reports whether it lacked any. Later commands keep their effect.
+// waitUntilCurrent is that of ingest.Ingester. The outbox may still have a command, which can also change the metadata.
+func (t *Tables) RestorePublications(ctx context.Context, publications []recording.Publication, waitUntilCurrent func(context.Context, ...string) error) (wasStale bool, _ error) {
 	var batch recordingBatch
-	event := &events.StoredEvent{RosterKey: publication.MeetingID, Event: roster.Event{LessonID: publication.LessonID}}
-	if err := batch.addUpdate(event, int64(publication.StoreVersion), publication.RecordingID, &RecordingUpdate{IsPublished: &publication.IsPublished}); err != nil {
-		return err
+	var meetingIDs []string
+	for _, p := range publications {
+		isKnown, err := database.QueryValue[bool](ctx, t.database, `SELECT EXISTS (SELECT 1 FROM recording_updates WHERE meeting_id = $1 AND lesson_id = $2 AND store_version = $3)
+			OR EXISTS (SELECT 1 FROM recordings WHERE recording_id = $4 AND state = 'deleted')`, p.MeetingID, p.LessonID, int64(p.StoreVersion), p.RecordingID)
+		if err == nil && !isKnown {
+			event := &events.StoredEvent{RosterKey: p.MeetingID, Event: roster.Event{LessonID: p.LessonID}}
+			meetingIDs, err = append(meetingIDs, p.MeetingID), batch.addUpdate(event, int64(p.StoreVersion), p.RecordingID, &RecordingUpdate{IsPublished: &p.IsPublished})
+		}
+		if err != nil {
+			return false, err
+		}
 	}
-	return t.runExclusively(ctx, func(transaction *database.Transaction) error { return batch.writeRows(ctx, transaction) })
+	if len(meetingIDs) == 0 {
+		return false, nil
+	}
+	if err := waitUntilCurrent(ctx, meetingIDs...); err != nil {
+		return true, err
+	}
+	return true, t.runExclusively(ctx, func(transaction *database.Transaction) error { return batch.writeRows(ctx, transaction) })
 }
 
 // applyRecordingUpdates applies a lesson's updates from firstVersion on. Those that its recordings have already change nothing.

@@ -44,6 +44,9 @@ type Recording struct {
 	AttendeeCount int `json:"-"`
 }
 
+// IsFinished reports whether the recording has ended and has been indexed.
+func (r *Recording) IsFinished() bool { return r.State == RecordingReady || r.State == RecordingFailed }
+
 // RecordingPosition orders recordings.
 type RecordingPosition struct {
 	MeetingID   string

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
@@ -60,11 +61,13 @@ type Client struct {
 	openDatabase         func() (*database.Database, error)
 	openTables           func() (*eventdb.Tables, error)
 	openRecordingStorage func() (storage.Storage, error)
+	currentScopes        *lru.Cache[currentScope, struct{}]
 }
 
 // NewClient returns a client that reaches the store through storeClient.
 func NewClient(environment *node.Environment, storeClient *store.Client) *Client {
 	outbox, openDatabase := events.NewOutbox(storeClient), sync.OnceValues(func() (*database.Database, error) { return database.Open(environment.Config) })
+	currentScopes, _ := lru.New[currentScope, struct{}](maxCurrentScopeCount) // It fails only for a size below 1.
 	return &Client{
 		environment: environment, leader: clusterpb.NewGlobalControllerClient(environment.GlobalLeader),
 		store: storeClient, outbox: outbox, openDatabase: openDatabase,
@@ -76,6 +79,7 @@ func NewClient(environment *node.Environment, storeClient *store.Client) *Client
 			return eventdb.NewAttached(opened, outbox), nil
 		}),
 		openRecordingStorage: sync.OnceValues(func() (storage.Storage, error) { return storage.Open(environment.Config) }),
+		currentScopes:        currentScopes,
 		importSlot:           newImportSlot(),
 		listSlots:            fairslots.New(maxLargeListCount, 1),
 		querySlots:           fairslots.New(maxQueryCount, maxCallerQueryCount),

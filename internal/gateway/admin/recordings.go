@@ -27,13 +27,13 @@ var ErrNoSuchRecording = &signaling.Error{Code: CodeNotFound, Message: "no recor
 
 // ListRecordings returns recordings by meeting ID and start. filter.ParticipantID selects those with that participant's media.
 func (c *Client) ListRecordings(ctx context.Context, filter eventdb.Filter, request PageRequest) (page Page[eventdb.Recording], err error) {
-	err = c.callDatabase(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
+	err = c.readRecordings(ctx, func(ctx context.Context, tables *eventdb.Tables) (_ string, err error) {
 		page, err = readHistoryPage(ctx, request, func(after *eventdb.RecordingPosition, limit int) ([]eventdb.Recording, error) {
 			return tables.ListRecordings(ctx, filter, after, limit)
 		}, func(row *eventdb.Recording) (eventdb.Recording, eventdb.RecordingPosition) {
 			return *row, row.GetPosition()
 		})
-		return err
+		return filter.MeetingID, err
 	})
 	return page, err
 }
@@ -43,12 +43,15 @@ func (c *Client) GetRecording(ctx context.Context, recordingID string) (found *e
 	if err := recording.ValidateID(recordingID); err != nil {
 		return nil, RejectInput(err)
 	}
-	err = c.callDatabase(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
-		if found, err = tables.FindRecording(ctx, recordingID); found == nil && err == nil {
-			return ErrNoSuchRecording
+	err = c.readRecordings(ctx, func(ctx context.Context, tables *eventdb.Tables) (_ string, err error) {
+		if found, err = tables.FindRecording(ctx, recordingID); found == nil {
+			return "", err
 		}
-		return err
+		return found.MeetingID, err
 	})
+	if err == nil && found == nil {
+		return nil, ErrNoSuchRecording
+	}
 	return found, err
 }
 
@@ -72,11 +75,14 @@ func describeRecordingChange(action string, target *eventdb.Recording) Change {
 
 // commitRecordingCommand stores command in the outbox, and calls readResult once the database has applied it. target is nil for an erasure.
 func (c *Client) commitRecordingCommand(ctx context.Context, command eventdb.RecordingCommand, target *eventdb.Recording, readResult func(context.Context, *eventdb.Tables) error) error {
-	event := command.BuildEvent(target, time.Now())
-	if err := callStore(ctx, func(ctx context.Context) error { return c.outbox.AddChanges(ctx, []events.StoredEvent{event}) }); err != nil {
+	changes := []events.StoredEvent{command.BuildEvent(target, time.Now())}
+	if err := callStore(ctx, func(ctx context.Context) error { return c.outbox.AddChanges(ctx, changes) }); err != nil {
 		return err
 	}
-	return c.callMeetingHistory(ctx, event.RosterKey, readResult)
+	if err := c.applyCommandToStorage(ctx, command, target, changes[0].RosterVersion); err != nil {
+		return err
+	}
+	return c.callMeetingHistory(ctx, changes[0].RosterKey, readResult)
 }
 
 func readNoResult(context.Context, *eventdb.Tables) error { return nil }
@@ -127,9 +133,9 @@ func (c *Client) EraseRecordings(ctx context.Context, participantID string) erro
 	return c.commitRecordingCommand(ctx, eventdb.RecordingCommand{ErasedParticipantID: participantID}, nil, readNoResult)
 }
 
-// DeleteRecording ends all playback at once. A gateway then deletes the objects. It refuses a recording that has not been stopped.
+// DeleteRecording ends all playback at once. A gateway then deletes the remaining objects. It refuses a recording that has not been stopped.
 func (c *Client) DeleteRecording(ctx context.Context, caller *auth.Caller, target *eventdb.Recording) error {
-	if target.State == eventdb.RecordingCapturing || target.State == eventdb.RecordingPending {
+	if !target.IsFinished() {
 		if isOpen, err := c.IsRecordingOpen(ctx, target.MeetingID, target.LessonID, target.StartTime.UnixMilli()); err != nil {
 			return err
 		} else if isOpen {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/database"
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 )
@@ -68,6 +69,7 @@ func (c *Client) EraseParticipant(ctx context.Context, caller *auth.Caller, part
 	if err := auth.ValidateID("participant ID", participantID); err != nil {
 		return 0, RejectInput(err)
 	}
+	defer database.ReleaseDiskReserve(c.environment.Config)()
 	err = c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
 		if rowCount, err = tables.CountParticipantRows(ctx, participantID); err != nil {
 			return err
@@ -90,6 +92,7 @@ func (c *Client) Prune(ctx context.Context, caller *auth.Caller, retention time.
 	if err := validateRetention(retention); err != nil {
 		return 0, err
 	}
+	defer database.ReleaseDiskReserve(c.environment.Config)()
 	var confirmedTime time.Time
 	var backlogRetention time.Duration
 	err = c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {

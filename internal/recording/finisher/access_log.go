@@ -8,12 +8,12 @@ import (
 	"github.com/galewood-learning/galemeet/internal/recording"
 )
 
-// accessLogMargin keeps a day of the access log beyond the retention, because a publication can precede the end of its recording.
+// accessLogMargin keeps an access log beyond the retention, because a publication can precede the end of its recording.
 const accessLogMargin = 7 * 24 * time.Hour
 
-// replayAccessLog repeats the deletions and publications that an older database lacks. It deletes the days whose recordings have all expired.
-// One day's failure does not stop the others.
-func (f *Finisher) replayAccessLog(ctx context.Context) (replayErr error) {
+// replayAccessLogs repeats the deletions and publications that an older database lacks, and deletes the logs whose recordings
+// have all expired. The failure of one log does not stop the others.
+func (f *Finisher) replayAccessLogs(ctx context.Context) (replayErr error) {
 	ctx, cancel := context.WithTimeout(ctx, orphanInterval)
 	defer cancel()
 	horizon, err := f.readHorizon(ctx)
@@ -21,31 +21,20 @@ func (f *Finisher) replayAccessLog(ctx context.Context) (replayErr error) {
 		return err
 	}
 	for name, err := range f.Objects.IterateRecordingIDs(ctx) {
-		if endTime, isAccessLog := recording.ParseAccessLogName(name); isAccessLog {
-			if err = f.replayAccessLogDay(ctx, name); err == nil && endTime.Add(accessLogMargin).Before(horizon) {
-				err = f.Objects.DeleteObjects(ctx, name)
-			}
+		if recording.IsAccessLog(name) {
+			err = f.replayAccessLog(ctx, name, horizon.Add(-accessLogMargin))
 		}
 		replayErr = cmp.Or(replayErr, err)
 	}
 	return replayErr
 }
 
-func (f *Finisher) replayAccessLogDay(ctx context.Context, logName string) error {
-	deletedIDs, publications, readErr := recording.ReadAccessLog(ctx, f.Objects, logName)
-	for _, publication := range publications {
-		isKnown, err := f.Tables.HasPublication(ctx, &publication)
-		if err == nil && !isKnown {
-			// The outbox may still have the command, which can also change the metadata.
-			if err = f.WaitUntilCurrent(ctx, publication.MeetingID); err == nil {
-				err = f.Tables.RestorePublication(ctx, &publication)
-			}
-		}
-		if err != nil {
-			return err
-		}
+func (f *Finisher) replayAccessLog(ctx context.Context, logName string, horizon time.Time) error {
+	log, readErr := recording.ReadAccessLog(ctx, f.Objects, logName)
+	if _, err := f.Tables.RestorePublications(ctx, log.Publications, f.WaitUntilCurrent); err != nil {
+		return err
 	}
-	for _, recordingID := range deletedIDs {
+	for _, recordingID := range log.DeletedIDs {
 		listed, err := f.Tables.FindRecording(ctx, recordingID)
 		if listed != nil {
 			err = f.Tables.DeleteRecording(ctx, recordingID)
@@ -54,5 +43,9 @@ func (f *Finisher) replayAccessLogDay(ctx context.Context, logName string) error
 			return err
 		}
 	}
-	return readErr
+	// An empty log may be about to get its first entry.
+	if readErr != nil || log.LastWriteTime.IsZero() || log.LastWriteTime.After(horizon) {
+		return readErr
+	}
+	return f.Objects.DeleteObjects(ctx, logName)
 }

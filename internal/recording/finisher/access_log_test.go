@@ -15,7 +15,7 @@ import (
 // backUpRecordings returns the function that restores their tables.
 func (f *fixture) backUpRecordings() (restoreBackup func()) {
 	executeForEachTable := func(formatStatement func(table string) string) {
-		for _, table := range []string{"recordings", "recording_updates"} {
+		for _, table := range []string{"recordings", "recording_updates", "recording_changes"} {
 			_, err := f.database.ExecuteStatement(f.t.Context(), formatStatement(table))
 			require.NoError(f.t, err)
 		}
@@ -31,7 +31,7 @@ func (f *fixture) setPublication(target *testRecording, isPublished bool) {
 	event := f.makeCommand(eventdb.RecordingCommand{Update: &eventdb.RecordingUpdate{IsPublished: &isPublished}}, &target.Recording)
 	f.insertEvents(event)
 	publication := recording.Publication{MeetingID: target.MeetingID, LessonID: target.LessonID, StoreVersion: event.RosterVersion, RecordingID: target.ID, IsPublished: isPublished}
-	require.NoError(f.t, recording.WritePublication(f.t.Context(), f.Objects, publication, time.Now()))
+	require.NoError(f.t, recording.WritePublication(f.t.Context(), f.Objects, publication))
 }
 
 func (f *fixture) searchStorage() error {
@@ -52,10 +52,10 @@ func TestOlderDatabaseGetsTheLaterDeletionsAndPublications(t *testing.T) {
 		f.setPublication(republished, false)
 		f.setPublication(republished, true)
 		require.NoError(t, f.finishRecordings())
-		require.NoError(t, f.Objects.CreateObject(t.Context(), "access-"+time.Now().UTC().Format(time.DateOnly), "0.publication", []byte("corrupt")))
+		require.NoError(t, f.Objects.CreateObject(t.Context(), recording.GetPublicationLogName(testMeetingID, testLessonID), "0", []byte("corrupt")))
 		restoreBackup()
 
-		require.ErrorContains(t, f.searchStorage(), "0.publication")
+		require.ErrorContains(t, f.searchStorage(), "/0: invalid character")
 		require.Nil(t, f.findRecording(deleted))
 		require.False(t, f.findRecording(unpublished).IsPublished)
 		require.True(t, f.findRecording(republished).IsPublished)
@@ -69,7 +69,7 @@ func TestAccessLogOutlastsTheRetentionAndIsThenDeleted(t *testing.T) {
 		for _, dayCount := range []int{91, 100} {
 			f.ConfirmTime = func(_ context.Context, now time.Time) (time.Time, error) { return now.AddDate(0, 0, dayCount), nil }
 			require.NoError(t, f.searchStorage())
-			paths, err := filepath.Glob(filepath.Join(f.directory, "access-*"))
+			paths, err := filepath.Glob(filepath.Join(f.directory, "publications-*"))
 			require.NoError(t, err)
 			require.Equal(t, dayCount == 91, len(paths) > 0, dayCount)
 		}

@@ -25,8 +25,11 @@ const (
 	postponementDelay = 10 * time.Second
 	// stepTimeout bounds the work on one recording, or one query.
 	stepTimeout = time.Minute
-	batchSize   = 256
-	concurrency = 16
+	// defaultBatchTimeout bounds the time in which a batch starts recordings. The rest stays due. A storage that does
+	// not answer thus causes a failure, an alert and a handover after one stepTimeout instead of one per concurrency recordings.
+	defaultBatchTimeout = stepTimeout / 2
+	batchSize           = 256
+	concurrency         = 16
 )
 
 // Finisher has no durable state of its own, so a successor or a concurrent one does no harm.
@@ -45,6 +48,8 @@ type Finisher struct {
 	// HasTranscriber means that a caption can follow the end of its recording by captions.TranscriptionTimeout.
 	HasTranscriber bool
 
+	// batchTimeout, unless it is zero, replaces defaultBatchTimeout.
+	batchTimeout time.Duration
 	// commitMutex lets the ingester, which needs the same lock of the database, wait for one transaction instead of one per connection.
 	commitMutex sync.Mutex
 }
@@ -88,8 +93,12 @@ func (f *Finisher) FinishDueRecordings(ctx context.Context) (int, error) {
 	listUploads := sync.OnceValues(func() (map[string]bool, error) { return f.ListUploads(ctx) })
 	var workers errgroup.Group
 	workers.SetLimit(concurrency)
+	deadline := time.Now().Add(cmp.Or(f.batchTimeout, defaultBatchTimeout))
 	for _, due := range batch {
 		workers.Go(func() error {
+			if time.Now().After(deadline) {
+				return nil
+			}
 			isFinished, err := f.finishRecording(ctx, &due, listUploads)
 			if err != nil || !isFinished {
 				return cmp.Or(err, f.postponeRecording(ctx, due.ID))
@@ -124,8 +133,8 @@ func (f *Finisher) finishRecording(ctx context.Context, due *eventdb.DueRecordin
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	if due.IsDeleted {
-		// On a full disk, the media must make space for the tombstone.
-		if err := cmp.Or(f.Objects.DeleteObjects(ctx, due.ID), recording.WriteTombstone(ctx, f.Objects, due.ID, time.Now())); err != nil {
+		// On a full disk, the media must make space for the access log.
+		if err := cmp.Or(f.Objects.DeleteObjects(ctx, due.ID), recording.WriteDeletion(ctx, f.Objects, due.ID)); err != nil {
 			return false, err
 		}
 		f.commitMutex.Lock()
@@ -140,6 +149,16 @@ func (f *Finisher) finishRecording(ctx context.Context, due *eventdb.DueRecordin
 	if isUploading, err := listUploads(); err != nil || isUploading[due.ID] {
 		return false, err
 	}
+	ownerIDs, err := f.ReadOwnerIDs(ctx)
+	if err != nil {
+		return false, err
+	}
+	// A restored database and store may lack the later changes of a recording that was finished before.
+	if stored, err := recording.FindDescription(ctx, f.Objects, due.ID, ownerIDs); err != nil {
+		return false, err
+	} else if stored != nil {
+		changes = changes.Merge(stored.Changes)
+	}
 	captions, isComplete, err := f.readCaptions(ctx, due, changes)
 	if err != nil || !isComplete {
 		return false, err
@@ -151,7 +170,7 @@ func (f *Finisher) finishRecording(ctx context.Context, due *eventdb.DueRecordin
 	result := &eventdb.Recording{State: eventdb.RecordingReady, DurationMs: index.DurationMs, ByteCount: index.ByteCount, IndexName: index.Name}
 	if index.Name == "" {
 		result.State = eventdb.RecordingFailed
-	} else if err := f.writeDescription(ctx, due, changes); err != nil {
+	} else if err := f.writeDescription(ctx, due, changes, ownerIDs); err != nil {
 		return false, err
 	}
 	for _, gap := range index.Gaps {
@@ -168,11 +187,7 @@ func (f *Finisher) finishRecording(ctx context.Context, due *eventdb.DueRecordin
 	return true, f.Tables.FinishRecording(ctx, due, result, index.ParticipantIDs, clusterTime)
 }
 
-func (f *Finisher) writeDescription(ctx context.Context, due *eventdb.DueRecording, changes recording.Changes) error {
-	ownerIDs, err := f.ReadOwnerIDs(ctx)
-	if err != nil {
-		return err
-	}
+func (f *Finisher) writeDescription(ctx context.Context, due *eventdb.DueRecording, changes recording.Changes, ownerIDs []string) error {
 	description := &recording.Description{MeetingID: due.MeetingID, LessonID: due.LessonID, StartUnixMs: due.StartUnixMs, OwnerIDs: ownerIDs, Changes: changes}
 	return recording.WriteDescription(ctx, f.Objects, due.ID, description)
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -314,5 +315,30 @@ func TestUnreadableSummaryDoesNotBlockItsRecording(t *testing.T) {
 		require.NoError(t, f.finishRecordings())
 		finished := f.findRecording(target)
 		require.Equal(t, []any{eventdb.RecordingReady, int64(6000), 0}, []any{finished.State, finished.DurationMs, finished.GapCount})
+	})
+}
+
+// unresponsiveStorage fails each list after delay.
+type unresponsiveStorage struct {
+	storage.Storage
+	delay     time.Duration
+	callCount atomic.Int64
+}
+
+func (s *unresponsiveStorage) ListObjects(context.Context, string) ([]storage.Object, error) {
+	s.callCount.Add(1)
+	time.Sleep(s.delay)
+	return nil, context.DeadlineExceeded
+}
+
+func TestUnresponsiveStorageFailsALargeBatchAfterOneTimeout(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for index := range 2 * concurrency {
+			f.insertEvents(f.makeRecording(time.UnixMilli(int64(1 + index))).changes...)
+		}
+		objects := &unresponsiveStorage{delay: time.Second}
+		f.Objects, f.batchTimeout = objects, objects.delay
+		require.ErrorIs(t, f.finishRecordings(), context.DeadlineExceeded)
+		require.LessOrEqual(t, objects.callCount.Load(), int64(concurrency))
 	})
 }

@@ -44,7 +44,7 @@ func (f *Finisher) adoptOrphansIfDue(ctx context.Context, last *orphanSearch) (f
 	if slices.Sort(gapActions); err != nil || time.Since(last.endTime) < orphanInterval && slices.Equal(gapActions, last.gapActions) {
 		return nil, err
 	}
-	replayErr := f.replayAccessLog(ctx)
+	replayErr := f.replayAccessLogs(ctx)
 	foreignIDs, err = f.AdoptOrphans(ctx)
 	if err = cmp.Or(replayErr, err); err == nil {
 		*last = orphanSearch{time.Now(), gapActions}

@@ -105,3 +105,24 @@ func TestLostRecordingWithARefilledUpdateIsFinishedAgain(t *testing.T) {
 		require.True(t, f.findRecording(unfinished).IsPublished)
 	})
 }
+
+func TestRecordingThatRanDuringABackupKeepsItsResultAfterTheRestore(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.ReadOwnerIDs = func(context.Context) ([]string, error) { return []string{"store"}, nil }
+		target := f.makeRecording(time.Now().Add(-time.Hour))
+		f.insertEvents(target.changes[:2]...)
+		restoreBackup, end := f.backUpRecordings(), target.changes[2]
+		f.storeSegment(target, 0)
+		f.storeSegment(target, 3000)
+		f.insertEvents(end)
+		require.NoError(t, f.finishRecordings())
+		expected := f.findRecording(target)
+
+		restoreBackup()
+		// The restored roster ends the recording again.
+		end.UnixMs = time.Now().UnixMilli()
+		f.insertEvents(f.setVersion(end))
+		require.NoError(t, f.finishRecordings())
+		require.Equal(t, expected, f.findRecording(target))
+	})
+}

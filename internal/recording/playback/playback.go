@@ -105,7 +105,7 @@ func (h *Handler) findRecording(request *http.Request) (*eventdb.Recording, erro
 	} else if revocation != nil {
 		return nil, errInvalidLink
 	}
-	found, err := h.client.GetRecording(request.Context(), recordingID)
+	found, err := h.client.GetPlayableRecording(request.Context(), recordingID)
 	switch {
 	case errors.Is(err, admin.ErrNoSuchRecording), err == nil && (!found.IsPublished || found.State == eventdb.RecordingFailed):
 		return nil, errNotFound

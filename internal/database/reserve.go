@@ -1,0 +1,44 @@
+package database
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+
+	"github.com/galewood-learning/galemeet/internal/config"
+)
+
+const (
+	// reserveBytes has space for the write-ahead log of a deletion, and for the events that wait in the outbox before it.
+	reserveBytes  = 32 << 20
+	reserveSuffix = ".reserve"
+)
+
+// HoldDiskReserve allocates a file beside the embedded database, if cluster selects that. SQLite needs disk space to delete rows.
+func HoldDiskReserve(cluster *config.Cluster) error {
+	path, err := cluster.GetEmbeddedDatabasePath()
+	if err != nil || cluster.History.DatabaseURLFile != "" {
+		return err
+	}
+	file, err := os.OpenFile(path+reserveSuffix, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err == nil {
+		err = errors.Join(fileutil.Preallocate(file, reserveBytes, true), file.Close())
+	}
+	if err != nil {
+		// A partial allocation would take the last free space.
+		return errors.Join(fmt.Errorf("reserve %d bytes for deletions on a full disk: %w", reserveBytes, err), os.Truncate(path+reserveSuffix, 0))
+	}
+	return nil
+}
+
+// ReleaseDiskReserve frees the space of HoldDiskReserve, and returns the function that holds it again if it fits.
+func ReleaseDiskReserve(cluster *config.Cluster) (restoreReserve func()) {
+	path, err := cluster.GetEmbeddedDatabasePath()
+	// Truncation keeps the file's owner. Without a reserve, the deletion itself reports a full disk.
+	if err != nil || os.Truncate(path+reserveSuffix, 0) != nil {
+		return func() {}
+	}
+	return func() { _ = HoldDiskReserve(cluster) } // The next start of a gateway repeats it.
+}

@@ -1,0 +1,86 @@
+package admin
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/database/databasetest"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/recording"
+	"github.com/galewood-learning/galemeet/internal/recording/storage"
+)
+
+func (c *Client) executeTestStatement(t *testing.T, statement string, arguments ...any) {
+	opened, err := c.openDatabase()
+	require.NoError(t, err)
+	_, err = opened.ExecuteStatement(t.Context(), statement, arguments...)
+	require.NoError(t, err)
+}
+
+func (c *Client) addReadyRecording(t *testing.T, startTime time.Time) *eventdb.Recording {
+	recordingID := recording.MakeID("math", 7, startTime.UnixMilli())
+	c.executeTestStatement(t, "INSERT INTO recordings (recording_id, meeting_id, lesson_id, start_ms, state, index_name) VALUES ($1, 'math', 7, $2, 'ready', 'index')",
+		recordingID, startTime.UnixMilli())
+	added, err := c.GetRecording(t.Context(), recordingID)
+	require.NoError(t, err)
+	return added
+}
+
+func TestRecordingReadsAfterAFailoverHaveTheAcknowledgedCommands(t *testing.T) {
+	t.Parallel()
+	server, caller := databasetest.StartPostgreSQL(t), &auth.Caller{ID: "operator"}
+	client := newPostgreSQLClient(t, startTestClient(t), server)
+	opened, err := client.openDatabase()
+	require.NoError(t, err)
+	opened.DisableIdleConnections()
+	unpublished, deleted := client.addReadyRecording(t, time.UnixMilli(1)), client.addReadyRecording(t, time.UnixMilli(2))
+	dataDirectory, standbyDirectory := server.GetDataDirectory(), filepath.Join(t.TempDir(), "standby")
+	copyDirectory := func(source, destination string) {
+		server.Kill()
+		require.NoError(t, os.RemoveAll(destination))
+		require.NoError(t, exec.CommandContext(t.Context(), "cp", "-a", source, destination).Run())
+		server.Start()
+	}
+	copyDirectory(dataDirectory, standbyDirectory)
+	_, err = client.UpdateRecording(t.Context(), caller, unpublished, eventdb.RecordingUpdate{IsPublished: new(false)})
+	require.NoError(t, err)
+	require.NoError(t, client.DeleteRecording(t.Context(), caller, deleted))
+
+	copyDirectory(standbyDirectory, dataDirectory)
+	found, err := client.GetRecording(t.Context(), unpublished.ID)
+	require.NoError(t, err)
+	require.False(t, found.IsPublished)
+	copyDirectory(standbyDirectory, dataDirectory)
+	page, err := client.ListRecordings(t.Context(), eventdb.Filter{}, PageRequest{})
+	require.NoError(t, err)
+	require.Equal(t, []eventdb.Recording{*found}, page.Items)
+}
+
+func TestRestoredDatabasePlaysNoUnpublishedRecording(t *testing.T) {
+	t.Parallel()
+	client, caller := startTestClient(t), &auth.Caller{ID: "operator"}
+	client.environment.Config.Recording.Directory = t.TempDir()
+	objects, err := client.openRecordingStorage()
+	require.NoError(t, err)
+	tables, err := client.openTables()
+	require.NoError(t, err)
+	require.NoError(t, storage.Prepare(t.Context(), objects, tables))
+	first, second, republished := client.addReadyRecording(t, time.UnixMilli(1)), client.addReadyRecording(t, time.UnixMilli(2)), client.addReadyRecording(t, time.UnixMilli(3))
+	require.NoError(t, client.UpdateLessonRecordings(t.Context(), caller, first, eventdb.RecordingUpdate{IsPublished: new(false)}))
+	_, err = client.UpdateRecording(t.Context(), caller, republished, eventdb.RecordingUpdate{IsPublished: new(true)})
+	require.NoError(t, err)
+	for _, target := range []*eventdb.Recording{first, second, republished} {
+		// The cursor stays, so that the outbox refills nothing.
+		client.executeTestStatement(t, "DELETE FROM recording_updates")
+		client.executeTestStatement(t, "UPDATE recordings SET is_published = 1")
+		found, err := client.GetPlayableRecording(t.Context(), target.ID)
+		require.NoError(t, err)
+		require.Equal(t, target == republished, found.IsPublished)
+	}
+}
