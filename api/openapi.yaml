@@ -913,7 +913,7 @@ components:
           properties:
             banned_ids: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/ID"}}
             record: {$ref: "#/components/schemas/RecordingScope"}
-            recording_disabled: {type: boolean, description: "Refuse a start, a resumption and a wider scope of a recording until the lesson ends. It stops no running recording, and excludes record."}
+            recording_disabled: {type: boolean, description: "Stop the lesson's recording, and refuse every start until the lesson ends. It excludes record."}
             open_without_teacher: {type: boolean, description: Let students and viewers join while no teacher is present.}
     Room: {type: integer, minimum: 0, maximum: 100, description: "A breakout room's number, or 0 for the main room."}
     PollDefinition:
