@@ -135,7 +135,8 @@ func TestIssueTokenValidatesItsBody(t *testing.T) {
 	require.NoError(t, json.Unmarshal(sendRequest(server, "POST /v1/tokens", apiToken, valid+`,"lobby":true}`).Body.Bytes(), &issued))
 	claims, err := keyring.VerifyToken(issued.Token, time.Now())
 	require.NoError(t, err)
-	require.Equal(t, auth.Claims{ParticipantID: "p", MeetingID: "m", Role: signaling.RoleStudent, Lobby: true, ExpiresAt: claims.ExpiresAt, IssuedAt: claims.IssuedAt, TokenID: claims.TokenID}, claims)
+	require.Equal(t, auth.Claims{ParticipantID: "p", MeetingID: "m", Role: signaling.RoleStudent, Lobby: true, ExpiresAt: claims.ExpiresAt, IssuedAt: claims.IssuedAt, TokenID: claims.TokenID,
+		IssuerTokenID: auth.GetTokenID(apiToken)}, claims)
 	require.Equal(t, "https://meet.example/#token="+issued.Token, issued.Link)
 
 	tomorrow := time.Now().Add(24 * time.Hour).Truncate(time.Second)
