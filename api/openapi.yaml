@@ -810,7 +810,7 @@ components:
     AttendanceFrom: {name: from, in: query, schema: {type: string}, description: "The first date (2030-09-02) or date-time of the join, or of a lesson's first join."}
     AttendanceTo: {name: to, in: query, schema: {type: string}, description: "The last date, or an exclusive date-time."}
     AttendanceTimeZone: {name: time_zone, in: query, schema: {type: string, default: UTC}, description: "The dates' time zone, such as Europe/Berlin."}
-    Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000}, description: "The most items of the page. Without it, every list but the backlog is complete."}
+    Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000}, description: "The most items of the page. Without it, every list but the backlog is complete, or gets 400 if it exceeds the size that its operation states."}
     PageToken: {name: page_token, in: query, schema: {type: string}, description: The next_page_token of the previous page.}
   responses:
     Error:

@@ -37,3 +37,5 @@ Real processes on an idle 32-vCPU AMD EPYC VM, over loopback, alternating. Cells
 | 9510004 | 771: passes | 573: passes | 1, 1 |
 
 The medians differ by 24%. No scale between 5 and 6.5 was tried. [Later runs](../../docs/performance.md#school-hour) have one failure in six: at seed 9520006, a tile on a downlink of 1,386 kbps was suspended for 2.6 s, with no fault or move. That is untraced, and counted as [false-suspensions](false-suspensions.md).
+
+Ten further runs at scale 5, on 4cab3940 and on b84ae817, which has the same servers, all passed: seeds 9530001 to 9530010, with 546 to 604 viewers per core and no refusal.

@@ -11,3 +11,14 @@ A second reading, by the model tester `verify-control`, of the existing tests th
 | `TestGenerationOfAnotherFormatIsRejected` | Format 4 | Stricter: it also rejects format 3 |
 | `ServeOtherShardDuringOutage`, the tests of `clusteradmin` | Further assertions; a timeout of 2 instead of 4 minutes | Stricter |
 | The tests of chat budgets, pending joins and schedule searches | New signatures | The same assertions |
+
+## The timetable's memory
+
+The script that showed `timetable-memory` treats a refused import as a failure of its setup, so it has no result since the quota counts bytes. The quota is the right fix: input beyond a stated limit gets a refusal. A second reader, who wrote neither the quota nor `TestScheduleQuotaCountsBytes`, ran a copy of the script that ends its import at the first refusal, with the same limit of 4,096 MB and the same probes, on real processes.
+
+| Build | Lessons stored | Leader's anonymous memory | Result |
+|---|---|---|---|
+| b5090c41 | 50,470 | 4,146 MB | Fails |
+| 4cab3940 | 21,490, then refused | 1,687 MB | Passes |
+
+`TestScheduleQuotaCountsBytes` checks that accounting, including replacements. It does not measure memory.
