@@ -34,7 +34,9 @@ type RecordingCommand struct {
 	Update      *RecordingUpdate `json:"update,omitempty"`
 	// CoversLesson applies Update to all recordings of the lesson, including later ones.
 	CoversLesson bool `json:"covers_lesson,omitempty"`
-	IsDeletion   bool `json:"is_deletion,omitempty"`
+	// IsDefault orders Update before all commands of the lesson that lack it.
+	IsDefault  bool `json:"is_default,omitempty"`
+	IsDeletion bool `json:"is_deletion,omitempty"`
 	// ErasedParticipantID deletes each recording that has started by the event's time, once it is finished with that participant's media.
 	ErasedParticipantID string `json:"erased_participant_id,omitempty"`
 }
@@ -50,8 +52,8 @@ func (c RecordingCommand) BuildEvent(target *Recording, now time.Time) events.St
 	return event
 }
 
-// titleUpdateVersion orders a schedule's title before every command, so that it is only the default.
-const titleUpdateVersion = 1
+// titleUpdateVersion orders a schedule's title before every command. A RecordingCommand with IsDefault adds its own version to it, and so precedes the others.
+const titleUpdateVersion = -1 << 62
 
 // recordingBatch has the events of a Batch that concern recordings. Their effect does not depend on their order.
 type recordingBatch struct {
@@ -101,6 +103,9 @@ func (b *recordingBatch) addCommand(event *events.StoredEvent) error {
 	if command.IsDeletion {
 		b.deletedIDs = append(b.deletedIDs, recordingID)
 		return nil
+	}
+	if command.IsDefault {
+		return b.addUpdate(event, titleUpdateVersion+int64(event.RosterVersion), recordingID, command.Update)
 	}
 	return b.addUpdate(event, int64(event.RosterVersion), recordingID, command.Update)
 }

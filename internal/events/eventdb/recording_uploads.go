@@ -176,7 +176,7 @@ func (t *Tables) FinishRecording(ctx context.Context, due *DueRecording, result 
 			return err
 		}
 		// An update of the whole lesson may have preceded the recording's row.
-		err = cmp.Or(applyRecordingUpdates(ctx, transaction, lessonKey{due.MeetingID, due.LessonID}, 0), deleteExpiredLeases(ctx, transaction, due))
+		err = cmp.Or(applyRecordingUpdates(ctx, transaction, lessonKey{due.MeetingID, due.LessonID}, titleUpdateVersion), deleteExpiredLeases(ctx, transaction, due))
 		if err != nil || previous[0].State == result.State && previous[0].IndexName == result.IndexName {
 			return err
 		}

@@ -51,7 +51,7 @@ func (c *Client) DescribeActiveLesson(ctx context.Context, callerID string, acti
 }
 
 // EnsureOnDemandLesson returns the meeting's active on-demand lesson or else adds schedule, which has OnDemand.
-// The lesson's recordings get metadata. A repetition writes that until the first join, because the first call may have failed.
+// The lesson's recordings get metadata as their default. A repetition writes that while the lesson does not run, because the first call may have failed.
 func (c *Client) EnsureOnDemandLesson(ctx context.Context, caller *auth.Caller, schedule Schedule, metadata map[string]string) (Schedule, error) {
 	if err := cmp.Or(schedule.validate(true), c.checkRecordPolicy(schedule.Policy)); err != nil {
 		return Schedule{}, RejectInput(err)
@@ -69,7 +69,7 @@ func (c *Client) EnsureOnDemandLesson(ctx context.Context, caller *auth.Caller, 
 		}
 	}
 	if err == nil && active.assignment == nil && len(update.Metadata) > 0 {
-		command := eventdb.RecordingCommand{Update: &update, CoversLesson: true}
+		command := eventdb.RecordingCommand{Update: &update, CoversLesson: true, IsDefault: true}
 		event := command.BuildEvent(&eventdb.Recording{MeetingID: active.MeetingID, LessonID: active.LessonID}, time.Now())
 		err = callStore(ctx, func(ctx context.Context) error { return c.outbox.AddChanges(ctx, []events.StoredEvent{event}) })
 	}

@@ -33,3 +33,17 @@ func TestLessonMetadataPrecedesItsRecordingsAndOutlivesADeletedOne(t *testing.T)
 		}
 	})
 }
+
+func TestRepeatedDefaultMetadataReplacesOnlyDefaults(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		target := f.addRecording(time.Now(), "teacher")
+		setMetadata := func(isDefault bool, metadata map[string]string) {
+			f.insertEvents(f.makeCommand(eventdb.RecordingCommand{Update: &eventdb.RecordingUpdate{Metadata: metadata}, CoversLesson: true, IsDefault: isDefault}, &target.Recording))
+		}
+		setMetadata(true, map[string]string{"title": "Math", "course": "7b"})
+		setMetadata(false, map[string]string{"title": "Fractions"})
+		setMetadata(true, map[string]string{"title": "Math", "course": "7c"})
+		require.NoError(t, f.finishRecordings())
+		require.Equal(t, map[string]string{"title": "Fractions", "course": "7c"}, f.findRecording(target).Metadata)
+	})
+}
