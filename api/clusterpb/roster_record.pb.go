@@ -50,6 +50,7 @@ type RosterHeadRecord struct {
 	AdmitAllVersion      uint64                `protobuf:"varint,51,opt,name=admit_all_version,json=admitAllVersion,proto3" json:"admit_all_version,omitempty"`
 	CloseUnixMs          int64                 `protobuf:"varint,52,opt,name=close_unix_ms,json=closeUnixMs,proto3" json:"close_unix_ms,omitempty"`
 	LostLessonId         int64                 `protobuf:"varint,53,opt,name=lost_lesson_id,json=lostLessonId,proto3" json:"lost_lesson_id,omitempty"`
+	Revived              bool                  `protobuf:"varint,54,opt,name=revived,proto3" json:"revived,omitempty"`
 	RoomCount            uint32                `protobuf:"varint,60,opt,name=room_count,json=roomCount,proto3" json:"room_count,omitempty"`
 	RoomsSelfSelect      bool                  `protobuf:"varint,61,opt,name=rooms_self_select,json=roomsSelfSelect,proto3" json:"rooms_self_select,omitempty"`
 	RoomsEndUnixMs       int64                 `protobuf:"varint,62,opt,name=rooms_end_unix_ms,json=roomsEndUnixMs,proto3" json:"rooms_end_unix_ms,omitempty"`
@@ -276,6 +277,13 @@ func (x *RosterHeadRecord) GetLostLessonId() int64 {
 		return x.LostLessonId
 	}
 	return 0
+}
+
+func (x *RosterHeadRecord) GetRevived() bool {
+	if x != nil {
+		return x.Revived
+	}
+	return false
 }
 
 func (x *RosterHeadRecord) GetRoomCount() uint32 {
@@ -1676,7 +1684,7 @@ var File_galemeet_cluster_v1_roster_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
-	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xcd\f\n" +
+	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xe7\f\n" +
 	"\x10RosterHeadRecord\x12\x1f\n" +
 	"\vindex_limit\x18\x01 \x01(\rR\n" +
 	"indexLimit\x12&\n" +
@@ -1707,7 +1715,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\fcontinuation\x182 \x01(\rR\fcontinuation\x12*\n" +
 	"\x11admit_all_version\x183 \x01(\x04R\x0fadmitAllVersion\x12\"\n" +
 	"\rclose_unix_ms\x184 \x01(\x03R\vcloseUnixMs\x12$\n" +
-	"\x0elost_lesson_id\x185 \x01(\x03R\flostLessonId\x12\x1d\n" +
+	"\x0elost_lesson_id\x185 \x01(\x03R\flostLessonId\x12\x18\n" +
+	"\arevived\x186 \x01(\bR\arevived\x12\x1d\n" +
 	"\n" +
 	"room_count\x18< \x01(\rR\troomCount\x12*\n" +
 	"\x11rooms_self_select\x18= \x01(\bR\x0froomsSelfSelect\x12)\n" +

@@ -129,6 +129,7 @@ func (r *Roster) BeginCommit(wallTime time.Time) *Commit {
 func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 	d := newDraft(r, wallTime)
 	pending := &pendingCommit{isContinuation: r.hasUnfinishedAction(), orderedUnixMs: d.orderedUnixMs}
+	d.head.Lesson.IsRevived = r.isRevived
 	d.stopRestoredRecording()
 	switch {
 	case pending.isContinuation:

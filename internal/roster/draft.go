@@ -214,9 +214,10 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 		return nil
 	}
 	if d.head.Lesson.ID == 0 {
-		if d.startLesson(); join.LessonID != d.head.Lesson.ID {
-			d.head.Lesson.LostID = join.LessonID
-		}
+		d.startLesson()
+	}
+	if join.LessonID != 0 && join.LessonID != d.head.Lesson.ID {
+		d.head.Lesson.LostID = join.LessonID
 	}
 	participant := d.editRecord(request.ParticipantID)
 	participant.advanceJoinFence(request.SessionID, join)

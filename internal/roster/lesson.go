@@ -15,6 +15,8 @@ type Lesson struct {
 	ID int64
 	// LostID is the lesson that this one continues after a restore of the store, or zero.
 	LostID int64
+	// IsRevived is set from a restore of the store until a member connects.
+	IsRevived bool
 	// IsTeacherAbsent is set from the departure of the last teacher until a teacher joins.
 	IsTeacherAbsent bool
 	// NeedsTeacher is set if an applied policy was not open without a teacher.
@@ -65,7 +67,7 @@ func (r *Roster) EndEmptyLesson() { r.isEndRequested = true }
 
 func (r *Roster) hasLessonChange() bool {
 	return r.isEndRequested || r.isCloseRequested || r.schedule.isUnapplied(&r.head.Lesson) || r.schedule.hasObsoleteOverride(&r.head.Lesson) ||
-		r.isCancellationUnrecorded()
+		r.isCancellationUnrecorded() || r.isRevived != r.head.Lesson.IsRevived
 }
 
 func (d *draft) applyLessonChange() {
@@ -73,7 +75,7 @@ func (d *draft) applyLessonChange() {
 	d.roster.isEndRequested, d.roster.isCloseRequested = false, false
 	switch {
 	case isCloseRequested && d.roster.isRevived:
-		d.closeLesson()
+		d.closeRevivedLesson()
 	case d.head.Lesson.ID != 0 && isEndRequested && d.memberCount == 0:
 		// The end of these settings must not admit those who wait.
 		d.head.IsEnded = (d.head.Settings.Lobby || d.head.Settings.Locked) && d.roster.GetWaitingCount() > 0

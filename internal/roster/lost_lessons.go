@@ -1,7 +1,16 @@
 package roster
 
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
 // A restore of the store loses the unscheduled lessons that began after its backup, and revives those that ran then.
-// The automatic rejoins of a lost lesson continue together in a new one, which the first of them starts.
+// The automatic rejoins of a lost lesson continue together in a new one. A revived lesson continues only if a member returns.
+
+// maxRevivedLessonAge is how long an empty lesson keeps its decisions. Beyond it, a former member's new join may be for the next class.
+const maxRevivedLessonAge = 10 * time.Minute
 
 // isFromLostLesson reports whether join names a lesson that began after every lesson that this roster knows.
 func (d *draft) isFromLostLesson(join *Join) bool {
@@ -10,7 +19,16 @@ func (d *draft) isFromLostLesson(join *Join) bool {
 
 // continuesLostLesson reports whether join may enter although it names another lesson.
 func (d *draft) continuesLostLesson(join *Join) bool {
-	return join.LessonID == d.head.Lesson.LostID || d.head.Lesson.ID == 0 && d.isFromLostLesson(join)
+	running := &d.head.Lesson
+	switch {
+	case running.ID == 0:
+		return d.isFromLostLesson(join)
+	case running.LostID != 0:
+		return join.LessonID == running.LostID
+	}
+	// A latecomer's join can precede the rejoins by as long as a member may take to reconnect.
+	return join.PredatesRestore && d.roster.schedule.lessonID == 0 && !running.IsRevived && d.head.ClosedLessonID < join.LessonID && join.LessonID < running.ID &&
+		d.unixMs-running.ID < d.roster.options.MemberTimeout.Milliseconds()
 }
 
 // CloseRevivedLesson reports whether join shows that the running lesson had ended before a restore. The next commit then
@@ -19,4 +37,31 @@ func (r *Roster) CloseRevivedLesson(join *Join) bool {
 	isOutdated := r.isRevived && (&draft{roster: r, head: r.head}).isFromLostLesson(join)
 	r.isCloseRequested = r.isCloseRequested || isOutdated
 	return isOutdated
+}
+
+// DeferRevivedJoin takes a join that CheckJoin accepts. It reports whether the lesson is revived and may be an earlier class's.
+// The caller then repeats the join, until a member has returned, or all have expired and the next commit has ended the lesson.
+func (r *Roster) DeferRevivedJoin(wallTime time.Time, participantID string, join *Join) bool {
+	participant, isOnDemand := r.FindParticipant(participantID), r.schedule.status.IsOnDemand
+	switch {
+	case !r.isRevived || join.Member.Role == signaling.RoleRecorder || join.LessonID != 0:
+		return false
+	case !isOnDemand && (r.schedule.lessonID != 0 || join.TokenLessonID != 0):
+		// Only a platform gives the next class the same lesson ID.
+		return false
+	case participant != nil && participant.IsAdmitted && computeElapsedTime(r.loadedUseUnixMs, wallTime) < maxRevivedLessonAge:
+		return false
+	}
+	r.isCloseRequested = r.isCloseRequested || r.memberCount == 0
+	return true
+}
+
+// closeRevivedLesson keeps the lobby of an unscheduled lesson for the next one. A platform must create another lesson, as after signaling.ActionEnd.
+func (d *draft) closeRevivedLesson() {
+	if !d.roster.schedule.status.IsOnDemand {
+		d.closeLesson()
+		return
+	}
+	meetingActions[signaling.ActionEnd](d, nil)
+	d.recordStops(&signaling.Moderate{Action: signaling.ActionEnd})
 }

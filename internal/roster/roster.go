@@ -46,11 +46,13 @@ type Roster struct {
 	schedule         schedule
 	// isEndRequested and isCloseRequested hold for one commit.
 	isEndRequested, isCloseRequested bool
-	// isRevived is set from a restore of the store until the running lesson ends or a member connects.
-	isRevived   bool
-	enforcement enforcement
-	chat        chatLog
-	polls       pollLog
+	// isRevived is the Lesson.IsRevived of the next commit.
+	isRevived bool
+	// loadedUseUnixMs is the start, the last join or the last chat message of the lesson that was running at the load.
+	loadedUseUnixMs int64
+	enforcement     enforcement
+	chat            chatLog
+	polls           pollLog
 	// captions has the stored captions, in the order of their commits.
 	captions []Caption
 	// roomParticipantCount is the number of records in breakout rooms.
@@ -89,9 +91,10 @@ func New(state State, options Options, now time.Duration) *Roster {
 		presence:  newPresence(),
 		lobby:     lobbyIndex{waitingIDs: map[string]uint64{}, disconnectTimes: map[string]time.Duration{}},
 	}
-	r.isRevived = state.MayLackChat && r.head.Lesson.ID != 0
+	isRestored := state.MayLackChat && r.head.Lesson.ID != 0
 	r.lastOrderedUnixMs = findLastOrderedTime(state)
-	r.chat = newChatLog(state.Chat, r.isRevived)
+	r.isRevived, r.loadedUseUnixMs = isRestored || r.head.Lesson.IsRevived, max(r.head.Lesson.ID, r.lastOrderedUnixMs)
+	r.chat = newChatLog(state.Chat, isRestored)
 	r.polls.applyCommit(&Commit{Polls: state.Polls, Ballots: state.Ballots}, state.Version)
 	byVersion := slices.SortedStableFunc(slices.Values(state.Participants), func(a, b *Participant) int { return cmp.Compare(a.Version, b.Version) })
 	for _, participant := range byVersion {

@@ -10,6 +10,6 @@
 
 **Rejected.** Continuing under the lost ID would let a client choose a lesson's ID, and so its attendance.
 
-**Cost.** If a person's new join reaches the meeting first, the class must press Join.
+**Cost.** A person's new join that came first [ended the class](latecomer-ends-restored-class.md), or [entered the revived lesson](restore-admits-into-ended-lesson.md).
 
 **Test.** `TestLessonThatRestoreHasLostContinuesApartFromRevivedOne`.

@@ -293,7 +293,7 @@ export default {
   'The service refused that, because it is not valid or exceeds a limit.': 'رفضت الخدمة الطلب لأنه غير صالح أو يتجاوز أحد الحدود.',
   'The service refused the request of your school’s platform.': 'رفضت الخدمة طلب منصة مدرستك.',
   'The spotlight holds {count} people. Remove one of them first.': 'الحد الأقصى لمن يُسلَّط عليهم الضوء هو {count}. أزل أحدهم أولًا.',
-  'The teacher ended the meeting.': 'أنهى المعلم الاجتماع.',
+  'The meeting has ended.': 'انتهى الاجتماع.',
   'The teacher turned off your camera.': 'أوقف المعلم الكاميرا لديك.',
   'The teacher turned off your microphone.': 'أوقف المعلم الميكروفون لديك.',
   'The teacher turned off your screen.': 'أوقف المعلم عرض شاشتك.',

@@ -293,7 +293,7 @@ export default {
   'The service refused that, because it is not valid or exceeds a limit.': 'El servicio lo rechazó porque no es válido o supera un límite.',
   'The service refused the request of your school’s platform.': 'El servicio rechazó la solicitud de la plataforma de tu centro.',
   'The spotlight holds {count} people. Remove one of them first.': 'En primer plano caben {count} personas. Quita antes a una.',
-  'The teacher ended the meeting.': 'El docente ha finalizado la reunión.',
+  'The meeting has ended.': 'La reunión ha terminado.',
   'The teacher turned off your camera.': 'El docente ha apagado tu cámara.',
   'The teacher turned off your microphone.': 'El docente ha apagado tu micrófono.',
   'The teacher turned off your screen.': 'El docente ha detenido tu pantalla compartida.',

@@ -293,7 +293,7 @@ export default {
   'The service refused that, because it is not valid or exceeds a limit.': 'Le service a refusé, car la demande n’est pas valide ou dépasse une limite.',
   'The service refused the request of your school’s platform.': 'Le service a refusé la demande de la plateforme de votre établissement.',
   'The spotlight holds {count} people. Remove one of them first.': '{count} personnes au plus peuvent être en vedette. Retirez-en une d’abord.',
-  'The teacher ended the meeting.': 'L’enseignant a terminé la réunion.',
+  'The meeting has ended.': 'La réunion est terminée.',
   'The teacher turned off your camera.': 'L’enseignant a coupé votre caméra.',
   'The teacher turned off your microphone.': 'L’enseignant a coupé votre micro.',
   'The teacher turned off your screen.': 'L’enseignant a arrêté votre partage d’écran.',

@@ -16,7 +16,7 @@ const TEXTS_BY_CODE = defineMessages({
   banned: 'A teacher has excluded you from this meeting.',
   locked: 'This meeting is locked.',
   meeting_full: 'This meeting is full.',
-  meeting_ended: 'The teacher ended the meeting.',
+  meeting_ended: 'The meeting has ended.',
   session_ended: 'You were disconnected from the meeting.',
   outcome_unknown: 'The connection was lost before that was confirmed. Check whether it took effect.',
   recording_disabled: 'Recording is turned off for this lesson.',

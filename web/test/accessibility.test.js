@@ -139,7 +139,7 @@ test('a screen reader and a keyboard reach every control of the meeting page', a
     assert.ok((await checkControls(student)).includes('Message'));
     await teacher.evaluate(() => session.moderate('end'));
     await student.waitForSelector('#ended', { visible: true });
-    assert.equal(await getFocusedName(student), 'The teacher ended the meeting.');
+    assert.equal(await getFocusedName(student), 'The meeting has ended.');
     await checkAccessibility(student);
   });
 });

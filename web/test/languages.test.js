@@ -129,7 +129,7 @@ test('every screen follows the language of the browser', async (context) => {
 
   await context.test('the end of the lesson, and links that are incomplete', async () => {
     for (const selector of ['#end-meeting', 'dialog [value="end"]']) await pressButton(teacher, selector);
-    await waitForText(teacher, '#ended-reason', arabic['The teacher ended the meeting.']);
+    await waitForText(teacher, '#ended-reason', arabic['The meeting has ended.']);
     await checkArabicScreen(teacher, 'end');
     const player = await openPage(browser, `${cluster.gateway_urls[0]}/playback.html`, preferLanguage('ar'));
     await waitForText(player, '#problem', arabic['Open the complete link to the recording that your school gave you.']);

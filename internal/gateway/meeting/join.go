@@ -14,9 +14,9 @@ var (
 	// ErrTooManyJoins sheds a join that the gateway cannot serve in time.
 	ErrTooManyJoins = &signaling.Error{Code: signaling.CodeOverloaded, Message: "the gateway has too many joins in progress"}
 
-	errClosingRevivedLesson = &signaling.Error{Code: signaling.CodeUnavailable, Message: "an earlier lesson that a restore of the store has revived is being ended"}
-	errOtherSession         = &signaling.Error{Code: signaling.CodeInvalidRequest, Message: "a repeated join must have the session_id of the connection's first one"}
-	errNewerConnection      = &signaling.Error{Code: signaling.CodeSessionReplaced, Message: "the session has a newer connection"}
+	errRevivedLesson   = &signaling.Error{Code: signaling.CodeUnavailable, Message: "a lesson that a restore of the store has revived must first resume or end"}
+	errOtherSession    = &signaling.Error{Code: signaling.CodeInvalidRequest, Message: "a repeated join must have the session_id of the connection's first one"}
+	errNewerConnection = &signaling.Error{Code: signaling.CodeSessionReplaced, Message: "the session has a newer connection"}
 )
 
 func (m *Meeting) handleJoin(client *Client, message *Message) {
@@ -139,9 +139,10 @@ func (m *Meeting) prepareSession(s *session) bool {
 		return false
 	}
 	description := m.describeJoin(s)
-	err := errClosingRevivedLesson
-	if !m.roster.CloseRevivedLesson(description) {
-		err = m.roster.CheckJoin(m.services.System.ReadWallClock(), s.client.origin, description)
+	wallTime := m.services.System.ReadWallClock()
+	err := m.roster.CheckJoin(wallTime, s.client.origin, description)
+	if m.roster.CloseRevivedLesson(description) || err == nil && m.roster.DeferRevivedJoin(wallTime, s.key.participantID, description) {
+		err = errRevivedLesson
 	}
 	if description.IsLobbyOnly = err == roster.ErrWaiting; description.IsLobbyOnly {
 		if err = nil; m.roster.IsWaiting(s.client.origin) && m.roster.FindParticipant(s.key.participantID).Name == description.Member.Name {

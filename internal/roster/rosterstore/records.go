@@ -40,6 +40,7 @@ func convertHead(head *roster.Head, generation uint64) *clusterpb.RosterHeadReco
 		AdmitAllVersion:      head.AdmitAllVersion,
 		CloseUnixMs:          head.CloseUnixMs,
 		LostLessonId:         head.Lesson.LostID,
+		Revived:              head.Lesson.IsRevived,
 		NeedsTeacher:         head.Lesson.NeedsTeacher,
 		ActionDigests:        []byte(head.Lesson.ActionDigests),
 		RoomCount:            uint32(head.Rooms.Count),
@@ -85,6 +86,7 @@ func decodeHead(value []byte, version uint64) (roster.Head, uint64, error) {
 		Lesson: roster.Lesson{
 			ID:              record.LessonId,
 			LostID:          record.LostLessonId,
+			IsRevived:       record.Revived,
 			IsTeacherAbsent: record.TeacherAbsent,
 			NeedsTeacher:    record.NeedsTeacher,
 			ActionDigests:   string(record.ActionDigests),

@@ -1,0 +1,113 @@
+package meeting
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/lesson"
+	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+// reviveLesson loads the stored roster as after a restore, and then replaces that owner too.
+func (c *fakeCluster) reviveLesson() {
+	for _, isRestored := range []bool{true, false} {
+		c.update(func() { c.isRestored = isRestored })
+		c.replaceOwner()
+		c.advance(time.Second)
+	}
+}
+
+// awaitFinalAnswer repeats the join like a client, for longer than the member timeout.
+func (p *participant) awaitFinalAnswer() *signaling.ServerMessage {
+	answer := p.sendJoin()
+	for deadline := time.Now().Add(2 * roster.DefaultMemberTimeout); answer.Error != nil && answer.Error.RetryAfterMs > 0 && time.Now().Before(deadline); {
+		p.cluster.advance(time.Second)
+		answer = p.sendJoin()
+	}
+	return answer
+}
+
+// startRestrictedLesson returns its teacher and its ID.
+func (c *fakeCluster) startRestrictedLesson() (*participant, int64) {
+	teacher := c.addTeacher()
+	lessonID := teacher.findAnswer().Joined.LessonID
+	teacher.moderate(signaling.ActionMuteAll, "")
+	return teacher, lessonID
+}
+
+func TestNextClassEntersNoRevivedLesson(t *testing.T) {
+	for participantID, lessonAge := range map[string]time.Duration{"next-teacher": 0, "teacher": 11 * time.Minute} {
+		runMeeting(t, func(t *testing.T, c *fakeCluster) {
+			_, revivedID := c.startRestrictedLesson()
+			c.advance(lessonAge)
+			c.reviveLesson()
+			next := c.newParticipant(participantID, signaling.RoleTeacher)
+			next.join.SessionID = "next"
+			require.Greater(t, next.awaitFinalAnswer().Joined.LessonID, revivedID, participantID)
+			require.Zero(t, c.readStoredRoster().Settings)
+		})
+	}
+}
+
+func TestRevivedLessonContinuesWithItsMembers(t *testing.T) {
+	for name, returnTeacher := range map[string]func(*participant) *signaling.ServerMessage{"resume": (*participant).resume, "new join": (*participant).rejoin} {
+		runMeeting(t, func(t *testing.T, c *fakeCluster) {
+			teacher, revivedID := c.startRestrictedLesson()
+			c.reviveLesson()
+			latecomer := c.newParticipant("latecomer", signaling.RoleStudent)
+			require.NotZero(t, latecomer.sendJoin().Error.RetryAfterMs, name)
+			require.Equal(t, revivedID, returnTeacher(teacher).Joined.LessonID, name)
+			c.advance(time.Second)
+			c.replaceOwner()
+			require.Equal(t, revivedID, latecomer.sendJoin().Joined.LessonID, name)
+			require.True(t, c.readStoredRoster().Settings.MuteAll, name)
+		})
+	}
+}
+
+func TestRevivedScheduledLessonEndsOnlyIfPlatformHasCreatedIt(t *testing.T) {
+	for _, isOnDemand := range []bool{false, true} {
+		runAssignment(t, lesson.FormatKey("math", ownLessonID), func(t *testing.T, c *fakeCluster) {
+			own := makeLesson(ownLessonID, 0)
+			own.IsOnDemand = isOnDemand
+			c.setLessons(own)
+			c.startRestrictedLesson()
+			c.reviveLesson()
+			next := c.newParticipant("next-teacher", signaling.RoleTeacher)
+			next.claims.LessonID = ownLessonID
+			if answer := next.awaitFinalAnswer(); isOnDemand {
+				require.Equal(t, roster.ReasonMeetingEnded.ToError(), answer.Error)
+			}
+			require.Equal(t, !isOnDemand, c.readStoredRoster().Settings.MuteAll)
+		})
+	}
+}
+
+func TestLostLessonContinuesInThatOfLatecomer(t *testing.T) {
+	for delay, isContinued := range map[time.Duration]bool{2 * time.Second: true, time.Minute: false} {
+		runMeeting(t, func(t *testing.T, c *fakeCluster) {
+			c.update(func() { c.store.SetVersion(store.NewVersion(3, 1000)) })
+			c.replaceOwner()
+			startedID := c.addStudent("latecomer").findAnswer().Joined.LessonID
+			rejoinLostLesson := func(participantID string, lostID int64) *signaling.ServerMessage {
+				member := c.newParticipant(participantID, signaling.RoleStudent)
+				member.join.LessonID, member.join.RosterVersion = lostID, store.NewVersion(2, 500)
+				return member.sendJoin()
+			}
+			c.advance(delay)
+			first := rejoinLostLesson("a", startedID-100_000)
+			if !isContinued {
+				require.Equal(t, signaling.CodeMeetingEnded, first.Error.Code)
+				return
+			}
+			require.Nil(t, first.Error)
+			require.Equal(t, signaling.CodeMeetingEnded, rejoinLostLesson("other", startedID-200_000).Error.Code)
+			c.advance(time.Minute)
+			require.Equal(t, startedID, rejoinLostLesson("b", startedID-100_000).Joined.LessonID)
+		})
+	}
+}
