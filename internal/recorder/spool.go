@@ -46,6 +46,10 @@ type spool struct {
 	registrar   registrar
 	moveSlots   *semaphore.Weighted
 
+	// ownerIDs is nil until the first result of readOwnerIDs.
+	ownerMutex sync.Mutex
+	ownerIDs   []string
+
 	uploaders   sync.WaitGroup
 	uploadCount atomic.Int64
 	// incompleteUploads has each *upload with objects that the storage lacks, now or later.
@@ -116,6 +120,22 @@ func (s *spool) startUpload(ctx context.Context, description eventdb.Upload) *up
 		u.runUntilComplete(ctx)
 	})
 	return u
+}
+
+func (s *spool) readOwnerIDs(ctx context.Context) ([]string, error) {
+	// The timeout includes the wait for the mutex.
+	ctx, cancel := context.WithTimeout(ctx, s.tables.GetCallTimeout())
+	defer cancel()
+	s.ownerMutex.Lock()
+	defer s.ownerMutex.Unlock()
+	if s.ownerIDs == nil {
+		ownerIDs, err := s.tables.ListOwnerIDs(ctx)
+		if err != nil {
+			return nil, err
+		}
+		s.ownerIDs = ownerIDs
+	}
+	return s.ownerIDs, nil
 }
 
 func (s *spool) listUploadingIDs() (recordingIDs []string) {

@@ -16,9 +16,30 @@ import (
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/database/databasetest"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/recording"
 	"github.com/galewood-learning/galemeet/internal/recording/finisher"
 	"github.com/galewood-learning/galemeet/internal/recording/storage"
 )
+
+func newTestFinisher(tables *eventdb.Tables, objects storage.Storage, getClusterTime func() time.Time) *finisher.Finisher {
+	return &finisher.Finisher{
+		Tables: tables, Objects: objects,
+		IsRecordingOpen:  func(context.Context, string, int64, int64) (bool, error) { return false, nil },
+		ReadClusterTime:  func(context.Context) (time.Time, error) { return getClusterTime(), nil },
+		ReadOwnerIDs:     func(context.Context) ([]string, error) { return nil, nil },
+		WaitUntilCurrent: func(context.Context, ...string) error { return nil },
+		ListUploads:      func(context.Context) (map[string]bool, error) { return nil, nil },
+		ConfirmTime:      func(context.Context, time.Time) (time.Time, error) { return getClusterTime(), nil },
+	}
+}
+
+func finishOneRecording(t *testing.T, work *finisher.Finisher) {
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		dueCount, err := work.FinishDueRecordings(t.Context())
+		require.NoError(collect, err)
+		require.Equal(collect, 1, dueCount)
+	}, time.Minute, 50*time.Millisecond)
+}
 
 func TestRecordingSurvivesStorageOutageAndRestartUntilItsRetentionEnds(t *testing.T) {
 	databasetest.RunWithEachEngine(t, func(t *testing.T, cluster *config.Cluster) {
@@ -42,28 +63,13 @@ func TestRecordingSurvivesStorageOutageAndRestartUntilItsRetentionEnds(t *testin
 		require.Eventually(t, func() bool { return second.uploadCount.Load() == 0 }, time.Minute, 10*time.Millisecond)
 		clusterTime := time.Now()
 		require.NoError(t, tables.SetRetention(ctx, eventdb.RecordingRetention, time.Hour))
-		work := &finisher.Finisher{
-			Tables: tables, Objects: objects,
-			IsRecordingOpen:  func(context.Context, string, int64, int64) (bool, error) { return false, nil },
-			ReadClusterTime:  func(context.Context) (time.Time, error) { return clusterTime, nil },
-			ReadOwnerIDs:     func(context.Context) ([]string, error) { return nil, nil },
-			WaitUntilCurrent: func(context.Context, ...string) error { return nil },
-			ListUploads:      func(context.Context) (map[string]bool, error) { return nil, nil },
-			ConfirmTime:      func(context.Context, time.Time) (time.Time, error) { return clusterTime, nil },
-		}
-		finishRecording := func() {
-			require.EventuallyWithT(t, func(t *assert.CollectT) {
-				dueCount, err := work.FinishDueRecordings(ctx)
-				require.NoError(t, err)
-				require.Equal(t, 1, dueCount)
-			}, time.Minute, 50*time.Millisecond)
-		}
+		work := newTestFinisher(tables, objects, func() time.Time { return clusterTime })
 		listRecordings := func(filter eventdb.Filter) []eventdb.Recording {
 			recordings, err := tables.ListRecordings(ctx, filter, &eventdb.RecordingPosition{}, 10)
 			require.NoError(t, err)
 			return recordings
 		}
-		finishRecording()
+		finishOneRecording(t, work)
 		require.NoError(t, work.DeleteExpiredRecordings(ctx))
 		finished, err := tables.FindRecording(ctx, "id")
 		require.NoError(t, err)
@@ -79,8 +85,45 @@ func TestRecordingSurvivesStorageOutageAndRestartUntilItsRetentionEnds(t *testin
 		clusterTime = clusterTime.Add(2 * time.Hour)
 		require.NoError(t, work.DeleteExpiredRecordings(ctx))
 		require.Empty(t, listRecordings(eventdb.Filter{}))
-		finishRecording()
+		finishOneRecording(t, work)
 		require.NoDirExists(t, filepath.Join(string(objects), "id"))
+	})
+}
+
+func TestRecordingThatWasNeverFinishedIsListedAfterARestore(t *testing.T) {
+	databasetest.RunWithEachEngine(t, func(t *testing.T, cluster *config.Cluster) {
+		opened, objects, recordingID := databasetest.Open(t, cluster), storage.Directory(t.TempDir()), recording.MakeID("north.math", 1, 1)
+		ctx, tables := t.Context(), eventdb.New(opened)
+		s := newSpool(t.TempDir(), objects, tables, slog.New(slog.DiscardHandler))
+		processContext, stopProcess := context.WithCancel(ctx)
+		defer stopProcess()
+		output := s.startUpload(processContext, eventdb.Upload{RecordingID: recordingID, MeetingID: "north.math", LessonID: 1, StartUnixMs: 1, Session: 1})
+		c := startCapture(signaling.ScopeTeachers, 1, signaling.Member{Role: signaling.RoleTeacher})
+		c.addAudio(time.Second, makeAudio(0))
+		require.NoError(t, output.addSegment(ctx, capturedSegment{c.takeDueSegment(4 * time.Second), c.participantIDs}))
+		databaseID, err := tables.ReadDatabaseID(ctx)
+		require.NoError(t, err)
+		require.Eventually(t, func() bool {
+			description, _ := recording.FindDescription(ctx, objects, recordingID, []string{databaseID})
+			return description != nil && output.spooledCount.Load() == 0
+		}, time.Minute, 10*time.Millisecond)
+		stopProcess()
+		s.uploaders.Wait()
+		for _, table := range []string{"recordings", "recording_uploads", "recording_participants"} {
+			_, err := opened.ExecuteStatement(ctx, "DELETE FROM "+table)
+			require.NoError(t, err)
+		}
+
+		work := newTestFinisher(tables, objects, time.Now)
+		work.ReadOwnerIDs = func(context.Context) ([]string, error) { return []string{databaseID}, nil }
+		foreignIDs, err := work.AdoptOrphans(ctx)
+		require.NoError(t, err)
+		require.Empty(t, foreignIDs)
+		finishOneRecording(t, work)
+		listed, err := tables.ListRecordings(ctx, eventdb.Filter{ParticipantID: "member"}, nil, 10)
+		require.NoError(t, err)
+		require.Len(t, listed, 1)
+		require.Equal(t, []any{eventdb.RecordingReady, false, 1}, []any{listed[0].State, listed[0].IsPublished, listed[0].GapCount})
 	})
 }
 

@@ -45,6 +45,7 @@ type upload struct {
 
 	// hasStoredDescription belongs to addSegment, and the other fields to runUntilComplete.
 	hasStoredDescription  bool
+	isAdoptable           bool
 	registeredDescription *eventdb.Upload
 	registeredLease       eventdb.UploadLease
 }
@@ -154,7 +155,9 @@ func (u *upload) runUntilComplete(ctx context.Context) {
 		if err == nil && !isCapturing {
 			u.incompleteUploads.Delete(u)
 		}
-		err = errors.Join(err, registration.Wait())
+		if err = errors.Join(err, registration.Wait()); err == nil {
+			err = u.makeAdoptable(phaseContext)
+		}
 		if err == nil && !isCapturing {
 			if err = u.registerLease(ctx, eventdb.UploadLease{Duration: finalLeaseDuration}); err == nil {
 				u.logFailure(u.directory.DeleteObjects(ctx, u.directoryName))
@@ -183,6 +186,24 @@ func (u *upload) registerLease(ctx context.Context, lease eventdb.UploadLease) e
 	}
 	u.registeredDescription, u.registeredLease = description, lease
 	return nil
+}
+
+// makeAdoptable lets the finisher list the recording even if a restore of the store and the database precedes its end.
+func (u *upload) makeAdoptable(ctx context.Context) error {
+	if u.isAdoptable {
+		return nil
+	}
+	ownerIDs, err := u.readOwnerIDs(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, storageTimeout)
+	defer cancel()
+	session := u.description.Load()
+	err = recording.WriteDescription(ctx, u.destination, session.RecordingID,
+		&recording.Description{MeetingID: session.MeetingID, LessonID: session.LessonID, StartUnixMs: session.StartUnixMs, OwnerIDs: ownerIDs})
+	u.isAdoptable = err == nil
+	return err
 }
 
 func (u *upload) moveObjects(ctx context.Context, isCapturing bool) error {

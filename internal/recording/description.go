@@ -13,7 +13,7 @@ import (
 
 const descriptionSuffix = ".description"
 
-// Description lets a cluster list a finished recording again after its database has lost it.
+// Description lets a cluster list a recording again after its database has lost it. A recorder writes one without Changes, and the finisher one with them.
 type Description struct {
 	MeetingID   string `json:"meeting_id"`
 	LessonID    int64  `json:"lesson_id"`

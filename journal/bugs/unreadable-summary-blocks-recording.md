@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestUnreadableSummaryDoesNotBlockItsRecording`.
+**Test.** `TestUnreadableSummaryOrDescriptionDoesNotBlockItsRecording`.

@@ -36,6 +36,18 @@ type UploadLease struct {
 // GetCallTimeout is database.Database.GetCallTimeout.
 func (t *Tables) GetCallTimeout() time.Duration { return t.database.GetCallTimeout() }
 
+// ListOwnerIDs returns recording.Description.OwnerIDs for a node without access to the store.
+func (t *Tables) ListOwnerIDs(ctx context.Context) ([]string, error) {
+	databaseID, err := t.ReadDatabaseID(ctx)
+	cursors, listErr := t.listCursors(ctx)
+	ownerIDs := []string{databaseID}
+	for _, cursor := range cursors {
+		ownerIDs = append(ownerIDs, cursor.OutboxID)
+	}
+	slices.Sort(ownerIDs)
+	return slices.Compact(ownerIDs), cmp.Or(err, listErr)
+}
+
 // Registration is the state of an upload.
 type Registration struct {
 	*Upload

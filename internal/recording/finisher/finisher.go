@@ -154,9 +154,8 @@ func (f *Finisher) finishRecording(ctx context.Context, due *eventdb.DueRecordin
 		return false, err
 	}
 	// A restored database and store may lack the later changes of a recording that was finished before.
-	if stored, err := recording.FindDescription(ctx, f.Objects, due.ID, ownerIDs); err != nil {
-		return false, err
-	} else if stored != nil {
+	// An unreadable description must not block the recording, and WriteIndex reports an outage of the storage.
+	if stored, _ := recording.FindDescription(ctx, f.Objects, due.ID, ownerIDs); stored != nil {
 		changes = changes.Merge(stored.Changes)
 	}
 	captions, isComplete, err := f.readCaptions(ctx, due, changes)

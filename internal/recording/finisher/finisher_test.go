@@ -307,11 +307,12 @@ func TestBatchQueuesOnlyOneTransactionForTheIngestersLock(t *testing.T) {
 	})
 }
 
-func TestUnreadableSummaryDoesNotBlockItsRecording(t *testing.T) {
+func TestUnreadableSummaryOrDescriptionDoesNotBlockItsRecording(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		target := f.addRecording(time.Now(), "teacher")
 		// Reading a directory fails also for root.
 		require.NoError(t, os.Mkdir(filepath.Join(f.directory, target.ID, recording.GetSummaryName(target.session)), 0o700))
+		require.NoError(t, os.Mkdir(filepath.Join(f.directory, target.ID, "0.description"), 0o700))
 		require.NoError(t, f.finishRecordings())
 		finished := f.findRecording(target)
 		require.Equal(t, []any{eventdb.RecordingReady, int64(6000), 0}, []any{finished.State, finished.DurationMs, finished.GapCount})
@@ -339,6 +340,6 @@ func TestUnresponsiveStorageFailsALargeBatchAfterOneTimeout(t *testing.T) {
 		objects := &unresponsiveStorage{delay: time.Second}
 		f.Objects, f.batchTimeout = objects, objects.delay
 		require.ErrorIs(t, f.finishRecordings(), context.DeadlineExceeded)
-		require.LessOrEqual(t, objects.callCount.Load(), int64(concurrency))
+		require.LessOrEqual(t, objects.callCount.Load(), int64(2*concurrency), "each recording that starts lists its objects twice")
 	})
 }
