@@ -38,6 +38,7 @@ func (r *modelRun) runImportStep() {
 		return
 	}
 	endTime := time.Now().Add(modelStepDuration)
+	r.injectRandomFaults()
 	r.logOperation("import")
 	r.repeatImport(4 * time.Second / time.Duration(len(scheduled)))
 	r.advanceAndCompare(time.Until(endTime))

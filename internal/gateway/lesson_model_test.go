@@ -62,7 +62,10 @@ func TestTakeoverDoesNotProlongLobbyOfDeletedLesson(t *testing.T) {
 }
 
 func TestModelAgreesOnRemovalOfRedirectedJoin(t *testing.T) {
-	runWithModel(t, 11504284, (*modelRun).runSteps)
+	// The join of the first seed returns after a removal, and that of the second after an end.
+	for _, seed := range []uint64{11504284, 12719127} {
+		runWithModel(t, seed, (*modelRun).runSteps)
+	}
 }
 
 // modelRun applies each operation to both the model and the product.
@@ -121,13 +124,7 @@ func (r *modelRun) runStep() {
 			r.advanceAndCompare(4 * time.Second)
 		}
 	default:
-		for name, injectFault := range ordered.Entries(virtualFaults) {
-			if r.drawPercent(30) {
-				r.logOperation("fault:", name)
-				r.hasFault = true
-				r.cluster.updateAfter(time.Duration(r.random.Int64N(int64(5*virtualStoreLatency))), func() { injectFault(r.cluster) })
-			}
-		}
+		r.injectRandomFaults()
 		time.Sleep(virtualStoreLatency)
 		r.runRandomOperation()
 	}
@@ -135,6 +132,16 @@ func (r *modelRun) runStep() {
 	r.advanceAndCompare(modelStepDuration / 2)
 	if r.drawPercent(8) {
 		r.advanceAndCompare(time.Duration(4+r.random.IntN(4)) * modelStepDuration)
+	}
+}
+
+func (r *modelRun) injectRandomFaults() {
+	for name, injectFault := range ordered.Entries(virtualFaults) {
+		if r.drawPercent(30) {
+			r.logOperation("fault:", name)
+			r.hasFault = true
+			r.cluster.updateAfter(time.Duration(r.random.Int64N(int64(5*virtualStoreLatency))), func() { injectFault(r.cluster) })
+		}
 	}
 }
 
