@@ -28,7 +28,8 @@ func TestRepeatedImportsChangeNoLesson(t *testing.T) {
 	}
 }
 
-// runImportStep does nothing while the model has a deleted lesson, whose removal an import can advance, or one that is about to expire.
+// runImportStep may start a session between the deletion and the import.
+// It does nothing while the model has a deleted lesson, whose removal an import can advance, or one that is about to expire.
 func (r *modelRun) runImportStep() {
 	scheduled := r.model.listScheduled()
 	isUnsuitable := func(l *modelLesson) bool {
@@ -40,7 +41,17 @@ func (r *modelRun) runImportStep() {
 	endTime := time.Now().Add(modelStepDuration)
 	r.injectRandomFaults()
 	r.logOperation("import")
-	r.repeatImport(4 * time.Second / time.Duration(len(scheduled)))
+	records := r.deleteAllSchedules()
+	joinIndex := r.random.IntN(2 * len(records))
+	for index, record := range records {
+		time.Sleep(2 * time.Second / time.Duration(len(records)))
+		participantID := drawElement(r, append([]string{"t1", "t2"}, modelStudentIDs...))
+		if index == joinIndex && !slices.ContainsFunc(r.sessions, func(s *pairedSession) bool { return s.participantID == participantID }) {
+			r.startSession(modelSession{participantID: participantID, isTeacher: participantID[0] == 't'}, nil, signaling.Join{})
+		}
+		time.Sleep(2 * time.Second / time.Duration(len(records)))
+		r.importSchedule(record)
+	}
 	r.advanceAndCompare(time.Until(endTime))
 }
 
@@ -108,5 +119,20 @@ func TestClosedLessonNeedsAdmissionDuringImport(t *testing.T) {
 			r.importSchedule(record)
 		}
 		r.advanceAndCompare(2 * time.Minute)
+	})
+}
+
+func TestTeacherRestartsEndedLessonAfterItsImport(t *testing.T) {
+	runWithModel(t, 0, func(r *modelRun) {
+		ended := r.addLessonAfter(0)
+		r.sendAction(r.requireJoin("t1", "joined"), "end", "")
+		student := r.requireJoin("s1", "waiting")
+		records := r.deleteAllSchedules()
+		time.Sleep(time.Second)
+		r.startSession(modelSession{participantID: "t1", isTeacher: true}, nil, signaling.Join{})
+		time.Sleep(10 * time.Second)
+		r.importSchedule(records[0])
+		r.advanceAndCompare(4 * time.Second)
+		require.Equal(r.t, r.lessonIDs[ended], student.client.lessonID)
 	})
 }

@@ -6,13 +6,13 @@
 
 **Cause.** A join [waited for the import](import-moves-lobby-into-other-class.md#import-opens-previous-class) only if another lesson was left.
 
-**Fix.** It also waits if none is.
+**Fix.** It also waits if none is. With joins between the two requests, 5 of 400 model seeds then showed a teacher who left an ended lesson's lobby behind for an unscheduled one. That teacher waits too, and 1,000 seeds passed.
 
 **Rejected.** Waiting only from 15 minutes before a deleted start: an earlier unscheduled lesson stays open after the import, and takes the students who should wait for a teacher.
 
 **Cost.** After the deletion of all of a meeting's schedules without an import, its first unscheduled lesson starts up to a minute later. Deleting each lesson by its ID has no such wait.
 
-**Test.** `TestJoinDuringImportStartsNoUnscheduledLesson`.
+**Test.** `TestJoinDuringImportStartsNoUnscheduledLesson`, `TestTeacherRestartsEndedLessonAfterItsImport`.
 
 ## Two leads that break no rule
 

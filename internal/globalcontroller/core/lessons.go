@@ -85,7 +85,7 @@ func (l *Leader) resolveLesson(now time.Duration, request *clusterpb.ResolveMeet
 			}
 			reply(response, err)
 		})
-	case request.LessonId == 0 && l.isOpenLessonAwaitingImport(request.MeetingId):
+	case request.LessonId == 0 && (l.isOpenLessonAwaitingImport(request.MeetingId) || request.IsTeacher && l.isRestartAwaitingImport(request.MeetingId)):
 		reply(l.newRefusalResponse(now, errAwaitingImport), nil)
 	default:
 		l.resolveKey(now, key, request, reply)

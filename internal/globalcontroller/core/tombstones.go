@@ -97,3 +97,10 @@ func (l *Leader) isOpenLessonAwaitingImport(key string) bool {
 	openID := lesson.Resolve(lesson.DecodeAll(describeLessons(0, append(deletions, previous, next)...)), unixMs)
 	return openID != previous.GetLessonId() && openID != next.GetLessonId()
 }
+
+// isRestartAwaitingImport reports whether the open lesson has ended and has isRecentDeletion. After its import, a teacher
+// restarts it, instead of starting an unscheduled one.
+func (l *Leader) isRestartAwaitingImport(meetingID string) bool {
+	current, _ := l.schedules.findCurrent(meetingID)
+	return l.isKeptOnlyForLobby(current) && l.schedules.isRecentDeletion(current)
+}
