@@ -102,6 +102,7 @@ func newPruneCommand() *cobra.Command {
 	retention := command.Flags().Duration("keep", 0, "age up to which events stay")
 	cobra.CheckErr(command.MarkFlagRequired("keep"))
 	return completeCountCommand(addAdminFlags(command), command, "deleted_record_count", "Deleted %d records\n", func(ctx context.Context, client *admin.Client, _ []string) (int64, error) {
+		defer client.ReleaseDiskReserve()()
 		return client.Prune(ctx, operatorCaller, *retention)
 	})
 }

@@ -12,8 +12,9 @@ import (
 
 const (
 	// reserveBytes has space for the write-ahead log of a deletion, and for the events that wait in the outbox before it.
-	reserveBytes  = 32 << 20
-	reserveSuffix = ".reserve"
+	reserveBytes    = 32 << 20
+	minReserveBytes = 1 << 20
+	reserveSuffix   = ".reserve"
 )
 
 // HoldDiskReserve allocates a file beside the embedded database, if cluster selects that. SQLite needs disk space to delete rows.
@@ -23,17 +24,22 @@ func HoldDiskReserve(cluster *config.Cluster) error {
 		return err
 	}
 	file, err := os.OpenFile(path+reserveSuffix, os.O_WRONLY|os.O_CREATE, 0o600)
-	if err == nil {
-		err = errors.Join(fileutil.Preallocate(file, reserveBytes, true), file.Close())
-	}
 	if err != nil {
-		// A partial allocation would take the last free space.
-		return errors.Join(fmt.Errorf("reserve %d bytes for deletions on a full disk: %w", reserveBytes, err), os.Truncate(path+reserveSuffix, 0))
+		return err
 	}
-	return nil
+	defer file.Close()
+	// A deletion on a full disk leaves less space than it has released.
+	for byteCount := int64(reserveBytes); byteCount >= minReserveBytes; byteCount /= 2 {
+		if err = fileutil.Preallocate(file, byteCount, true); err == nil {
+			return nil
+		}
+		// A partial allocation would take the last free space.
+		err = errors.Join(err, file.Truncate(0))
+	}
+	return fmt.Errorf("reserve %d bytes for deletions on a full disk: %w", minReserveBytes, err)
 }
 
-// ReleaseDiskReserve frees the space of HoldDiskReserve, and returns the function that holds it again if it fits.
+// ReleaseDiskReserve frees the space of HoldDiskReserve, and returns the function that holds as much again as fits.
 func ReleaseDiskReserve(cluster *config.Cluster) (restoreReserve func()) {
 	path, err := cluster.GetEmbeddedDatabasePath()
 	// Truncation keeps the file's owner. Without a reserve, the deletion itself reports a full disk.

@@ -2,13 +2,17 @@ package recorder
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/pki"
 )
@@ -38,4 +42,36 @@ func TestDeletionOfARecordingFreesTheFullDiskOfTheEmbeddedDatabase(t *testing.T)
 	require.NoError(t, unix.Prlimit(gatewayPID, unix.RLIMIT_FSIZE, &previousLimit, nil))
 	require.NotContains(t, <-responses, signaling.CodeUnavailable, "the deletion is refused")
 	require.Contains(t, c.sendRequest("north", "GET", "/v1/recordings/"+recordingID, ""), "not_found")
+}
+
+func TestErasureAndPruneWorkRepeatedlyOnAFullDisk(t *testing.T) {
+	const namespaceVariable = "GALEMEET_TEST_MOUNT_NAMESPACE"
+	t.Parallel()
+	if os.Getenv(namespaceVariable) == "" {
+		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "^"+t.Name()+"$")
+		command.Env = append(os.Environ(), namespaceVariable+"=1")
+		command.SysProcAttr = &syscall.SysProcAttr{
+			Cloneflags:  unix.CLONE_NEWUSER | unix.CLONE_NEWNS,
+			UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
+			GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
+		}
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		return
+	}
+	directory := t.TempDir()
+	require.NoError(t, unix.Mount("tmpfs", directory, "tmpfs", 0, "size=48m"))
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
+	c := startTestCluster(t, 1, 1, func(cluster *config.Cluster) { cluster.History.EmbeddedFile = filepath.Join(directory, "history.db") })
+	runCommand := func(arguments string) {
+		output, err := exec.CommandContext(t.Context(), c.binary, append(strings.Fields(arguments), "--config", c.ConfigPath)...).CombinedOutput()
+		require.NoError(t, err, "%s: %s", arguments, output)
+	}
+	c.waitForRecordings(0, "")
+	for _, arguments := range []string{"prune --keep 24h", "history erase student --delete-recordings"} {
+		// An erasure truncates the write-ahead log, whose space the next command could reuse.
+		runCommand("history erase nobody")
+		require.ErrorIs(t, os.WriteFile(filepath.Join(directory, arguments), make([]byte, 48<<20), 0o600), unix.ENOSPC)
+		runCommand(arguments)
+	}
 }

@@ -69,7 +69,6 @@ func (c *Client) EraseParticipant(ctx context.Context, caller *auth.Caller, part
 	if err := auth.ValidateID("participant ID", participantID); err != nil {
 		return 0, RejectInput(err)
 	}
-	defer database.ReleaseDiskReserve(c.environment.Config)()
 	err = c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
 		if rowCount, err = tables.CountParticipantRows(ctx, participantID); err != nil {
 			return err
@@ -92,7 +91,6 @@ func (c *Client) Prune(ctx context.Context, caller *auth.Caller, retention time.
 	if err := validateRetention(retention); err != nil {
 		return 0, err
 	}
-	defer database.ReleaseDiskReserve(c.environment.Config)()
 	var confirmedTime time.Time
 	var backlogRetention time.Duration
 	err = c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
@@ -118,4 +116,9 @@ func (c *Client) Prune(ctx context.Context, caller *auth.Caller, retention time.
 		return recordCount, fmt.Errorf("after %d records: %w", recordCount, err)
 	}
 	return recordCount, nil
+}
+
+// ReleaseDiskReserve is that of package database. It precedes all calls of a command that must delete rows on a full disk.
+func (c *Client) ReleaseDiskReserve() (restoreReserve func()) {
+	return database.ReleaseDiskReserve(c.environment.Config)
 }
