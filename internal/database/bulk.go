@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -27,12 +28,25 @@ func (t *Transaction) ExecuteForRows(ctx context.Context, columnNames string, ro
 	if len(rows) == 0 {
 		return nil
 	}
+	defer t.recordBulkStatement(time.Now())
 	inputClause, argumentLists := t.bindRows(columnNames, rows)
 	if t.isEmbedded {
 		return t.repeatStatement(ctx, inputClause+statement, argumentLists)
 	}
 	_, err := t.ExecContext(ctx, inputClause+statement, argumentLists[0]...)
 	return err
+}
+
+// GetBulkDuration returns the duration of all writes of rows in SQLite, whose other clients time out meanwhile, and that of the slowest
+// in PostgreSQL, which ends a client that stalls in one statement. Unlike the transaction's, it omits the round trips of further statements.
+func (t *Transaction) GetBulkDuration() time.Duration { return t.bulkDuration }
+
+func (t *Transaction) recordBulkStatement(startTime time.Time) {
+	if t.isEmbedded {
+		t.bulkDuration += time.Since(startTime)
+	} else {
+		t.bulkDuration = max(t.bulkDuration, time.Since(startTime))
+	}
 }
 
 // QueryForRows is QueryRows with the table "input" of ExecuteForRows.
@@ -137,6 +151,7 @@ func (t *Transaction) copyRows(ctx context.Context, table, columnNames string, r
 		return false, err
 	}
 	err := t.connection.Raw(func(connection any) error {
+		defer t.recordBulkStatement(time.Now())
 		_, err := connection.(*stdlib.Conn).Conn().CopyFrom(ctx, pgx.Identifier{table}, strings.Split(columnNames, ", "), pgx.CopyFromRows(rows))
 		return err
 	})

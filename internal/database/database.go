@@ -155,6 +155,8 @@ type Transaction struct {
 	*sql.Tx
 	connection *sql.Conn
 	isEmbedded bool
+	// bulkDuration is the result of GetBulkDuration.
+	bulkDuration time.Duration
 }
 
 // RunTransaction commits the statements of run unless it fails. After an error of the commit, the outcome is unknown.
@@ -181,7 +183,7 @@ func (d *Database) RunTransaction(ctx context.Context, run func(*Transaction) er
 	if err := d.checkRetirement(ctx, transaction); err != nil {
 		return err
 	}
-	if err := run(&Transaction{transaction, connection, d.isEmbedded}); err != nil {
+	if err := run(&Transaction{Tx: transaction, connection: connection, isEmbedded: d.isEmbedded}); err != nil {
 		return err
 	}
 	return transaction.Commit()

@@ -6,7 +6,7 @@
 
 **Cause.** A batch always had 20,000 events. It used two side transactions, which timed out while idle and needed connections that the other shards held. A term survived the change of the outbox's ID.
 
-**Fix.** A batch is one transaction. A term starts with 125 events, doubles that while it adds under 0.5 s, and halves it above 1 s; one large record is split too. The shards of a process queue before their timeouts start. A term ends with its generation. The watermarks that release outbox records are in the database, so short terms drain the outbox too.
+**Fix.** A batch is one transaction. A term starts with 125 events, doubles that while it adds under 0.5 s, and halves it above 1 s; one large record is split too. ([Later](distant-database-limits-ingestion.md), that became the time of one statement.) The shards of a process queue before their timeouts start. A term ends with its generation. The watermarks that release outbox records are in the database, so short terms drain the outbox too.
 
 **Rejected.** On paper: halving only after a timeout, which the next gateway's term would forget.
 

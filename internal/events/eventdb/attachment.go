@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -109,8 +108,9 @@ func (t *Tables) CheckSuccession(ctx context.Context, outbox *events.Outbox) err
 	// The cursors are read last, because another gateway of this store may have begun meanwhile.
 	lastGeneration, lastErr := t.ReadLastGeneration(ctx)
 	storeID, err := outbox.ReadStoreID(ctx)
-	cursors, listErr := t.listCursors(ctx)
-	if err = cmp.Or(lastErr, err, listErr); err != nil || lastGeneration == 0 || slices.ContainsFunc(cursors, func(c Cursor) bool { return c.OutboxID == storeID }) {
+	cursors, listErr := t.ReadCursors(ctx)
+	_, isOwnHistory := cursors[storeID]
+	if err = cmp.Or(lastErr, err, listErr); err != nil || lastGeneration == 0 || isOwnHistory {
 		return err
 	}
 	generation, err := outbox.IdentifyGeneration(ctx)

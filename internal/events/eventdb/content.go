@@ -24,7 +24,7 @@ type Content struct {
 // ReadContent changes nothing, unlike ReadDatabaseID.
 func (t *Tables) ReadContent(ctx context.Context) (Content, error) {
 	databaseID, err := database.QueryValue[string](ctx, t.database, "SELECT database_id FROM history_settings")
-	cursors, listErr := t.listCursors(ctx)
+	cursors, listErr := t.ReadCursors(ctx)
 	gapActions, gapErr := t.ListFleetActions(ctx, ActionGap)
 	content := Content{DatabaseID: databaseID, Positions: map[string]events.Position{}, gapActions: gapActions}
 	for _, cursor := range cursors {

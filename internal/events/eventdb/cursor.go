@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
+	"slices"
 
 	"github.com/galewood-learning/galemeet/internal/database"
 	"github.com/galewood-learning/galemeet/internal/events"
@@ -46,7 +47,7 @@ func (t *Tables) ForgetGenerations(ctx context.Context, cursor *Cursor, generati
 	cursor.Inserted.Position = maps.Clone(cursor.Inserted.Position)
 	maps.DeleteFunc(cursor.Inserted.Position, func(number uint64, _ int64) bool { return number >= generation })
 	cursor.Scan, cursor.ReconciledGeneration = nil, min(cursor.ReconciledGeneration, generation-1)
-	return t.commitWithCursor(ctx, cursor, func(transaction *database.Transaction) error {
+	return t.commitWithCursors(ctx, []*Cursor{cursor}, func(transaction *database.Transaction) error {
 		// ListCorrections takes a session with a higher version for one that began after the rosters were read.
 		_, err := transaction.ExecContext(ctx, "UPDATE open_sessions SET roster_version = $2 WHERE outbox_id = $1 AND roster_version > $2",
 			cursor.OutboxID, int64(store.NewVersion(generation, 0)))
@@ -56,15 +57,15 @@ func (t *Tables) ForgetGenerations(ctx context.Context, cursor *Cursor, generati
 
 // CheckSources returns ErrCursorChanged if a commit of cursor would lack its SourceVersions.
 func (t *Tables) CheckSources(ctx context.Context, cursor *Cursor) error {
-	return cursor.checkSources(ctx, t.database)
+	stored, err := t.ReadCursors(ctx)
+	return cmp.Or(err, cursor.checkSources(stored))
 }
 
-// checkSources returns ErrCursorChanged unless the database has the records of SourceVersions, or those of a later restore.
-func (c *Cursor) checkSources(ctx context.Context, querier database.Querier) error {
+// checkSources returns ErrCursorChanged unless stored has the records of SourceVersions, or those of a later restore.
+func (c *Cursor) checkSources(stored map[string]Cursor) error {
 	for outboxID, version := range c.SourceVersions {
-		source, err := readCursor(ctx, querier, outboxID)
-		if err != nil || !source.Inserted.Position.Contains(version) && source.ReconciledGeneration <= store.GetGeneration(version) {
-			return cmp.Or(err, ErrCursorChanged)
+		if source := stored[outboxID]; !source.Inserted.Position.Contains(version) && source.ReconciledGeneration <= store.GetGeneration(version) {
+			return ErrCursorChanged
 		}
 	}
 	return nil
@@ -83,62 +84,66 @@ var ErrCursorChanged = errors.New("the history database does not have the cursor
 
 // ReadCursor returns an empty Cursor for an unknown outbox.
 func (t *Tables) ReadCursor(ctx context.Context, outboxID string) (Cursor, error) {
-	return readCursor(ctx, t.database, outboxID)
-}
-
-func readCursor(ctx context.Context, querier database.Querier, outboxID string) (cursor Cursor, err error) {
+	cursors, err := t.ReadCursors(ctx)
+	cursor := cursors[outboxID]
 	cursor.OutboxID = outboxID
-	cursor.storedJSON, err = readCursorJSON(ctx, querier, outboxID)
-	if cursor.storedJSON != "" {
-		err = json.Unmarshal([]byte(cursor.storedJSON), &cursor)
-	}
 	return cursor, err
 }
 
-func readCursorJSON(ctx context.Context, querier database.Querier, outboxID string) (string, error) {
-	return database.QueryValue[string](ctx, querier, "SELECT cursor_json FROM outbox_cursors WHERE outbox_id = $1", outboxID)
+// ReadCursors returns the cursors of all outboxes by their IDs, also those of replaced stores.
+func (t *Tables) ReadCursors(ctx context.Context) (map[string]Cursor, error) {
+	return readCursors(ctx, t.database)
 }
 
-// commitWithCursor commits the statements of run together with cursor, unless the stored cursor has changed since it was read or written.
-func (t *Tables) commitWithCursor(ctx context.Context, cursor *Cursor, run func(*database.Transaction) error) error {
-	encoded, err := json.Marshal(cursor)
-	if err != nil {
-		return err
-	}
-	err = t.runExclusively(ctx, func(transaction *database.Transaction) error {
-		storedJSON, err := readCursorJSON(ctx, transaction, cursor.OutboxID)
-		if err != nil {
-			return err
-		}
-		if storedJSON != cursor.storedJSON {
-			return ErrCursorChanged
-		}
-		if err := cursor.checkSources(ctx, transaction); err != nil {
-			return err
-		}
-		if _, err := transaction.ExecContext(ctx, "INSERT INTO outbox_cursors VALUES ($1, $2) ON CONFLICT (outbox_id) DO UPDATE SET cursor_json = excluded.cursor_json", cursor.OutboxID, string(encoded)); err != nil {
-			return err
-		}
-		return run(transaction)
-	})
-	if err == nil {
-		cursor.storedJSON, cursor.SourceVersions = string(encoded), nil
-	}
-	return err
-}
-
-// listCursors returns the cursors of all outboxes, also those of replaced stores.
-func (t *Tables) listCursors(ctx context.Context) ([]Cursor, error) {
-	cursors, err := database.QueryRows(ctx, t.database, func(c *Cursor) []any { return []any{&c.OutboxID, &c.storedJSON} }, "SELECT outbox_id, cursor_json FROM outbox_cursors")
-	for index := range cursors {
-		err = cmp.Or(err, json.Unmarshal([]byte(cursors[index].storedJSON), &cursors[index]))
+func readCursors(ctx context.Context, querier database.Querier) (map[string]Cursor, error) {
+	rows, err := database.QueryRows(ctx, querier, func(c *Cursor) []any { return []any{&c.OutboxID, &c.storedJSON} }, "SELECT outbox_id, cursor_json FROM outbox_cursors")
+	cursors := map[string]Cursor{}
+	for _, cursor := range rows {
+		err = cmp.Or(err, json.Unmarshal([]byte(cursor.storedJSON), &cursor))
+		cursors[cursor.OutboxID] = cursor
 	}
 	return cursors, err
 }
 
+// commitWithCursors commits the statements of run together with cursors, which are of different
+// outboxes, unless one of the stored cursors has changed since it was read or written.
+func (t *Tables) commitWithCursors(ctx context.Context, cursors []*Cursor, run func(*database.Transaction) error) error {
+	rows := make([][]any, len(cursors))
+	for index, cursor := range cursors {
+		encoded, err := json.Marshal(cursor)
+		if err != nil {
+			return err
+		}
+		rows[index] = []any{cursor.OutboxID, string(encoded)}
+	}
+	err := t.runExclusively(ctx, func(transaction *database.Transaction) error {
+		stored, err := readCursors(ctx, transaction)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(cursors, func(c *Cursor) bool {
+			return stored[c.OutboxID].storedJSON != c.storedJSON || c.checkSources(stored) != nil
+		}) {
+			return ErrCursorChanged
+		}
+		const upsertCursors = "INSERT INTO outbox_cursors SELECT * FROM input WHERE true ON CONFLICT (outbox_id) DO UPDATE SET cursor_json = excluded.cursor_json"
+		if err := transaction.ExecuteForRows(ctx, "outbox_id, cursor_json", rows, upsertCursors); err != nil {
+			return err
+		}
+		return run(transaction)
+	})
+	if err != nil {
+		return err
+	}
+	for index, cursor := range cursors {
+		cursor.storedJSON, cursor.SourceVersions = rows[index][1].(string), nil
+	}
+	return nil
+}
+
 // ReadLastGeneration returns the highest generation of any store whose events the database has, or 0.
 func (t *Tables) ReadLastGeneration(ctx context.Context) (generation uint64, _ error) {
-	cursors, err := t.listCursors(ctx)
+	cursors, err := t.ReadCursors(ctx)
 	for _, cursor := range cursors {
 		generation = max(generation, store.GetGeneration(cursor.GetLastVersion()))
 	}

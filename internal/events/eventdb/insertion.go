@@ -76,36 +76,61 @@ func NewBatch(stored []events.StoredEvent) (*Batch, error) {
 // CountEvents returns the number of events that NewBatch got.
 func (b *Batch) CountEvents() int { return len(b.events) }
 
-// InsertEvents is NewBatch followed by InsertBatch.
+// InsertEvents is NewBatch followed by InsertBatches.
 func (t *Tables) InsertEvents(ctx context.Context, cursor *Cursor, stored []events.StoredEvent) error {
 	batch, err := NewBatch(stored)
 	if err != nil {
 		return err
 	}
-	return t.InsertBatch(ctx, cursor, batch)
+	_, err = t.InsertBatches(ctx, []Insertion{{cursor, batch}})
+	return err
 }
 
-// InsertBatch commits batch and cursor together, with cursor.Inserted.UnixMs as the time from which the retention counts.
-// Inserting events again, up to the newest, changes nothing.
-func (t *Tables) InsertBatch(ctx context.Context, cursor *Cursor, batch *Batch) error {
-	return t.commitWithCursor(ctx, cursor, func(transaction *database.Transaction) error {
-		anonymized, err := applyErasures(ctx, transaction, batch.events)
+// Insertion is a Batch with the cursor of its outbox after it.
+type Insertion struct {
+	Cursor *Cursor
+	Batch  *Batch
+}
+
+// InsertBatches commits the batches and cursors of different outboxes together, in as many round trips as one of them needs. The retention counts
+// from the latest Cursor.Inserted.UnixMs. Inserting events again, up to the newest, changes nothing. Of several batches, each can be inserted again.
+// It returns database.Transaction.GetBulkDuration.
+func (t *Tables) InsertBatches(ctx context.Context, insertions []Insertion) (bulkDuration time.Duration, _ error) {
+	var cursors []*Cursor
+	var stored []events.StoredEvent
+	var recordedMs int64
+	outboxIDs := map[sessionKey]string{}
+	for _, insertion := range insertions {
+		cursors, stored = append(cursors, insertion.Cursor), append(stored, insertion.Batch.events...)
+		recordedMs = max(recordedMs, insertion.Cursor.Inserted.UnixMs)
+		for key := range insertion.Batch.openedRows {
+			outboxIDs[key] = insertion.Cursor.OutboxID
+		}
+	}
+	err := t.commitWithCursors(ctx, cursors, func(transaction *database.Transaction) error {
+		anonymized, err := applyErasures(ctx, transaction, stored)
 		if err != nil {
 			return err
 		}
-		remaining := batch.events
+		batch, remaining := insertions[0].Batch, stored
 		if anonymized != nil {
 			remaining = anonymized
 		}
 		remaining, err = omitRepeatedLeaves(ctx, transaction, remaining)
-		if err == nil && (anonymized != nil || len(remaining) < len(batch.events)) {
+		if err == nil {
+			remaining, err = omitSupersededResults(ctx, transaction, remaining)
+		}
+		if err == nil && (len(insertions) > 1 || anonymized != nil || len(remaining) < len(stored)) {
 			batch, err = NewBatch(remaining)
 		}
 		if err != nil {
 			return err
 		}
-		return batch.writeRows(ctx, transaction, cursor)
+		err = batch.writeRows(ctx, transaction, outboxIDs, recordedMs)
+		bulkDuration = transaction.GetBulkDuration()
+		return err
 	})
+	return bulkDuration, err
 }
 
 // appendColumn appends value to each of rows.
@@ -196,26 +221,29 @@ func (b *Batch) addAuditEvent(event *events.StoredEvent) {
 	}
 }
 
-func (b *Batch) writeRows(ctx context.Context, transaction *database.Transaction, cursor *Cursor) error {
-	var lessonRows [][]any
+func (b *Batch) writeRows(ctx context.Context, transaction *database.Transaction, outboxIDs map[sessionKey]string, recordedMs int64) error {
+	var lessonRows, openedRows [][]any
+	for key, row := range b.openedRows {
+		openedRows = append(openedRows, append(row, outboxIDs[key]))
+	}
 	// Rounding it up keeps most updates of a lesson from changing an indexed column.
-	recordedMs := time.UnixMilli(cursor.Inserted.UnixMs - 1).Truncate(time.Minute).Add(time.Minute).UnixMilli()
+	lessonRecordedMs := time.UnixMilli(recordedMs - 1).Truncate(time.Minute).Add(time.Minute).UnixMilli()
 	for key, lesson := range b.lessons {
-		lessonRows = append(lessonRows, []any{key.meetingID, key.lessonID, lesson.firstMs, lesson.lastMs, recordedMs})
+		lessonRows = append(lessonRows, []any{key.meetingID, key.lessonID, lesson.firstMs, lesson.lastMs, lessonRecordedMs})
 	}
 	// The first error causes the later ones.
 	return cmp.Or(
 		transaction.InsertRows(ctx, "ended_sessions", sessionKeyColumns+", discriminator, name, role, left_ms, end_reason", slices.Collect(maps.Values(b.endedRows))),
 		transaction.DeleteRows(ctx, "open_sessions", sessionKeyColumns, b.closedKeys),
-		transaction.InsertRows(ctx, "open_sessions", sessionKeyColumns+", name, role, roster_version, outbox_id", appendColumn(slices.Collect(maps.Values(b.openedRows)), cursor.OutboxID)),
+		transaction.InsertRows(ctx, "open_sessions", sessionKeyColumns+", name, role, roster_version, outbox_id", openedRows),
 		transaction.ExecuteForRows(ctx, "meeting_id, lesson_id, first_ms, last_ms, recorded_ms", lessonRows, upsertLesson),
 		transaction.InsertRows(ctx, "audit_events", auditKeyColumns+
-			", roster_version, lesson_id, event_ms, kind, action, participant_id, name, role, actor_id, token_id, recorded_ms", appendColumn(b.auditRows, cursor.Inserted.UnixMs)),
+			", roster_version, lesson_id, event_ms, kind, action, participant_id, name, role, actor_id, token_id, recorded_ms", appendColumn(b.auditRows, recordedMs)),
 		transaction.DeleteRows(ctx, "audit_events", auditKeyColumns, b.retractedKeys),
 		applyRetentions(ctx, transaction, b.events),
 		transaction.InsertRows(ctx, "captions", captionColumns, b.captionRows),
 		b.recordings.writeRows(ctx, transaction),
-		b.writeWebhookRows(ctx, transaction, cursor.Inserted.UnixMs),
+		b.writeWebhookRows(ctx, transaction, recordedMs),
 	)
 }
 

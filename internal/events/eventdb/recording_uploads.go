@@ -39,7 +39,7 @@ func (t *Tables) GetCallTimeout() time.Duration { return t.database.GetCallTimeo
 // ListOwnerIDs returns recording.Description.OwnerIDs for a node without access to the store.
 func (t *Tables) ListOwnerIDs(ctx context.Context) ([]string, error) {
 	databaseID, err := t.ReadDatabaseID(ctx)
-	cursors, listErr := t.listCursors(ctx)
+	cursors, listErr := t.ReadCursors(ctx)
 	ownerIDs := []string{databaseID}
 	for _, cursor := range cursors {
 		ownerIDs = append(ownerIDs, cursor.OutboxID)

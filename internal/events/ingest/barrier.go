@@ -10,6 +10,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -29,36 +30,55 @@ func (i *Ingester) WaitUntilCurrent(ctx context.Context, meetingIDs ...string) e
 	if err != nil {
 		return err
 	}
-	waits, ctx := errgroup.WithContext(ctx)
+	var shardNumbers []int
 	for shardNumber := range shardCount + 1 {
 		isInShard := func(id string) bool { return events.SelectShard(id, shardCount) == shardNumber }
 		if len(meetingIDs) == 0 || isInShard(events.FleetID) || slices.ContainsFunc(meetingIDs, isInShard) {
-			waits.Go(func() error { return i.selectShard(shardNumber).waitForOutbox(ctx) })
+			shardNumbers = append(shardNumbers, shardNumber)
 		}
 	}
-	return waits.Wait()
+	return i.waitForOutboxes(ctx, shardNumbers)
 }
 
-// waitForOutbox is WaitUntilCurrent for i.outbox alone.
-func (i *Ingester) waitForOutbox(ctx context.Context) error {
-	generation, err := i.outbox.IdentifyGeneration(ctx)
-	if err != nil {
-		return err
-	}
+// outboxBarrier is a record that follows every acknowledged change of one outbox.
+type outboxBarrier struct {
+	outboxID, generationID string
+	version                uint64
+}
+
+func (b outboxBarrier) isInserted(cursor eventdb.Cursor) bool {
+	return cursor.GenerationID == b.generationID && cursor.Inserted.Position.Contains(b.version) && cursor.ReconciledGeneration == store.GetGeneration(b.version)
+}
+
+// waitForOutboxes is WaitUntilCurrent for the groups with shardNumbers. Its number of queries does not depend on theirs.
+func (i *Ingester) waitForOutboxes(ctx context.Context, shardNumbers []int) error {
 	_, outboxID, err := i.tables.VerifyAttachment(ctx, i.outbox)
 	if err != nil {
 		return err
 	}
-	version, err := i.outbox.WriteBarrier(ctx)
-	if err != nil {
+	barriers := make([]outboxBarrier, len(shardNumbers))
+	writes, writeContext := errgroup.WithContext(ctx)
+	for index, shardNumber := range shardNumbers {
+		writes.Go(func() error {
+			outbox := i.outbox.SelectShard(shardNumber)
+			generation, err := outbox.IdentifyGeneration(writeContext)
+			if err != nil {
+				return err
+			}
+			version, err := outbox.WriteBarrier(writeContext)
+			barriers[index] = outboxBarrier{events.FormatOutboxID(events.GetStoreID(outboxID), shardNumber), generation.ID, version}
+			return err
+		})
+	}
+	if err := writes.Wait(); err != nil {
 		return err
 	}
 	for interval := minPollInterval; clock.Sleep(ctx, interval); interval = min(interval+interval/4, maxPollInterval) {
-		cursor, err := i.tables.ReadCursor(ctx, outboxID)
+		cursors, err := i.tables.ReadCursors(ctx)
 		if err != nil && ctx.Err() == nil {
 			return err
 		}
-		if cursor.GenerationID == generation.ID && cursor.Inserted.Position.Contains(version) && cursor.ReconciledGeneration == store.GetGeneration(version) {
+		if !slices.ContainsFunc(barriers, func(barrier outboxBarrier) bool { return !barrier.isInserted(cursors[barrier.outboxID]) }) {
 			return nil
 		}
 	}

@@ -6,21 +6,26 @@ import (
 )
 
 const (
-	// A term starts with batches of minBatchEventCount, which any link that carries the live load completes.
+	// After a start or a failure, batches have minBatchEventCount, which any link that carries the live load completes.
 	minBatchEventCount = 125
 	maxBatchEventCount = 20_000
-	// targetBatchDuration is the time that a batch's size may add to a transaction. A slower one is mistaken for a stalled client.
+	// targetBatchDuration is the time that a batch's size may add to its database.Transaction.GetBulkDuration. A slower one is mistaken for a stalled client.
 	targetBatchDuration = time.Second
 )
 
-// batchLimit adapts the size of a term's batches to the database's speed. Only one goroutine may call recordInsertion.
+// batchLimit adapts the size of transactions to the database's speed. Only getEventCount may be called concurrently.
 type batchLimit struct {
 	eventCount atomic.Int64
-	// minDuration approximates the round trips of a transaction, which no smaller batch would save.
+	// minDuration approximates the round trips in that duration, which no smaller batch would save.
 	minDuration time.Duration
 }
 
 func (l *batchLimit) getEventCount() int { return max(minBatchEventCount, int(l.eventCount.Load())) }
+
+func (l *batchLimit) reset() {
+	l.eventCount.Store(0)
+	l.minDuration = 0
+}
 
 func (l *batchLimit) recordInsertion(eventCount int, duration time.Duration) {
 	if eventCount == 0 {

@@ -20,9 +20,6 @@ type copier struct {
 	*Ingester
 	generation store.Generation
 	cursor     eventdb.Cursor
-	limit      batchLimit
-	// clockReadTime is when cursor.Inserted.UnixMs was read from the store.
-	clockReadTime time.Time
 	// lastBarrier is the result of the last writeBarrier.
 	lastBarrier atomic.Pointer[timedBarrier]
 }
@@ -148,7 +145,11 @@ func (c *copier) insertEvents(ctx context.Context, stored []events.StoredEvent) 
 // splitEvents calls handleBatch at least once. The cursor may pass stored only with the last batch. After a failure, the earlier ones are inserted again.
 func (c *copier) splitEvents(stored []events.StoredEvent, handleBatch func(batch *eventdb.Batch, isLast bool) error) error {
 	for isLast := false; !isLast; {
-		eventCount := min(len(stored), c.limit.getEventCount())
+		eventCount := c.queue.limit.getEventCount()
+		// Callers stop collecting just above the limit, and that remainder would double the number of transactions.
+		if len(stored) <= eventCount+eventCount/4 {
+			eventCount = len(stored)
+		}
 		batch, err := eventdb.NewBatch(stored[:eventCount])
 		if stored, isLast = stored[eventCount:], eventCount == len(stored); err == nil {
 			err = handleBatch(batch, isLast)
@@ -162,19 +163,12 @@ func (c *copier) splitEvents(stored []events.StoredEvent, handleBatch func(batch
 
 // insertBatch commits batch with the cursor.
 func (c *copier) insertBatch(ctx context.Context, batch *eventdb.Batch) error {
-	if err := c.insertionLock.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer c.insertionLock.Release(1)
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-	defer cancel()
-	if time.Since(c.clockReadTime) > time.Second {
-		clusterTime, err := c.tables.ReadClusterTime(ctx, c.outbox)
-		if err != nil {
-			return err
-		}
-		c.cursor.Inserted.UnixMs, c.clockReadTime = clusterTime.UnixMilli(), time.Now()
-	}
+	return c.queue.insertBatch(ctx, c, batch)
+}
+
+// stampCursor prepares the cursor for an insertion at clusterTime.
+func (c *copier) stampCursor(clusterTime time.Time) {
+	c.cursor.Inserted.UnixMs = clusterTime.UnixMilli()
 	if barrier := c.lastBarrier.Load(); barrier != nil && c.cursor.Inserted.Position.Contains(barrier.version) {
 		c.cursor.CompleteUnixMs = min(barrier.unixMs, c.cursor.Inserted.UnixMs)
 	}
@@ -183,11 +177,4 @@ func (c *copier) insertBatch(ctx context.Context, batch *eventdb.Batch) error {
 		c.gapCount.Add(float64(c.cursor.UncountedGapCount))
 		c.cursor.UncountedGapCount = 0
 	}
-	startTime := time.Now()
-	if err := c.tables.InsertBatch(ctx, &c.cursor, batch); err != nil {
-		return err
-	}
-	c.limit.recordInsertion(batch.CountEvents(), time.Since(startTime))
-	c.insertedCount.Add(float64(batch.CountEvents()))
-	return nil
 }

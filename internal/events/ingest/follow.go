@@ -84,7 +84,7 @@ func (c *copier) buildBatches(ctx context.Context, records []events.Record, batc
 			return err
 		}
 		stored = append(stored, decoded...)
-		if index < len(records)-1 && (len(stored) < c.limit.getEventCount() || records[index+1].Version == record.Version) {
+		if index < len(records)-1 && (len(stored) < c.queue.limit.getEventCount() || records[index+1].Version == record.Version) {
 			continue
 		}
 		err = c.splitEvents(stored, func(batch *eventdb.Batch, isLast bool) error {

@@ -9,12 +9,12 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
@@ -41,8 +41,9 @@ type Ingester struct {
 	// MaintenanceInterval separates the passes that delete records and expired rows. It may be changed before Run.
 	MaintenanceInterval time.Duration
 
-	// insertionLock queues the shards, whose transactions exclude each other, before they take a connection and start their timeout.
-	insertionLock *semaphore.Weighted
+	// queue and hasGlobalTerm are shared by the Ingesters of all shards.
+	queue         *insertionQueue
+	hasGlobalTerm *atomic.Bool
 	hasMetrics    bool
 
 	insertedCount, failureCount, gapCount, droppedCount prometheus.Counter
@@ -55,7 +56,7 @@ func New(client *store.Client, tables *eventdb.Tables, logger *slog.Logger, metr
 	}
 	return &Ingester{
 		client: client, outbox: events.NewOutbox(client), tables: tables, logger: logger, MaintenanceInterval: time.Minute,
-		insertionLock: semaphore.NewWeighted(1), hasMetrics: metrics != nil,
+		queue: newInsertionQueue(), hasGlobalTerm: &atomic.Bool{}, hasMetrics: metrics != nil,
 		insertedCount: newCounter("history_events_total", "Events that were written to the history database."),
 		failureCount:  newCounter("event_maintenance_failures_total", "Failures to write events to the history database, or to delete expired ones."),
 		gapCount:      newCounter("history_gaps_total", "Times that the history database lacked events that the store had already deleted."),
@@ -74,8 +75,18 @@ func (i *Ingester) Run(ctx context.Context) {
 	}))
 }
 
+// serveOutbox prefers one process for all outboxes, because only its own batches can share a transaction.
 func (i *Ingester) serveOutbox(ctx context.Context) {
-	i.outbox.RunWhileElected(ctx, "ingest", func(ctx context.Context) { i.reportFailure(ctx, i.runTerm(ctx)) })
+	const jobName = "ingest"
+	if i.shardNumber != sharding.GlobalGroup {
+		i.outbox.RunBesideGlobalHolder(ctx, jobName, i.hasGlobalTerm.Load, func(ctx context.Context) { i.reportFailure(ctx, i.runTerm(ctx)) })
+		return
+	}
+	i.outbox.RunWhileElected(ctx, jobName, func(ctx context.Context) {
+		i.hasGlobalTerm.Store(true)
+		defer i.hasGlobalTerm.Store(false)
+		i.reportFailure(ctx, i.runTerm(ctx))
+	})
 }
 
 func (i *Ingester) reportFailure(ctx context.Context, err error) {

@@ -81,6 +81,42 @@ func TestBatchLimitFollowsLinkAndIgnoresRoundTrips(t *testing.T) {
 	}
 }
 
+// The triggers stand for the round trips of the statements that only a batch with leaves has.
+func TestBatchLimitGrowsBesideFurtherStatements(t *testing.T) {
+	t.Parallel()
+	cluster := databasetest.StartPostgreSQL(t).GetCluster()
+	f, opened := newFixture(t, cluster), databasetest.Open(t, cluster)
+	_, err := opened.ExecuteStatement(t.Context(), `DO $do$ BEGIN
+		CREATE FUNCTION delay_statement() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_sleep(0.1); RETURN NULL; END $$;
+		CREATE TRIGGER delay BEFORE INSERT ON ended_sessions EXECUTE FUNCTION delay_statement();
+		CREATE TRIGGER delay BEFORE DELETE ON open_sessions EXECUTE FUNCTION delay_statement();
+		CREATE TRIGGER delay BEFORE INSERT ON lessons EXECUTE FUNCTION delay_statement();
+		CREATE TRIGGER delay BEFORE INSERT ON webhook_events EXECUTE FUNCTION delay_statement();
+		CREATE TRIGGER delay BEFORE UPDATE ON webhook_state EXECUTE FUNCTION delay_statement();
+		CREATE TRIGGER delay_again AFTER UPDATE ON webhook_state EXECUTE FUNCTION delay_statement();
+	END $do$`)
+	require.NoError(t, err)
+	c := &copier{Ingester: f.Ingester}
+	require.NoError(t, c.insertEvents(t.Context(), []events.StoredEvent{{RosterKey: events.FleetID, Event: roster.Event{Kind: events.KindChanged}}}))
+	require.Eventually(t, func() bool {
+		var leaves []events.StoredEvent
+		for index := range minBatchEventCount + 1 {
+			leaves = append(leaves, events.StoredEvent{RosterKey: "math", Index: index, Event: eventstest.NewSession(1, fmt.Sprint("s", index), time.Now(), time.Hour)[1]})
+		}
+		return c.insertEvents(t.Context(), leaves) == nil && f.queue.limit.getEventCount() > minBatchEventCount
+	}, testTimeout, testInterval)
+}
+
+func TestSmallRemainderJoinsPreviousBatch(t *testing.T) {
+	c := &copier{Ingester: &Ingester{queue: newInsertionQueue()}}
+	var eventCounts []int
+	require.NoError(t, c.splitEvents(make([]events.StoredEvent, 2*minBatchEventCount+3), func(batch *eventdb.Batch, _ bool) error {
+		eventCounts = append(eventCounts, batch.CountEvents())
+		return nil
+	}))
+	require.Equal(t, []int{minBatchEventCount, minBatchEventCount + 3}, eventCounts)
+}
+
 func TestLargeBatchesOfManyShardsNeedOneConnectionEach(t *testing.T) {
 	t.Parallel()
 	tables := eventdb.New(databasetest.Open(t, databasetest.StartPostgreSQL(t).GetCluster()))

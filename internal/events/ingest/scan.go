@@ -55,7 +55,7 @@ func (c *copier) completeScan(ctx context.Context, scan *eventdb.Scan) error {
 			}
 			decoded, err := record.DecodeEvents()
 			scan.Target, stored = scan.Target.ExtendTo(record.Version), append(stored, decoded...)
-			if err == nil && len(stored) >= c.limit.getEventCount() {
+			if err == nil && len(stored) >= c.queue.limit.getEventCount() {
 				err = insertStored(false)
 			}
 			if err != nil {

@@ -34,10 +34,5 @@ func (i *Ingester) waitForSources(ctx context.Context, cursor *eventdb.Cursor) e
 	if err := i.tables.CheckSources(checkContext, cursor); !errors.Is(err, eventdb.ErrCursorChanged) {
 		return err
 	}
-	for _, sourceNumber := range sourceNumbers {
-		if err := i.selectShard(sourceNumber).waitForOutbox(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
+	return i.waitForOutboxes(ctx, sourceNumbers)
 }
