@@ -49,8 +49,8 @@ func (s *Sender) probeReceiver(ctx context.Context, next eventdb.QueuedEvent) (t
 }
 
 func (s *Sender) setSuspectAside(ctx context.Context, event eventdb.QueuedEvent) error {
-	// The next event may be rejected too, and a full batch would take ten requests to isolate it.
-	s.suspect.ID, s.pacer, s.failureStartTime = "", pacer{batchBytes: minBatchBytes}, time.Time{}
+	s.suspect.ID, s.failureStartTime = "", time.Time{}
+	s.pacer.recordRejection()
 	s.retry.restart()
 	return s.tables.SetAside(ctx, event, s.suspect.StatusCode)
 }

@@ -113,12 +113,26 @@ func (s *Sender) Run(ctx context.Context) {
 func (s *Sender) runTerm(ctx context.Context) (err error) {
 	s.failureStartTime, s.reportTime, s.recordTime = time.Time{}, time.Time{}, time.Time{}
 	s.suspect.ID, s.probed.ID = "", ""
-	for pause := time.Duration(0); err == nil && clock.Sleep(ctx, pause); {
+	for pause := time.Duration(0); err == nil && s.waitForNextStep(ctx, pause); {
 		stepContext, cancel := context.WithTimeout(ctx, stepTimeout)
 		pause, err = s.runStep(stepContext)
 		cancel()
 	}
 	return err
+}
+
+// waitForNextStep is clock.Sleep that keeps the backlog's gauges current, because a Retry-After can outlast the threshold of their alert.
+func (s *Sender) waitForNextStep(ctx context.Context, pause time.Duration) bool {
+	endTime := time.Now().Add(pause)
+	for time.Until(endTime) > reportInterval && clock.Sleep(ctx, reportInterval) {
+		reportContext, cancel := context.WithTimeout(ctx, stepTimeout)
+		// An error must not end the term, whose successor would not know the pause. The ingester reports a database that fails.
+		if backlog, err := s.tables.ListBacklog(reportContext, math.MinInt64, 1); err == nil {
+			_ = s.reportBacklog(reportContext, backlog)
+		}
+		cancel()
+	}
+	return clock.Sleep(ctx, time.Until(endTime))
 }
 
 // runStep sends requests until one fails, and returns the pause before the next step.
@@ -221,10 +235,10 @@ func (s *Sender) postBatch(ctx context.Context, backlog []eventdb.QueuedEvent, i
 	if !s.failureStartTime.IsZero() && requestTime.Sub(s.failureStartTime) >= s.failureTimeout-requestTimeout {
 		batchBytes = 0
 	}
-	body, batch := encodeBatch(backlog, batchBytes)
+	body, batch := encodeBatch(s.pacer.selectEvents(backlog), batchBytes)
 	refusal, err := s.postEvents(ctx, body, len(batch))
 	if s.suspect.ID = ""; err == nil {
-		s.pacer.recordSuccess()
+		s.pacer.recordDelivery(len(body), len(batch))
 		return len(batch), 0, nil
 	}
 	pause, isIsolated := s.pacer.recordFailure(err, len(body), len(batch))

@@ -168,6 +168,29 @@ func TestRunOfRejectedEventsBeyondOneStepBlocksNoLaterEvent(t *testing.T) {
 	require.Len(t, rejected, setAsideCount)
 }
 
+func TestFrequentRejectionsNeedFewRequests(t *testing.T) {
+	const eventCount = 1000
+	isRejected := func(index int) bool { return index*index%97 < 5 }
+	f, requestCount, rejectedCount := newFixture(t), &atomic.Int64{}, 0
+	sender := f.newSender(func(_ http.Header, body string) int {
+		requestCount.Add(1)
+		for index := range eventCount {
+			if isRejected(index) && strings.Contains(body, fmt.Sprintf(`"s%d"`, index)) {
+				return http.StatusUnprocessableEntity
+			}
+		}
+		return http.StatusOK
+	})
+	for index := range eventCount {
+		if isRejected(index) {
+			rejectedCount++
+		}
+	}
+	f.queueEvents(eventCount)
+	f.runSteps(sender, 2*eventCount, int64(eventCount-rejectedCount))
+	require.Less(t, requestCount.Load(), int64(7*rejectedCount))
+}
+
 func TestOutageSetsNoEventAside(t *testing.T) {
 	f := newFixture(t)
 	sender := f.newSender(answerWith(http.StatusInternalServerError))
@@ -212,6 +235,21 @@ func TestRateLimitKeepsBatchSizeAndSetsPause(t *testing.T) {
 	f.queueEvents(400)
 	require.Equal(t, 6*time.Minute, f.runSteps(sender, 100, 400))
 	require.EqualValues(t, 8, requestCount.Load())
+}
+
+func TestBacklogGaugesAdvanceDuringRetryAfter(t *testing.T) {
+	f, requestCount := newFixture(t), new(atomic.Int64)
+	sender := f.newSender(func(header http.Header, _ string) int {
+		requestCount.Add(1)
+		header.Set("Retry-After", "3600")
+		return http.StatusServiceUnavailable
+	})
+	f.queueEvents(1)
+	eventstest.StartWorker(t, sender.Run)
+	require.Eventually(t, func() bool { return requestCount.Load() > 0 }, testTimeout, testInterval)
+	ageSeconds := testutil.ToFloat64(sender.metrics.backlogSeconds)
+	require.Eventually(t, func() bool { return testutil.ToFloat64(sender.metrics.backlogSeconds) > ageSeconds }, testTimeout, testInterval)
+	require.EqualValues(t, 1, requestCount.Load())
 }
 
 func TestParseRetryAfter(t *testing.T) {
