@@ -25,4 +25,4 @@
 | Gateways write back the revocations of the audit logs | Rejected first, on the wrong guess that a restore replaces an embedded database. Added after a token without `iat` was valid again once all gateways had restarted. Joins do not wait for it |
 | The cutoff applies until a gateway has written its copy back | Chosen |
 
-**Limits.** A token without `iat` cannot be compared with the cutoff, and refusing it would stop its portal for ever. It is valid again while neither a gateway nor the history database has its revocation. So is any token if a surviving gateway had missed that revocation too. No copy of the revocation exists then, so only a rule that also refuses valid links could help: `galemeet rotate token-key`, twice, is that rule. Deriving a time of issue from `exp` would need a bound on the lifetimes that portals choose.
+**Limits.** A token without `iat` cannot be compared with the cutoff, and refusing it would stop its portal for ever. It is valid again while neither a gateway, the history database nor the [replaced store](bugs/restore-without-history-revives-token.md) has its revocation. So is any token if a surviving gateway had missed that revocation too. No copy of the revocation exists then, so only a rule that also refuses valid links could help: `galemeet rotate token-key`, twice, is that rule. Deriving a time of issue from `exp` would need a bound on the lifetimes that portals choose.

@@ -485,7 +485,9 @@ type GetLogStatusResponse struct {
 	// The members after the last log entry. Absent if the log has none.
 	Membership *StoreMembership `protobuf:"bytes,10,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The store format of the member's build. Zero before format 4.
-	Format        uint32 `protobuf:"varint,11,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,11,opt,name=format,proto3" json:"format,omitempty"`
+	// The members without which this one has started, and which have not answered since, except with a pending restore.
+	AbsentNames   []string `protobuf:"bytes,12,rep,name=absent_names,json=absentNames,proto3" json:"absent_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +597,13 @@ func (x *GetLogStatusResponse) GetFormat() uint32 {
 		return x.Format
 	}
 	return 0
+}
+
+func (x *GetLogStatusResponse) GetAbsentNames() []string {
+	if x != nil {
+		return x.AbsentNames
+	}
+	return nil
 }
 
 type ExportStateRequest struct {
@@ -894,7 +903,7 @@ const file_galemeet_cluster_v1_store_recovery_proto_rawDesc = "" +
 	"\x16AllowBootstrapResponse\"M\n" +
 	"\x13GetLogStatusRequest\x12\x19\n" +
 	"\bmin_term\x18\x01 \x01(\x04R\aminTerm\x12\x1b\n" +
-	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\"\xaa\x03\n" +
+	"\tmember_id\x18\x02 \x01(\x04R\bmemberId\"\xcd\x03\n" +
 	"\x14GetLogStatusResponse\x12\x18\n" +
 	"\arunning\x18\x01 \x01(\bR\arunning\x12\x1d\n" +
 	"\n" +
@@ -913,7 +922,8 @@ const file_galemeet_cluster_v1_store_recovery_proto_rawDesc = "" +
 	"membership\x18\n" +
 	" \x01(\v2$.galemeet.cluster.v1.StoreMembershipR\n" +
 	"membership\x12\x16\n" +
-	"\x06format\x18\v \x01(\rR\x06formatB\r\n" +
+	"\x06format\x18\v \x01(\rR\x06format\x12!\n" +
+	"\fabsent_names\x18\f \x03(\tR\vabsentNamesB\r\n" +
 	"\v_log_age_ns\"9\n" +
 	"\x12ExportStateRequest\x12#\n" +
 	"\rafter_barrier\x18\x01 \x01(\bR\fafterBarrier\"\xb7\x01\n" +

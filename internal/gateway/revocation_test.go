@@ -75,18 +75,23 @@ func TestRevokeMeetingTokensOnRealCluster(t *testing.T) {
 		`.*api/operator +revoke_token:`+auth.GetTokenID(teacherToken), c.runCommand(t, "meeting", "audit", "art"))
 }
 
-// restoreBeforeRevocation revokes a token without an iat claim after a backup, kills every node and restores that backup.
-func restoreBeforeRevocation(t *testing.T) (c *releaseCluster, revokedToken string) {
+// requireRevocationAfterRestore revokes a token without an iat claim after a backup, kills every node, deletes the selected data and restores that backup.
+func requireRevocationAfterRestore(t *testing.T, losesStore, losesHistory bool) {
 	c, backupPath := startReleaseCluster(t, clustertest.BuildBinary(t), false), filepath.Join(t.TempDir(), "backup")
-	revokedToken = c.signAsPortal(t, "student")
+	revokedToken := c.signAsPortal(t, "student")
 	c.runCommand(t, "backup", backupPath)
 	c.runCommand(t, "token", "revoke", revokedToken)
 	require.Contains(t, c.runCommand(t, "meeting", "audit", "art"), "revoke_token")
+	localcluster.KillAll(c.Processes)
+	for _, controller := range c.SelectRole(pki.RoleGlobalController) {
+		if losesStore {
+			require.NoError(t, os.RemoveAll(controller.DataDirectory))
+		}
+	}
+	if losesHistory {
+		require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(c.ConfigPath), "history")))
+	}
 	c.restoreBackup(t, backupPath)
-	return c, revokedToken
-}
-
-func (c *releaseCluster) requireRevokedAfterStart(t *testing.T, revokedToken string) {
 	c.startAll(t)
 	require.NoError(t, c.joinWithToken(t, 0, c.signAsPortal(t, "other")))
 	require.ErrorContains(t, c.joinWithToken(t, 0, revokedToken), "the token was revoked", "the restore has revived the token")
@@ -94,15 +99,17 @@ func (c *releaseCluster) requireRevokedAfterStart(t *testing.T, revokedToken str
 
 func TestRestoreKeepsRevocationThatNoGatewayHas(t *testing.T) {
 	t.Parallel()
-	c, revokedToken := restoreBeforeRevocation(t)
-	c.requireRevokedAfterStart(t, revokedToken)
+	requireRevocationAfterRestore(t, true, false)
 }
 
 func TestRestoreKeepsRevocationThatNeitherGatewayNorDatabaseHas(t *testing.T) {
 	t.Parallel()
+	requireRevocationAfterRestore(t, false, true)
+}
+
+func TestRestoreKeepsRevocationWhoseEveryCopyIsLost(t *testing.T) {
+	t.Parallel()
 	knownbug.ExpectFailure(t, "restore-without-history-revives-token", "the restore has revived the token", func(t *testing.T) {
-		c, revokedToken := restoreBeforeRevocation(t)
-		require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(c.ConfigPath), "history")))
-		c.requireRevokedAfterStart(t, revokedToken)
+		requireRevocationAfterRestore(t, true, true)
 	})
 }

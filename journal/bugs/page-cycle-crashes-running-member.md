@@ -6,6 +6,8 @@
 
 **Cause.** bbolt's search recurses without a limit, and Go cannot recover from that. etcd's own reads use the same search.
 
-**Fix.** None; the bug is open. The comparison is gone, and a checkpoint's scan uses the same search. A check there would leave those reads. With the same damage and no comparison, the member overflowed its stack in etcd's `scheduleCompaction`, which runs every minute. A fix needs a depth limit inside bbolt, and the member would still have to restart. After a restart the member replaces its database (`TestMemberWithCyclicBranchPageCatchesUp`).
+**Fix.** None; the bug is open. The comparison is gone, and a checkpoint's scan uses the same search. A check there would leave those reads. With the same damage and no comparison, the member overflowed its stack in etcd's `scheduleCompaction`, which runs every minute.
+
+**Failed attempt.** A copy of bbolt 1.5.0 with a limit of 64 levels in its search ended the member too, with that limit's panic. The search returns no error, and etcd ends the process itself if a revision is missing, so neither library could pass one up. A member with a corrupt database must also stop, as it does at a checkpoint, so a fix would change only the message. After a restart the member replaces its database (`TestMemberWithCyclicBranchPageCatchesUp`).
 
 **Test.** `TestRunningMemberSurvivesCyclicBranchPage` is an expected failure.

@@ -11,3 +11,5 @@
 **Cost.** About 24 writes of a row in 45 unimpaired minutes instead of 4, and 136 instead of 14 in impaired ones. A client's unreported last interval is still unknown.
 
 **Test.** `TestRecorderKeepsSummaryUntilDatabaseHasItsSession`, `TestRecorderWritesEachReportAndRepeatsLastOne`.
+
+**Limit.** A gateway's crash loses the reports of its last 5 s, or those of a database outage. No report is acknowledged, and the manual states both. Keeping them in the outbox would let an outage fill the store's disks, which stops joins.

@@ -1,11 +1,15 @@
-# A restore trusts the ages of the log files
+# A restore trusted the ages of the log files
 
-**Found by** a model's review of the journal. It is open.
+**Found by** a model's review of the journal.
 
-**How it shows.** Four of five members start without the restored one and acknowledge writes, and then all stop. If the restored member's log is touched, or a clock steps, its backup replaces those writes.
+**How it showed.** Four of five members started without the restored one and acknowledged writes, and then all stopped. If the restored member's log was touched, or a clock stepped, its backup replaced those writes.
 
-**Cause.** The members decide [by the logs' ages](restore-applies-late.md) whether the others have written since the restore.
+**Cause.** The members decided only [by the logs' ages](restore-applies-late.md) whether the others had written since the restore.
 
-**Options, on paper.** `restore` runs while the others are stopped, so nothing but a clock orders it against their writes: their disks are the same whether they ran before it or after it. A note that they ran without that member is also true if it was down before the restore. A time inside the log would survive `touch`, but neither a clock step nor a touch of the others' logs. The next idea is to let the operator confirm a restore while the members wait, which changes the documented steps.
+**Fix.** A restore needs all members stopped, so any later write follows a start without the restored one. A member that starts so records the absent name before it votes, and then counts as having written after that member's restore. It deletes the name once that member answers without a pending restore. The ages still cover members that were only unreachable during the restore.
 
-**Test.** `TestTouchedLogDoesNotReviveSupersededRestore` is expected to fail.
+**Rejected.** On paper: a time inside the log, which survives `touch` but no clock step; and a confirmation by the operator, which changes the steps. The record was first rejected too, because it also holds if the member was down before the restore. That error is safe, and a second restore succeeds.
+
+**Cost.** If four members have started without the fifth, and it has not run since, the first restore on it is refused. One field in the recovery protocol, and the file `absent-members.json`.
+
+**Test.** `TestTouchedLogDoesNotReviveSupersededRestore`, `TestRestoreAppliesOnMemberThatHasReturnedSinceStartWithoutIt`.

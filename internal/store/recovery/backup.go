@@ -131,13 +131,9 @@ func viewExport(ctx context.Context, databasePath string, export exportFunc, rea
 }
 
 // backUpView saves the current keys of view at path.
-func backUpView(ctx context.Context, view checkpoint.View, path string, writeAttachment AttachmentWriter) (err error) {
-	current := &clusterpb.StoreCheckpoint{CompactRevision: view.LastRevision, Revision: view.LastRevision}
-	if current.Hash, err = view.ComputeHash(ctx, current.CompactRevision, current.Revision); err != nil {
-		return err
-	}
+func backUpView(ctx context.Context, view checkpoint.View, path string, writeAttachment AttachmentWriter) error {
 	return writeBackupFile(path, backupHeader, func(content io.Writer) error {
-		err := sendState(view, raftState{checkpoint: current}, func(message *clusterpb.ExportStateResponse) error {
+		err := sendCurrentKeys(ctx, view, func(message *clusterpb.ExportStateResponse) error {
 			_, err := protodelim.MarshalTo(content, message)
 			return err
 		})

@@ -73,7 +73,8 @@ func (m *Manager) prepareDirectory(ctx context.Context, peers []peer) (store.Sta
 		m.failedSourceNames = nil
 		choice, err = decide(&clusterpb.GetLogStatusRequest{})
 	}
-	if (choice.action == actionCopyHighestLog || choice.action == actionMigrate) && !own.isFirstStart && len(others)+1 < len(group.getConfState().Voters) {
+	isMemberAbsent := func() bool { return !own.isFirstStart && len(others)+1 < len(group.getConfState().Voters) }
+	if (choice.action == actionCopyHighestLog || choice.action == actionMigrate) && isMemberAbsent() {
 		m.absentMemberDeadline = cmp.Or(m.absentMemberDeadline, time.Now().Add(absentMemberTimeout))
 		if time.Now().Before(m.absentMemberDeadline) && !slices.ContainsFunc(others, func(status memberStatus) bool { return status.isRunning }) {
 			return 0, fmt.Errorf("one global controller does not answer, and the others wait %v for it", absentMemberTimeout)
@@ -111,6 +112,9 @@ func (m *Manager) prepareDirectory(ctx context.Context, peers []peer) (store.Sta
 	}
 	if choice.action == actionCopyRestore {
 		return 0, errRestoreLacksQuorum
+	}
+	if choice.action == actionCopyHighestLog && isMemberAbsent() {
+		return store.StartModeRestart, m.recordAbsentMembers(group, others, peers)
 	}
 	return store.StartModeRestart, nil
 }
@@ -150,7 +154,7 @@ func collectStatuses(ctx context.Context, peers []peer, request *clusterpb.GetLo
 				name: peers[index].name, isRunning: response.GetRunning(), hasLeader: response.GetHasLeader(),
 				last: position{term: response.GetLastTerm(), index: response.GetLastIndex()}, currentTerm: response.GetCurrentTerm(),
 				isUnusable: response.GetUnusable(), restoreID: response.GetRestoreId(), unmigratedRevision: response.GetUnmigratedRevision(),
-				membership: response.GetMembership(), hasOtherFormat: response.GetFormat() != store.Format,
+				membership: response.GetMembership(), hasOtherFormat: response.GetFormat() != store.Format, absentNames: response.GetAbsentNames(),
 			}
 			if age := time.Duration(response.GetLogAgeNs()); response.LogAgeNs != nil {
 				status.writeTime = timeInterval{earliest: requestTime.Add(-age), latest: time.Now().Add(-age)}

@@ -49,6 +49,8 @@ type memberStatus struct {
 	restoreID uint64
 	// writeTime is that of the last write to the log. For a pending restore, it is the time of the restore.
 	writeTime timeInterval
+	// absentNames is the content of absentMembersFileName.
+	absentNames []string
 	// unmigratedRevision is the revision after last if the store needs a migration, and otherwise zero.
 	unmigratedRevision int64
 	// membership is that after last, or nil if the log has none.

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -34,6 +35,15 @@ func exportDatabase(viewSource viewFunc, log raftState, send sendFunc) error {
 		}
 		return sendState(view, log, send)
 	})
+}
+
+// sendCurrentKeys exports the last revision of view, without a history or a log.
+func sendCurrentKeys(ctx context.Context, view checkpoint.View, send sendFunc) (err error) {
+	current := &clusterpb.StoreCheckpoint{CompactRevision: view.LastRevision, Revision: view.LastRevision}
+	if current.Hash, err = view.ComputeHash(ctx, current.CompactRevision, current.Revision); err != nil {
+		return err
+	}
+	return sendState(view, raftState{checkpoint: current}, send)
 }
 
 // sendState exports state, whose checkpoint is in view. The last message is empty.

@@ -71,8 +71,8 @@ type Manager struct {
 	firstStart *firstStartClaim
 	// releasedIndex is the last log entry that no checkpoint of the running member needs.
 	releasedIndex atomic.Uint64
-	// stopCheckpoints is nil until the member has started.
-	stopCheckpoints func()
+	// stopCheckpoints and stopAbsenceWatch are nil until the member has started.
+	stopCheckpoints, stopAbsenceWatch func()
 	// stopEmulation is nil unless the network is emulated.
 	stopEmulation func()
 	// bootstrapDeadline is the boot time at which the permission of AllowBootstrap ends.
@@ -217,7 +217,7 @@ func (m *Manager) launchMember(mode store.StartMode) (*store.Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	m.member, m.stopCheckpoints = member, m.startCheckpoints(member)
+	m.member, m.stopCheckpoints, m.stopAbsenceWatch = member, m.startCheckpoints(member), m.startAbsenceWatch()
 	if isEmulated {
 		m.stopEmulation, err = emulatePeerNetwork(m.environment, member)
 	}
@@ -252,6 +252,7 @@ func (m *Manager) Close() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.member != nil {
+		m.stopAbsenceWatch()
 		m.stopCheckpoints()
 		m.member.Close()
 	}

@@ -73,7 +73,7 @@ func (m *Manager) findMember(group *clusterpb.StoreMembership, peerAddress strin
 
 // findOwnMember returns nil if group omits this member. A nil group stands for that of the cluster file.
 func (m *Manager) findOwnMember(group *clusterpb.StoreMembership) *storeMember {
-	return m.findMember(cmp.Or(group, m.identity.membership), m.environment.Config.FindGlobalController(m.options.Name).StorePeerAddress)
+	return m.findMember(cmp.Or(group, m.identity.membership), m.configured.FindGlobalController(m.options.Name).StorePeerAddress)
 }
 
 // findIdentity returns the IDs with which this member starts on state.

@@ -52,8 +52,8 @@ func TestMemberStartsOnceItsPeersNamesResolve(t *testing.T) {
 	named := *s.cluster
 	named.Topology = *s.cluster.Clone()
 	addressesByHost := map[string]netip.Addr{}
-	for index := range named.GlobalControllers[1:] {
-		member := &named.GlobalControllers[index+1]
+	for index := range named.GlobalControllers {
+		member := &named.GlobalControllers[index]
 		address := config.ParseAddress(member.StorePeerAddress).Addr()
 		addressesByHost[member.Name] = address
 		member.StorePeerAddress = strings.Replace(member.StorePeerAddress, address.String(), member.Name, 1)

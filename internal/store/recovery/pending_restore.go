@@ -16,6 +16,8 @@ import (
 //
 //   - Members copy a pending restore, but start on it only once a quorum holds it. The earlier store then has no quorum.
 //   - It is superseded if a quorum may have written to the earlier store since. Its holders then count as empty disks.
+//     That includes every member that has started without the holder (see absentMembersFileName), whatever the clocks say.
+//     The logs' ages cover members that were only unreachable during the restore, and never stopped.
 
 // supersededFileName marks a member directory whose restore must never take effect.
 const supersededFileName = "restore-overtaken"
@@ -63,7 +65,7 @@ func isRestoreSuperseded(holder memberStatus, statuses []memberStatus, memberCou
 		case status.last.isRestored() || status.includesRestore(holder):
 		case status.last.getLineage() >= holder.last.getLineage():
 			return true
-		case status.writeTime.isAfter(holder.writeTime):
+		case slices.Contains(status.absentNames, holder.name) || status.writeTime.isAfter(holder.writeTime):
 			writerCount++
 		}
 	}

@@ -4,12 +4,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 func (s *testStore) writeBackup() (path string) {
@@ -99,20 +98,32 @@ func TestFourStoppedMembersWaitForFifthThatMayHoldRestore(t *testing.T) {
 }
 
 func TestTouchedLogDoesNotReviveSupersededRestore(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "restore-trusts-file-ages", "acknowledged keys on member", func(t *testing.T) {
-		t.Run("five members", func(t *testing.T) {
-			s := startTestStore(t, 5)
-			path := s.writeBackup()
-			s.killMembers(s.listMembers()...)
-			s.restoreBackup(0, path)
-			s.startMembers(startWithRecovery, 1, 2, 3, 4)
-			s.writeKeys(5)
-			s.killMembers(s.listMembers()...)
-			logPath, err := dataDirectory(s.getDirectory(0)).findLastLogFile(memberDirectory)
-			require.NoError(t, errors.Join(err, os.Chtimes(logPath, time.Time{}, time.Now().Add(time.Second))))
-			s.startMembers(startWithRecovery, s.listMembers()...)
-			s.requireKeysOn(1, 2, 3, 4)
-		})
-	})
+	s := startTestStore(t, 5)
+	path := s.writeBackup()
+	s.killMembers(s.listMembers()...)
+	s.restoreBackup(0, path)
+	s.startMembers(startWithRecovery, 1, 2, 3, 4)
+	s.writeKeys(5)
+	s.killMembers(s.listMembers()...)
+	logPath, err := dataDirectory(s.getDirectory(0)).findLastLogFile(memberDirectory)
+	require.NoError(t, errors.Join(err, os.Chtimes(logPath, time.Time{}, time.Now().Add(time.Second))))
+	s.startMembers(startWithRecovery, s.listMembers()...)
+	s.requireKeysOn(1, 2, 3, 4)
+}
+
+func TestRestoreAppliesOnMemberThatHasReturnedSinceStartWithoutIt(t *testing.T) {
+	s := startTestStore(t, 5)
+	path := s.writeBackup()
+	s.killMembers(s.listMembers()...)
+	s.startMembers(startWithRecovery, 1, 2, 3, 4)
+	s.writeKeys(5)
+	s.startMembers(startWithRecovery, 0)
+	require.Eventually(t, func() bool {
+		return !slices.ContainsFunc(s.listMembers(), func(member int) bool { return len(dataDirectory(s.getDirectory(member)).readAbsentNames()) > 0 })
+	}, testTimeout, pollInterval)
+	s.killMembers(s.listMembers()...)
+	s.eraseDisk(0)
+	s.restoreBackup(0, path)
+	s.startMembers(startWithRecovery, 0, 1, 2, 3)
+	require.Equal(t, s.acknowledgedCount-5, s.countAcknowledgedKeys(1))
 }

@@ -16,17 +16,30 @@ const recordedPeersFileName = "peers.json"
 func (m *Manager) RecordPeers(controllers []config.GlobalController) error {
 	m.recordedPeersMutex.Lock()
 	defer m.recordedPeersMutex.Unlock()
-	path := m.directory.getPath(recordedPeersFileName)
-	if err := writeSyncedFile(path+".new", func(file *bufio.Writer) error { return json.NewEncoder(file).Encode(controllers) }); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
+	return writeList(m.directory, recordedPeersFileName, controllers)
 }
 
-// readRecordedPeers returns nil if the file is absent or corrupt. It only says whom to ask, never who votes.
-func (d dataDirectory) readRecordedPeers() (controllers []config.GlobalController) {
-	if content, err := os.ReadFile(d.getPath(recordedPeersFileName)); err != nil || json.Unmarshal(content, &controllers) != nil {
+// readRecordedPeers only says whom to ask, never who votes.
+func (d dataDirectory) readRecordedPeers() []config.GlobalController {
+	return readList[config.GlobalController](d, recordedPeersFileName)
+}
+
+// writeList atomically replaces the file fileName in d.
+func writeList[Item any](d dataDirectory, fileName string, items []Item) error {
+	path := d.getPath(fileName)
+	if err := writeSyncedFile(path+".new", func(file *bufio.Writer) error { return json.NewEncoder(file).Encode(items) }); err != nil {
+		return err
+	}
+	if err := os.Rename(path+".new", path); err != nil {
+		return err
+	}
+	return syncDirectory(string(d))
+}
+
+// readList returns nil if the file is absent or corrupt.
+func readList[Item any](d dataDirectory, fileName string) (items []Item) {
+	if content, err := os.ReadFile(d.getPath(fileName)); err != nil || json.Unmarshal(content, &items) != nil {
 		return nil
 	}
-	return controllers
+	return items
 }

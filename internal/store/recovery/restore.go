@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	etcdlease "go.etcd.io/etcd/server/v3/lease"
 	"go.etcd.io/etcd/server/v3/storage/backend"
@@ -89,6 +90,12 @@ func Restore(ctx context.Context, environment *node.Environment, options Restore
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, directory.removeStaging()) }()
+	// An unreadable directory is the usual reason for a restore. Gateways and the audit logs have its revocations too.
+	previous, _ := directory.readLog()
+	var revocations []*mvccpb.KeyValue
+	if shardNumber == sharding.GlobalGroup {
+		revocations, _ = directory.readRevocations(ctx, previous)
+	}
 	var snapshotPath, databaseID string
 	defer func() { err = errors.Join(err, os.RemoveAll(directory.getPath(snapshotDirectory))) }()
 	err = stageBackup(directory, options.BackupPath, func(snapshot io.Reader) (err error) {
@@ -103,11 +110,12 @@ func Restore(ctx context.Context, environment *node.Environment, options Restore
 			return 0, err
 		}
 	}
-	// An unreadable directory is the usual reason for a restore.
-	previous, _ := directory.readLog()
 	minGeneration := max(requestedGeneration, previous.currentTerm>>generationTermShift+1)
 	if shardNumber == sharding.GlobalGroup {
 		minGeneration = max(minGeneration, findVoterGeneration(ctx, environment)+1)
+	}
+	if err := advanceRevision(directory.getDatabasePath(stagingDirectory), time.Now()); err != nil {
+		return 0, err
 	}
 	var backupRevision int64
 	err = editKeys(directory.getDatabasePath(stagingDirectory), func(keys mvcc.KV, _ backend.Backend) (err error) {
@@ -122,6 +130,7 @@ func Restore(ctx context.Context, environment *node.Environment, options Restore
 		if len(attached.KVs) > 0 {
 			databaseID = string(attached.KVs[0].Value)
 		}
+		writeRevocations(keys, revocations)
 		generation, err = raiseGeneration(ctx, keys, minGeneration, options.KeepsAPITokens)
 		if err == nil && shardNumber != sharding.GlobalGroup && generation != requestedGeneration {
 			return fmt.Errorf("the shard has already had generation %d; if that is from this restore, start its members, and otherwise restore the global controllers with --min-generation %d", requestedGeneration, generation)

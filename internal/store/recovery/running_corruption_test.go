@@ -3,13 +3,16 @@ package recovery
 import (
 	"context"
 	"encoding/binary"
+	"io"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/galewood-learning/galemeet/internal/knownbug"
+	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 // startStoreWithoutCheckpoints returns a store whose members read uncheckedEntries from their files, and never verify them.
@@ -41,6 +44,24 @@ func TestRunningMemberServesNoFlippedKey(t *testing.T) {
 			require.Equal(t, uncheckedEntries, actual, "the member has served a corrupt key")
 		}
 	})
+}
+
+func TestFollowerKeepsNoFlippedKey(t *testing.T) {
+	s := startStoreWithoutCheckpoints(t)
+	s.flipBit(0, "revocation")
+	readFirstUpdate := func(ctx context.Context, member int) (entries []store.Entry) {
+		require.Error(t, s.memberClients[member].Follow(ctx, "unchecked/", func(update store.Update) error {
+			entries = update.Entries
+			return io.EOF
+		}))
+		return entries
+	}
+	require.Len(t, readFirstUpdate(s.ctx, 1), len(uncheckedEntries))
+	ctx, cancel := context.WithTimeout(s.ctx, time.Second)
+	defer cancel()
+	for _, entry := range readFirstUpdate(ctx, 0) {
+		require.Contains(t, uncheckedEntries, entry.Key)
+	}
 }
 
 func TestRunningMemberSurvivesCyclicBranchPage(t *testing.T) {

@@ -70,7 +70,7 @@ func (m *Manager) GetLogStatus(ctx context.Context, request *clusterpb.GetLogSta
 		Running: status.isRunning, HasLeader: status.hasLeader,
 		LastTerm: status.last.term, LastIndex: status.last.index, CurrentTerm: status.currentTerm,
 		Unusable: status.isUnusable, RestoreId: status.restoreID, UnmigratedRevision: status.unmigratedRevision,
-		Membership: status.membership, Format: store.Format,
+		Membership: status.membership, Format: store.Format, AbsentNames: status.absentNames,
 	}
 	if !status.writeTime.latest.IsZero() {
 		response.LogAgeNs = new(int64(time.Since(status.writeTime.latest)))
@@ -127,7 +127,7 @@ func (m *Manager) verifyDatabase(path string, log raftState) (summary databaseSu
 func (m *Manager) buildStatus(state raftState, summary databaseSummary) (memberStatus, error) {
 	writeTime, err := m.directory.readLogWriteTime()
 	return memberStatus{
-		name: m.options.Name, last: state.getLastPosition(), currentTerm: state.currentTerm, membership: summary.membership,
+		name: m.options.Name, last: state.getLastPosition(), currentTerm: state.currentTerm, membership: summary.membership, absentNames: m.directory.readAbsentNames(),
 		restoreID: summary.restoreID, unmigratedRevision: summary.unmigratedRevision, writeTime: timeInterval{earliest: writeTime, latest: writeTime},
 	}, err
 }
@@ -194,11 +194,17 @@ func (m *Manager) exportState(ctx context.Context, afterBarrier bool, send sendF
 	if err != nil {
 		return err
 	}
+	sendUnlocked := func(message *clusterpb.ExportStateResponse) error {
+		unlock()
+		return send(message)
+	}
 	var log raftState
 	viewSource := newServerViewFunc(server)
 	switch {
 	case server == nil && afterBarrier:
 		err = errors.New("store member is not running")
+	case server == nil && m.readStoppedStatus(true).unmigratedRevision > 0:
+		return viewDatabase(m.directory.getPath(replayedFileName), func(view checkpoint.View) error { return sendCurrentKeys(ctx, view, sendUnlocked) })
 	case server == nil:
 		log, err = m.stoppedLog.readLog(m.directory)
 		viewSource = func(read func(checkpoint.View) error) error {
@@ -215,10 +221,7 @@ func (m *Manager) exportState(ctx context.Context, afterBarrier bool, send sendF
 	if err != nil {
 		return err
 	}
-	return exportDatabase(viewSource, log, func(message *clusterpb.ExportStateResponse) error {
-		unlock()
-		return send(message)
-	})
+	return exportDatabase(viewSource, log, sendUnlocked)
 }
 
 func newServerViewFunc(server *etcdserver.EtcdServer) viewFunc {

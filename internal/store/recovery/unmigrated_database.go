@@ -116,13 +116,21 @@ func buildDatabaseFromPairs(path string, compactRevision int64, pairs iter.Seq[*
 // buildCompactedDatabase creates a database at path with the keys that view has at revision.
 func buildCompactedDatabase(view checkpoint.View, revision int64, path string) error {
 	return buildDatabase(path, revision, func(visit checkpoint.Visitor) error {
-		// The earlier releases require an entry at the compaction revision. A deletion of an absent key is one without effect.
-		tombstone, err := proto.Marshal(&mvccpb.KeyValue{Key: []byte(barrierKey)})
-		if err = errors.Join(err, view.Scan(revision, revision, visit)); err != nil {
+		if err := view.Scan(revision, revision, visit); err != nil {
 			return err
 		}
-		return visit(append(mvcc.RevToBytes(mvcc.Revision{Main: revision, Sub: math.MaxInt32}, mvcc.NewRevBytes()), 't'), tombstone)
+		// The earlier releases require an entry at the compaction revision.
+		return visitEmptyRevision(revision, visit)
 	})
+}
+
+// visitEmptyRevision passes visit a last entry of revision that has no effect: the deletion of an absent key.
+func visitEmptyRevision(revision int64, visit checkpoint.Visitor) error {
+	tombstone, err := proto.Marshal(&mvccpb.KeyValue{Key: []byte(barrierKey)})
+	if err != nil {
+		return err
+	}
+	return visit(append(mvcc.RevToBytes(mvcc.Revision{Main: revision, Sub: math.MaxInt32}, mvcc.NewRevBytes()), 't'), tombstone)
 }
 
 // backUpUnmigratedView saves the current keys of view at path, in a backup that the earlier releases can restore.

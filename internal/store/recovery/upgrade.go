@@ -125,20 +125,14 @@ func (m *Manager) compareUnmigratedStores(ctx context.Context, own memberStatus,
 	slices.SortFunc(remaining, func(left, right memberStatus) int {
 		return cmp.Compare(left.unmigratedRevision, right.unmigratedRevision)
 	})
-	isConfirmed := false
+	prefixes, isConfirmed := slices.Clone(remaining), false
 	// confirmed is the last member whose whole store equals a prefix of this one.
 	var confirmed *memberStatus
 	for len(remaining) > 0 {
 		revision := remaining[0].unmigratedRevision
 		equalNames, differingNames, err := m.compareAtRevision(ctx, revision, remaining, peers)
-		switch {
-		case err != nil:
+		if err = cmp.Or(err, checkAgreement(revision, equalNames, differingNames)); err != nil {
 			return err
-		case len(equalNames) == 0 && len(differingNames) > 1:
-			return fmt.Errorf("%w: its keys at revision %d differ from those of %q", checkpoint.ErrCorrupt, revision, differingNames)
-		case len(equalNames) == 0 && len(differingNames) == 1:
-			return fmt.Errorf("its keys at revision %d differ from those of %q, and no third copy shows which database is corrupt; "+
-				"start all global controllers, or restore the output of galemeet backup --data-directory of the intact one", revision, differingNames[0])
 		}
 		if index := slices.IndexFunc(remaining, func(other memberStatus) bool {
 			return other.unmigratedRevision == revision && slices.Contains(equalNames, other.name)
@@ -151,12 +145,64 @@ func (m *Manager) compareUnmigratedStores(ctx context.Context, own memberStatus,
 		})
 	}
 	if !isConfirmed {
-		m.environment.Logger.Warn("no other global controller has a recent store, so only the checksums of its records verify this one before the migration")
+		return m.compareWithStaleStores(ctx, own, log, prefixes, peers)
 	}
 	if confirmed == nil || confirmed.unmigratedRevision == finalRevision {
 		return nil
 	}
 	return m.rebuildReplayedCopy(ctx, confirmed.unmigratedRevision, log.entries[log.countEntriesUpTo(confirmed.last.index):])
+}
+
+// checkAgreement returns an error if the member's keys at revision differ from some copy, and equal none.
+func checkAgreement(revision int64, equalNames, differingNames []string) error {
+	switch {
+	case len(equalNames) > 0 || len(differingNames) == 0:
+		return nil
+	case len(differingNames) > 1:
+		return fmt.Errorf("%w: its keys at revision %d differ from those of %q", checkpoint.ErrCorrupt, revision, differingNames)
+	}
+	return fmt.Errorf("its keys at revision %d differ from those of %q, and no third copy shows which database is corrupt; "+
+		"start all global controllers, or restore the output of galemeet backup --data-directory of the intact one", revision, differingNames[0])
+}
+
+// compareWithStaleStores compares the member's last revision with the store of each of stale, after the rest of log.
+// The member has compacted their last revisions.
+func (m *Manager) compareWithStaleStores(ctx context.Context, own memberStatus, log raftState, stale []memberStatus, peers []peer) error {
+	expected, err := m.hashReplayedCopy(ctx, own.unmigratedRevision)
+	if err != nil {
+		return err
+	}
+	var equalNames, differingNames []string
+	for _, other := range stale {
+		path, err := m.directory.createStaging()
+		if err == nil {
+			_, err = importState(path, func(send sendFunc) error { return receiveExport(ctx, findPeer(peers, other.name).client, false, send) })
+		}
+		if err == nil {
+			err = replayEntries(ctx, path, log.entries[log.countEntriesUpTo(other.last.index):], nil)
+		}
+		if err == nil {
+			err = viewDatabase(path, func(view checkpoint.View) error {
+				hash, err := view.ComputeHash(ctx, view.LastRevision, view.LastRevision)
+				switch {
+				case view.LastRevision != own.unmigratedRevision: // As in rebuildReplayedCopy, the copy lacks an earlier quota alarm.
+				case hash == expected.Hash:
+					equalNames = append(equalNames, other.name)
+				default:
+					differingNames = append(differingNames, other.name)
+				}
+				return err
+			})
+		}
+		if err != nil {
+			// The message is not wrapped, because checkpoint.ErrCorrupt would discard this member's store.
+			return fmt.Errorf("compare it with %q: %s", other.name, err.Error())
+		}
+	}
+	if len(equalNames)+len(differingNames) == 0 {
+		m.environment.Logger.Warn("the log of this global controller continues no other one's store, so only the checksums of its records verify this one before the migration")
+	}
+	return checkAgreement(own.unmigratedRevision, equalNames, differingNames)
 }
 
 // rebuildReplayedCopy replaces the revisions after confirmedRevision, which no other member can confirm, by the result of laterEntries.

@@ -17,6 +17,10 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
 
 	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/store"
@@ -171,18 +175,60 @@ func TestMigrationTakesWritesThatOnlyOneDiskHasFromItsLog(t *testing.T) {
 	s.requireMigratedKeys(expected, 0, 1, 2)
 }
 
+// leaveOnlyStaleSecondCopy stops all three members. Member 1 has compacted the last revision of member 0, and member 2 has lost its disk.
+func (s *testStore) leaveOnlyStaleSecondCopy() (keyDescriptions []string) {
+	s.killMembers(0)
+	s.writeKeys(1)
+	revision := s.applyOperations(clientv3.OpPut("compacted", ""))
+	require.NoError(s.t, s.client.Retry(s.ctx, func(ctx context.Context, etcd *clientv3.Client) error {
+		_, err := etcd.Compact(ctx, revision)
+		return err
+	}))
+	s.waitForDatabaseFiles()
+	keyDescriptions = s.describeKeys(1)
+	s.killMembers(1, 2)
+	s.eraseDisk(2)
+	return keyDescriptions
+}
+
 func TestMigrationDetectsCorruptKeyWithoutRecentSecondCopy(t *testing.T) {
+	s := startUnmigratedStore(t, 3)
+	expected := s.leaveOnlyStaleSecondCopy()
+	restoreDisk := s.saveDisk(1)
+	s.flipBit(1, "revocation")
+	s.startMembers(startWithRecovery, 0, 1, 2)
+	s.requireMembersWaiting(0, 1, 2)
+	require.Empty(t, s.findFiles(UpgradeBackupName))
+
+	s.killMembers(1)
+	restoreDisk()
+	s.startMembers(startWithRecovery, 1)
+	s.requireMigratedKeys(expected, 0, 1, 2)
+}
+
+// appendUncommittedEntries extends the log of the stopped member, like that of a leader that has lost its quorum.
+func (s *testStore) appendUncommittedEntries(member int, entryCount uint64) {
+	state, err := dataDirectory(s.getDirectory(member)).readLog()
+	require.NoError(s.t, err)
+	log, err := wal.Open(zap.NewNop(), dataDirectory(s.getDirectory(member)).getPath(memberDirectory, "wal"), &walpb.Snapshot{})
+	require.NoError(s.t, err)
+	_, hardState, _, err := log.ReadAll()
+	require.NoError(s.t, err)
+	var entries []*raftpb.Entry
+	for offset := range entryCount {
+		entries = append(entries, &raftpb.Entry{Term: new(state.getLastPosition().term), Index: new(state.getLastPosition().index + 1 + offset)})
+	}
+	require.NoError(s.t, errors.Join(log.Save(hardState, entries), log.Close()))
+}
+
+func TestMigrationDetectsCorruptKeyBesideDivergedLog(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "migration-trusts-one-disk", "keys of member 0", func(t *testing.T) {
 		t.Run("three members", func(t *testing.T) {
 			s := startUnmigratedStore(t, 3)
-			s.killMembers(0)
-			s.writeKeys(1)
-			revision := s.applyOperations(clientv3.OpPut("compacted", ""))
-			require.NoError(t, s.client.Retry(s.ctx, func(ctx context.Context, etcd *clientv3.Client) error {
-				_, err := etcd.Compact(ctx, revision)
-				return err
-			}))
+			s.killMembers(0, 1, 2)
+			s.appendUncommittedEntries(0, 10)
+			s.startMembers(startUnmigrated, 1, 2)
 			s.waitForDatabaseFiles()
 			expected := s.describeKeys(1)
 			s.killMembers(1, 2)
