@@ -139,7 +139,7 @@ func completeIdentity(identity node.Identity, cluster *config.Cluster) (node.Ide
 		return identity, fmt.Errorf("the cluster file has no %s with the name %q", identity.Role, identity.Name)
 	}
 	if identity.Address = config.ParseAddress(address).Addr(); !identity.Address.IsValid() {
-		return identity, fmt.Errorf("the DNS name in the address %q of %s does not resolve", address, identity.Name)
+		return identity, fmt.Errorf("the DNS name in the address %q of %s does not resolve, or only to a loopback address; check /etc/hosts", address, identity.Name)
 	}
 	return identity, nil
 }

@@ -37,7 +37,7 @@ var ErrShardUnavailable = status.Error(codes.Unavailable, "a shard of the store 
 //
 // A unary call tries each replica at most once, for at most leaderTimeout, and fails with
 // UNAVAILABLE if none leads. A stream fails if a receive waits for leaderTimeout;
-// the next stream then opens to the next replica.
+// the next stream then opens to the next replica. It fails earlier if another replica leads.
 type LeaderConnection struct {
 	network *Network
 	// replicas is replaced, never modified.
@@ -166,7 +166,14 @@ func (c *LeaderConnection) NewStream(ctx context.Context, description *grpc.Stre
 		abandon()
 		return nil, err
 	}
-	return &leaderStream{ClientStream: stream, connection: c, timer: timer, abandon: abandon}, nil
+	followSuccessor := func(ctx context.Context) {
+		if leaderIndex, isFound := findSuccessor(ctx, replicas, index); isFound {
+			c.leaderIndex.CompareAndSwap(index, leaderIndex)
+			cancel()
+			c.cancelCalls(replicas[index])
+		}
+	}
+	return &leaderStream{ClientStream: stream, connection: c, timer: timer, abandon: abandon, followSuccessor: followSuccessor}, nil
 }
 
 // Close closes the connections to all replicas.
@@ -194,10 +201,15 @@ type leaderStream struct {
 	connection *LeaderConnection
 	timer      *time.Timer
 	abandon    func()
+	// followSuccessor ends the stream if another replica leads before its argument ends.
+	followSuccessor func(context.Context)
 }
 
 func (s *leaderStream) RecvMsg(message any) error {
 	s.timer.Reset(leaderTimeout)
+	searchContext, endSearch := context.WithCancel(context.Background())
+	defer endSearch()
+	defer time.AfterFunc(successorSearchDelay, func() { s.followSuccessor(searchContext) }).Stop()
 	err := s.ClientStream.RecvMsg(message)
 	s.timer.Stop()
 	if err != nil {

@@ -95,6 +95,32 @@ func TestTimeoutOfAStreamEndsTheCallsToItsReplica(t *testing.T) {
 	require.NoError(t, connection.getCallScope(connection.ListReplicas()[0]).ctx.Err(), "later calls try the replica again")
 }
 
+func TestSilentStreamFollowsSuccessorOfItsLeader(t *testing.T) {
+	newNetwork := createCluster(t)
+	network, serverNetwork := newNetwork(pki.RoleGateway), newNetwork(pki.RoleGlobalController)
+	// The first replica sends one message on a stream, and is then silent.
+	controllers := []config.GlobalController{{Address: serveHealth(t, serverNetwork, pki.RoleGateway)}}
+	for _, isLeader := range []bool{false, true} {
+		listener, server := listenOnFreePort(t, serverNetwork), serverNetwork.NewServer(pki.RoleGateway)
+		RegisterLeadershipServer(server, func() bool { return isLeader })
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(server.Stop)
+		controllers = append(controllers, config.GlobalController{Address: listener.Addr().String()})
+	}
+	connection, err := network.DialLeader(controllers)
+	require.NoError(t, err)
+	defer connection.Close()
+	// A timeout selects the next replica, and only the search the last. A stall of this process can prevent one search.
+	require.Eventually(t, func() bool {
+		connection.leaderIndex.Store(0)
+		stream, err := grpc_health_v1.NewHealthClient(connection).Watch(t.Context(), &grpc_health_v1.HealthCheckRequest{})
+		for err == nil {
+			_, err = stream.Recv()
+		}
+		return connection.leaderIndex.Load() == 2
+	}, 20*time.Second, time.Millisecond)
+}
+
 func TestDelayAndStallEmulatedConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		getConditions := func(path Path) Conditions {

@@ -70,10 +70,12 @@ func (t *Topology) resolveHosts(lookUp LookUpFunc) {
 	ctx, cancel := context.WithTimeout(context.Background(), resolveTimeout)
 	defer cancel()
 	var lookups sync.WaitGroup
+	names := map[*string]string{}
 	for _, address := range t.listAddresses() {
 		if ParseAddress(*address).IsValid() {
 			continue
 		}
+		names[address] = *address
 		lookups.Go(func() {
 			host, port, _ := net.SplitHostPort(*address) // Validate has accepted it.
 			if results, _ := lookUp(ctx, "ip", host); len(results) > 0 {
@@ -85,13 +87,20 @@ func (t *Topology) resolveHosts(lookUp LookUpFunc) {
 		})
 	}
 	lookups.Wait()
+	// Debian's /etc/hosts maps a host's own name to 127.0.1.1, at which no other host reaches it.
+	hasOtherHosts := slices.ContainsFunc(t.listAddresses(), func(address *string) bool { return ParseAddress(*address).Addr().IsGlobalUnicast() })
+	for address, name := range names {
+		if hasOtherHosts && ParseAddress(*address).Addr().IsLoopback() {
+			*address = name
+		}
+	}
 }
 
 // CheckResolved returns an error for the first address whose DNS name did not resolve.
 func (t *Topology) CheckResolved() error {
 	for _, address := range t.listAddresses() {
 		if !ParseAddress(*address).IsValid() {
-			return fmt.Errorf("the DNS name in the controller address %q does not resolve", *address)
+			return fmt.Errorf("the DNS name in the controller address %q does not resolve, or only to a loopback address", *address)
 		}
 	}
 	return nil

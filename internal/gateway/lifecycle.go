@@ -64,6 +64,8 @@ func (g *gateway) watchAssignments(ctx context.Context, incarnation uint64) {
 	for ctx.Err() == nil {
 		err := g.receiveAssignments(ctx, incarnation)
 		g.environment.Logger.Debug("assignment watch ended", "error", err)
+		// The global leader is the store's leader, and an idle store client would notice its loss only by a timeout.
+		g.store.RequestProbe()
 		g.forwarders.SetProbeTargets(nil)
 		g.reportLeaderSilence()
 		clock.Sleep(ctx, pollInterval)

@@ -9,6 +9,7 @@ import (
 	"net/http/cookiejar"
 	"net/http/httptest"
 	"net/url"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,7 +22,9 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
+	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
 const ltiClaimPrefix = "https://purl.imsglobal.org/spec/lti/claim/"
@@ -113,32 +116,63 @@ func (p *testPlatform) testCacheAndRotateKeys(t *testing.T) {
 	}
 }
 
-func (p *testPlatform) testSeparateDeployments(t *testing.T) {
+// requireMeeting repeats a launch until the gateways know its deployment.
+func (p *testPlatform) requireMeeting(t *testing.T, deploymentID, courseID, expectedID string) {
+	t.Helper()
 	keyring, err := auth.LoadClusterKeyring(p.cluster.SecretsDirectory)
 	require.NoError(t, err)
-	requireMeeting := func(deploymentID, courseID, expectedID string) {
-		changes := jwt.MapClaims{ltiClaimPrefix + "deployment_id": deploymentID, ltiClaimPrefix + "context": map[string]string{"id": courseID}}
-		var page string
-		require.Eventually(t, func() bool {
-			page = p.fetchLaunchPage(t, p.key.Load(), changes)
-			return !strings.Contains(page, "is not registered")
-		}, stepTimeout, pollInterval)
-		claims, err := keyring.VerifyToken(extractPageToken(t, page), time.Now())
-		require.NoError(t, err)
-		require.Equal(t, expectedID, claims.MeetingID)
-	}
+	changes := jwt.MapClaims{ltiClaimPrefix + "deployment_id": deploymentID, ltiClaimPrefix + "context": map[string]string{"id": courseID}}
+	var page string
+	require.Eventually(t, func() bool {
+		page = p.fetchLaunchPage(t, p.key.Load(), changes)
+		return !strings.Contains(page, "is not registered")
+	}, stepTimeout, pollInterval)
+	claims, err := keyring.VerifyToken(extractPageToken(t, page), time.Now())
+	require.NoError(t, err)
+	require.Equal(t, expectedID, claims.MeetingID)
+}
+
+func (p *testPlatform) testSeparateDeployments(t *testing.T) {
 	for range 2 {
-		requireMeeting("1", "12", "school-1.lti:12")
-		requireMeeting("0", "12", "school-1.lti:0:12")
-		requireMeeting("0", "13", "school-1.lti:13")
+		p.requireMeeting(t, "1", "12", "school-1.lti:12")
+		p.requireMeeting(t, "0", "12", "school-1.lti:0:12")
+		p.requireMeeting(t, "0", "13", "school-1.lti:13")
 	}
 	// The platform's administrator adds the tool again, as deployment 5 instead of 1.
 	p.cluster.runCommand(t, "school", "register", p.Name, "--lti-deployment-ids", "5,0")
-	requireMeeting("5", "13", "school-1.lti:5:13")
-	requireMeeting("0", "12", "school-1.lti:0:12")
-	requireMeeting("5", "12", "school-1.lti:12")
+	p.requireMeeting(t, "5", "13", "school-1.lti:5:13")
+	p.requireMeeting(t, "0", "12", "school-1.lti:0:12")
+	p.requireMeeting(t, "5", "12", "school-1.lti:12")
 	p.cluster.runCommand(t, "school", "register", p.Name, "--lti-deployment-ids", "0,1,5")
-	requireMeeting("1", "12", "school-1.lti:1:12")
+	p.requireMeeting(t, "1", "12", "school-1.lti:1:12")
+
+	// An earlier list of deployments returns, but not its owners.
+	p.requireMeeting(t, "1", "14", "school-1.lti:14")
+	p.cluster.runCommand(t, "school", "register", p.Name, "--lti-deployment-ids", "6")
+	p.requireMeeting(t, "6", "14", "school-1.lti:14")
+	p.cluster.runCommand(t, "school", "register", p.Name, "--lti-deployment-ids", "0,1,5")
+	p.requireMeeting(t, "5", "14", "school-1.lti:14")
+	p.requireMeeting(t, "1", "14", "school-1.lti:1:14")
+}
+
+func TestRestoreKeepsOwnersOfLTICourses(t *testing.T) {
+	c := startCluster(t, localcluster.Options{
+		Zones:     []localcluster.Zone{{Name: "north", ForwarderCount: 1, GatewayCount: 2}},
+		Configure: func(cluster *config.Cluster) { cluster.Lease.OutageDuration = 0 },
+	})
+	p, backupPath := c.startPlatform(t, "school-1"), filepath.Join(t.TempDir(), "backup")
+	c.runCommand(t, "backup", backupPath)
+	p.requireMeeting(t, "0", "12", "school-1.lti:12")
+	p.requireMeeting(t, "1", "12", "school-1.lti:1:12")
+	require.Contains(t, c.runCommand(t, "meeting", "audit", "school-1.lti:12"), "claim_course:0")
+
+	localcluster.KillAll(c.Processes)
+	target := c.SelectRole(pki.RoleGlobalController)[0]
+	c.runCommand(t, "restore", backupPath, "--name", target.Name, "--data-directory", target.DataDirectory, "--keep-api-tokens")
+	startAndWait(t, c.Processes...)
+	p.waitForMessageKey(t, "")
+	p.requireMeeting(t, "1", "12", "school-1.lti:1:12")
+	p.requireMeeting(t, "0", "12", "school-1.lti:12")
 }
 
 func (p *testPlatform) testAcceptNonceOnce(t *testing.T) {

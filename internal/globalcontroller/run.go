@@ -15,6 +15,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/provision"
@@ -113,6 +114,7 @@ func (r *replica) run(ctx context.Context, address string, options Options) erro
 	}
 	server := r.environment.Network.NewServer(pki.RoleGlobalController, pki.RoleGateway, pki.RoleForwarder, pki.RoleRecorder, pki.RoleTURN, pki.RoleOperator)
 	clusterpb.RegisterGlobalControllerServer(server, r)
+	clusternet.RegisterLeadershipServer(server, func() bool { return r.term.Load() != nil })
 	clusterpb.RegisterWitnessDirectoryServer(server, witnessDirectory{replica: r})
 	clusterpb.RegisterShardReachabilityServer(server, shardReachability{replica: r})
 	authorizeCaller := func(ctx context.Context, allowedRoles ...pki.Role) error {
@@ -212,7 +214,8 @@ func (r *replica) leadWhenElected(ctx context.Context) error {
 		// An alarm applies to all members, so no other replica could start a term either.
 		if r.termStartErr.Load() == nil || !r.member.IsLeader() || r.member.HasAlarm() {
 			failedStartCount = 0
-		} else if failedStartCount++; failedStartCount%maxFailedStartCount == 0 {
+		} else if failedStartCount++; failedStartCount%maxFailedStartCount == 0 || errors.Is(err, context.DeadlineExceeded) {
+			// A start times out if this member's database is stalled, which Raft does not notice.
 			r.resignLeadership(err)
 		}
 		clock.Sleep(ctx, termRetryInterval)

@@ -102,3 +102,24 @@ func TestStoreAlarmCausesNoResignation(t *testing.T) {
 	require.Zero(t, counter.resignationCount.Load())
 	require.Error(t, self.checkStore())
 }
+
+func TestLeaderWithStalledDatabaseResignsAfterOneTimeout(t *testing.T) {
+	t.Parallel()
+	members := storetest.StartThreeMembers(t)
+	counter := &messageCounter{Handler: slog.DiscardHandler}
+	self := startLeadingReplica(t, members, slog.New(counter))
+	require.Eventually(t, func() bool {
+		returnLeadership(t, members, self.member)
+		return self.term.Load() != nil
+	}, time.Minute, 10*time.Millisecond)
+	// Raft continues while the database applies nothing.
+	transaction := self.member.GetServer().Backend().BatchTx()
+	transaction.LockOutsideApply()
+	defer transaction.Unlock()
+	earlierTermCount := counter.termCount.Load()
+	if current := self.term.Load(); current != nil {
+		current.end(context.DeadlineExceeded)
+	}
+	require.Eventually(t, func() bool { return !self.member.IsLeader() }, time.Minute, 10*time.Millisecond)
+	require.Less(t, counter.termCount.Load()-earlierTermCount, int64(maxFailedStartCount/2))
+}

@@ -157,7 +157,10 @@ func (c *Client) Attempt(ctx context.Context, request func(context.Context, *cli
 		c.failureStartTime.Store(nil)
 	} else if ctx.Err() == nil {
 		c.failureStartTime.CompareAndSwap(nil, new(time.Now()))
-		c.abandonMember(index)
+		// The probe has already selected the new leader, which may be this member.
+		if !errors.Is(err, errLeaderReplaced) {
+			c.abandonMember(index)
+		}
 	}
 	return err
 }
@@ -201,5 +204,5 @@ func (c *Client) Retry(ctx context.Context, request func(context.Context, *clien
 
 func (c *Client) abandonMember(index int32) {
 	c.currentIndex.CompareAndSwap(index, (index+1)%c.members.Load().indexCount)
-	c.requestProbe()
+	c.RequestProbe()
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,8 @@ import (
 const (
 	// probeTimeout bounds the search for the leader after a failed request.
 	probeTimeout = 300 * time.Millisecond
+	// probeRepetitionInterval lets a probe that waits for a silent leader notice its successor.
+	probeRepetitionInterval = 50 * time.Millisecond
 	// probeInterval is how often a client checks that its member is the leader.
 	// A follower serves writes too, at the cost of one more round trip.
 	probeInterval = 2 * time.Second
@@ -24,6 +27,9 @@ const (
 	databaseStallTimeout = 2 * time.Second
 )
 
+// errLeaderReplaced ends an attempt whose request the earlier leader may have lost.
+var errLeaderReplaced = fmt.Errorf("the store has a new leader: %w", context.DeadlineExceeded)
+
 // leaderRecord is what the probes know about the leader. It is immutable.
 type leaderRecord struct {
 	index int32
@@ -31,6 +37,8 @@ type leaderRecord struct {
 	// confirmTime is the end of the last probe that the leader answered. stallTime is
 	// the start of the first one of those in a row in which it sent no status, or zero.
 	confirmTime, stallTime time.Time
+	// termEnded is shared by the records of one term, and closed after that of another has replaced them.
+	termEnded chan struct{}
 }
 
 // probeResult is the status of the members of the highest Raft term. leaderIndex is -1 if the leader sent none.
@@ -40,7 +48,8 @@ type probeResult struct {
 	followerIndexes []int32
 }
 
-func (c *Client) requestProbe() {
+// RequestProbe makes the client look for the leader now, in the background.
+func (c *Client) RequestProbe() {
 	select {
 	case c.probeRequests <- struct{}{}:
 	default:
@@ -51,7 +60,7 @@ func (c *Client) requestProbe() {
 func (c *Client) trackLeader(ctx context.Context) {
 	for ctx.Err() == nil {
 		if !c.selectLeader(ctx) && len(c.getMembers()) > 1 {
-			clock.Sleep(ctx, 2*retryInterval)
+			clock.Sleep(ctx, probeRepetitionInterval)
 			continue
 		}
 		select {
@@ -74,7 +83,13 @@ func (c *Client) selectLeader(ctx context.Context) bool {
 	result := c.probeMembers(ctx)
 	switch currentIndex := c.currentIndex.Load(); {
 	case result.leaderIndex >= 0:
-		c.leader.Store(&leaderRecord{index: result.leaderIndex, term: result.term, confirmTime: time.Now()})
+		termEnded := make(chan struct{})
+		if known != nil && known.term == result.term {
+			termEnded = known.termEnded
+		} else if known != nil {
+			defer close(known.termEnded)
+		}
+		c.leader.Store(&leaderRecord{index: result.leaderIndex, term: result.term, confirmTime: time.Now(), termEnded: termEnded})
 		c.currentIndex.Store(result.leaderIndex)
 	case <-isKnownLeaderRunning && known.index == currentIndex && known.term >= result.term && c.recordStall(*known, startTime):
 	case len(result.followerIndexes) > 0 && !slices.Contains(result.followerIndexes, c.currentIndex.Load()):
@@ -122,7 +137,7 @@ func (c *Client) pingMember(ctx context.Context, index int32) bool {
 	return err == nil
 }
 
-// probeMembers asks all members for their status at once.
+// probeMembers asks all members for their status at once, and again every probeRepetitionInterval, until ctx ends or the leader is known.
 //
 // A leader with a stalled disk still names itself after its successor's election. Only the
 // highest Raft term therefore counts, and one of any majority of the members reports it.
@@ -130,29 +145,33 @@ func (c *Client) probeMembers(ctx context.Context) probeResult {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var mutex sync.Mutex
-	result, answerCount := probeResult{leaderIndex: -1}, 0
+	result, hasAnswered := probeResult{leaderIndex: -1}, map[int32]bool{}
 	var probes sync.WaitGroup
 	members := c.getMembers()
+	// recordStatus reports whether the leader is still unknown.
+	recordStatus := func(index int32, status *etcdserverpb.StatusResponse) bool {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if status.RaftTerm > result.term {
+			result = probeResult{term: status.RaftTerm, leaderIndex: -1}
+		}
+		switch {
+		case status.RaftTerm < result.term || status.Leader == 0:
+		case status.Leader == status.Header.MemberId:
+			result.leaderIndex = index
+		default:
+			result.followerIndexes = append(result.followerIndexes, index)
+		}
+		if hasAnswered[index] = true; result.leaderIndex >= 0 && len(hasAnswered) > len(members)/2 {
+			cancel()
+		}
+		return result.leaderIndex < 0
+	}
 	for index, member := range members {
 		probes.Go(func() {
-			status, err := etcdserverpb.NewMaintenanceClient(member.ActiveConnection()).Status(ctx, &etcdserverpb.StatusRequest{})
-			if err != nil || status.IsLearner {
-				return
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			if status.RaftTerm > result.term {
-				result = probeResult{term: status.RaftTerm, leaderIndex: -1}
-			}
-			switch {
-			case status.RaftTerm < result.term || status.Leader == 0:
-			case status.Leader == status.Header.MemberId:
-				result.leaderIndex = index
-			default:
-				result.followerIndexes = append(result.followerIndexes, index)
-			}
-			if answerCount++; result.leaderIndex >= 0 && answerCount > len(members)/2 {
-				cancel()
+			for isActive := true; isActive; {
+				status, err := etcdserverpb.NewMaintenanceClient(member.ActiveConnection()).Status(ctx, &etcdserverpb.StatusRequest{})
+				isActive = err == nil && !status.IsLearner && recordStatus(index, status) && clock.Sleep(ctx, probeRepetitionInterval)
 			}
 		})
 	}
@@ -160,17 +179,27 @@ func (c *Client) probeMembers(ctx context.Context) probeResult {
 	return result
 }
 
-// superviseAttempt cancels an attempt on the member with index once a probe has not confirmed leader, the record at
-// the attempt's start. It starts after half of the request timeout, and returns when ctx ends.
+// superviseAttempt cancels an attempt on the member with index once a probe has found a successor of leader, the record at the
+// attempt's start, or has not confirmed that record. It starts after half of the request timeout, and returns when ctx ends.
 //
 // A leader loses no request within its term, so a repetition would only add to the queue in which the attempt waits.
 func (c *Client) superviseAttempt(ctx context.Context, cancel context.CancelCauseFunc, index int32, leader *leaderRecord) {
+	var termEnded <-chan struct{}
+	if leader != nil {
+		termEnded = leader.termEnded
+	}
 	for {
 		probeTime := time.Now()
-		if c.requestProbe(); !clock.Sleep(ctx, c.requestTimeout/2) {
+		c.RequestProbe()
+		select {
+		case <-ctx.Done():
 			return
+		case <-termEnded:
+			cancel(errLeaderReplaced)
+			return
+		case <-time.After(c.requestTimeout / 2):
 		}
-		if latest := c.leader.Load(); leader == nil || leader.index != index || latest.term != leader.term || latest.confirmTime.Before(probeTime) {
+		if leader == nil || leader.index != index || c.leader.Load().confirmTime.Before(probeTime) {
 			cancel(context.DeadlineExceeded)
 			return
 		}

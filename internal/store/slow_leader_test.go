@@ -85,3 +85,23 @@ func TestAttemptOutlastsRequestTimeoutOnlyOnRunningLeader(t *testing.T) {
 		})
 	}
 }
+
+func TestAttemptEndsOnceSuccessorOfPausedLeaderIsKnown(t *testing.T) {
+	t.Parallel()
+	const requestTimeout = 6 * time.Second
+	previous, successor := &leaderServer{}, &leaderServer{}
+	successor.isPaused.Store(true)
+	addresses := []string{startProbeServer(t, &statusServer{memberID: 1, leaderID: 2}), startProbeServer(t, previous), startProbeServer(t, successor)}
+	client, err := store.NewClient(store.ClientOptions{Addresses: addresses, RequestTimeout: requestTimeout})
+	require.NoError(t, err)
+	defer client.Close()
+	require.Eventually(t, func() bool { return getSelectedAddress(t, client) == addresses[1] }, testTimeout, 10*time.Millisecond)
+	require.ErrorContains(t, client.Attempt(t.Context(), func(ctx context.Context, _ *clientv3.Client) error {
+		previous.isPaused.Store(true)
+		successor.term.Store(1)
+		successor.isPaused.Store(false)
+		clock.Sleep(ctx, requestTimeout-requestTimeout/10)
+		return ctx.Err()
+	}), "new leader")
+	require.Equal(t, addresses[2], getSelectedAddress(t, client))
+}

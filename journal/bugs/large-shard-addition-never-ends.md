@@ -10,7 +10,7 @@
 
 **Second cause.** In one such run, the deletion of the moved keys had not ended after 15 minutes, in which the global group changed its leader twice. The leader read each page through its embedded client, for which etcd counts all remaining keys while it blocks commits. It now reads them over the network, where the count is omitted. The gain of that change alone is unmeasured: the next run was stopped 9 minutes into the deletion.
 
-**Third cause.** Each 1,000 keys took a read and then a deletion, at least 7 minutes of round trips in all, during which backups are refused. One read now has 8,000 keys, whose eight deletions run concurrently. With 2.5 million schedules and 80 ms, on four cores that also ran other tests, meetings waited for 79 s and the deletion took another 169 s. The leader stayed, a teacher's requests took 0.3 s at p50 and once 3.6 s, and a backup succeeded afterwards. No test in CI has such a store.
+**Third cause.** Each 1,000 keys took a read and then a deletion, at least 7 minutes of round trips in all, during which backups are refused. One read now has 8,000 keys, whose eight deletions run concurrently. With 2.5 million schedules and 80 ms, on four cores that also ran other tests, meetings waited for 79 s and the deletion took another 169 s. The leader stayed, a teacher's requests took 0.3 s at p50 and once 3.6 s, and a backup succeeded afterwards. A second addition then took 244 s in all. No test in CI has such a store.
 
 **Cost.** A new member needs disk space for its largest source during the copy, and receives the keys that do not move too.
 

@@ -10,6 +10,6 @@
 
 **Rejected.** Adding the deployment to every ID, or to all but the first deployment's: existing courses would lose their history and schedules.
 
-**Cost.** One key per course, and a read of the global group at each gateway's first launch of it. Not measured. A restore forgets the owners after its backup, and the next launch decides again.
+**Cost.** One key per course, and a read of the global group at each gateway's first launch of it. Not measured. A restore [keeps the owners](restore-swaps-lti-courses.md).
 
 **Test.** `TestServeLTIOnRealCluster/SeparateDeployments`.

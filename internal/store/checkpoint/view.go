@@ -69,7 +69,7 @@ func ViewServer(server *etcdserver.EtcdServer, read func(View) error) error {
 		return errors.New("store member is stopping")
 	}
 	// etcd's other read transactions can return a revision twice, from the file and from a stale copy of the write buffer.
-	server.KV().Commit()
+	// Snapshot commits that buffer. KV().Commit would deadlock with a concurrent write and a watch's progress notification.
 	snapshot := server.Backend().Snapshot()
 	defer snapshot.Close()
 	transaction, isBucketReader := snapshot.(bucketReader)

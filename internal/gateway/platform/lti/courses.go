@@ -1,6 +1,7 @@
 package lti
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
 	"github.com/galewood-learning/galemeet/internal/gateway/platform"
@@ -20,21 +22,30 @@ const (
 	// courseIDPrefix has a colon, so no meeting of the BigBlueButton API has a course's ID.
 	courseIDPrefix       = "lti:"
 	maxCachedCourseCount = 100_000
+	// claimActionPrefix and a deployment ID are the audit action of a short meeting ID's new owner.
+	claimActionPrefix = "claim_course:"
 )
 
 // courseStore gives each course its meeting. A context ID is unique only within its deployment, so the first deployment
 // that launches one owns the short meeting ID while it is registered. It is safe for concurrent use.
 type courseStore struct {
 	client     *store.Client
+	audit      *admin.Client
 	meetingIDs *lru.Cache[courseCacheKey, string]
 }
 
-// courseCacheKey has all that can change an owner: the registered deployments, and the secret, which a restore revokes.
-type courseCacheKey struct{ longID, deploymentIDs, secretID string }
+// course is a context of one deployment, with its two possible meeting IDs.
+type course struct{ deploymentID, shortID, longID string }
 
-func newCourseStore(client *store.Client) *courseStore {
+// courseCacheKey compares registration by identity. An owner changes only after a write of the school or a restore, and each replaces that object.
+type courseCacheKey struct {
+	longID       string
+	registration *clusterpb.SchoolRecord
+}
+
+func newCourseStore(client *store.Client, audit *admin.Client) *courseStore {
 	meetingIDs, _ := lru.New[courseCacheKey, string](maxCachedCourseCount) // It fails only for a size below 1.
-	return &courseStore{client, meetingIDs}
+	return &courseStore{client, audit, meetingIDs}
 }
 
 // formatLongID returns a meeting ID that only this deployment's course has.
@@ -48,50 +59,69 @@ func formatLongID(prefix, deploymentID, contextID string) string {
 
 func (s *courseStore) resolveMeetingID(ctx context.Context, school *admin.School, deploymentID, contextID string) (string, error) {
 	prefix := school.GetIDPrefix() + courseIDPrefix
-	shortID, longID := platform.MapID(prefix, contextID), formatLongID(prefix, deploymentID, contextID)
-	cacheKey := courseCacheKey{longID, strings.Join(school.Lti.DeploymentIds, "\x00"), school.GetNewestSecret().Id}
+	launched := course{deploymentID, platform.MapID(prefix, contextID), formatLongID(prefix, deploymentID, contextID)}
+	cacheKey := courseCacheKey{launched.longID, school.SchoolRecord}
 	if meetingID, isCached := s.meetingIDs.Get(cacheKey); isCached {
 		return meetingID, nil
 	}
+	meetingID, err := s.claimMeetingID(ctx, school, launched)
+	if err != nil {
+		return "", fmt.Errorf("find the course's meeting: %w", err)
+	}
+	s.meetingIDs.Add(cacheKey, meetingID)
+	return meetingID, nil
+}
+
+// claimMeetingID returns the ID that the deployment of launched owns. If it owns neither, it stores one.
+func (s *courseStore) claimMeetingID(ctx context.Context, school *admin.School, launched course) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, admin.CallTimeout)
 	defer cancel()
-	for {
-		meetingID, err := s.claimMeetingID(ctx, school.Lti.DeploymentIds, deploymentID, shortID, longID)
+	shortKey, longKey := store.CoursePrefix+launched.shortID, store.CoursePrefix+launched.longID
+	for hasWritten := false; ; hasWritten = true {
+		long, longErr := s.client.ReadEntry(ctx, longKey)
+		short, err := s.client.ReadEntry(ctx, shortKey)
+		ownerID := string(short.Value)
+		switch err = cmp.Or(longErr, err); {
+		case err != nil:
+			return "", err
+		case long.Version != 0:
+			return launched.longID, nil
+		case ownerID == launched.deploymentID && hasWritten:
+			return launched.shortID, s.audit.RecordChanges(ctx, school.NewCaller(school.GetNewestSecret()), admin.Change{MeetingID: launched.shortID, Action: claimActionPrefix + ownerID})
+		case ownerID == launched.deploymentID:
+			return launched.shortID, nil
+		case ownerID == "" && len(school.Lti.DeploymentIds) > 1:
+			if ownerID, err = s.findAuditedOwner(ctx, launched.shortID); err != nil {
+				return "", err
+			}
+		}
+		claimedKey := shortKey
+		if ownerID != launched.deploymentID && slices.Contains(school.Lti.DeploymentIds, ownerID) {
+			claimedKey = longKey
+		}
+		err = s.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
+			_, err := member.Txn(ctx).If(store.GuardVersion(shortKey, short.Version)...).Then(clientv3.OpPut(claimedKey, launched.deploymentID)).Commit()
+			return err
+		})
 		if err != nil {
-			return "", fmt.Errorf("the store is unavailable: %w", err)
-		} else if meetingID != "" {
-			s.meetingIDs.Add(cacheKey, meetingID)
-			return meetingID, nil
+			return "", err
 		}
 	}
 }
 
-// claimMeetingID returns the ID that deploymentID owns. If it owns neither, it tries to store one, and returns "".
-func (s *courseStore) claimMeetingID(ctx context.Context, registeredIDs []string, deploymentID, shortID, longID string) (meetingID string, _ error) {
-	shortKey, longKey := store.CoursePrefix+shortID, store.CoursePrefix+longID
-	err := s.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
-		response, err := member.Txn(ctx).Then(clientv3.OpGet(shortKey), clientv3.OpGet(longKey)).Commit()
-		if err != nil {
-			return err
+// findAuditedOwner returns the last deployment that has claimed meetingID, or "". Only a restored store can lack that claim.
+func (s *courseStore) findAuditedOwner(ctx context.Context, meetingID string) (deploymentID string, _ error) {
+	if generation, err := s.client.ReadGeneration(ctx); err != nil || generation == store.FirstGeneration {
+		return "", err
+	}
+	page, err := s.audit.ReadAudit(ctx, meetingID, admin.PageRequest{})
+	if admin.HasErrorCode(err, admin.CodeNotFound) {
+		return "", nil
+	}
+	for _, record := range page.Items {
+		if claimant, isClaim := strings.CutPrefix(record.Action, claimActionPrefix); isClaim {
+			deploymentID = claimant
 		}
-		var ownerID string
-		var revision int64
-		for _, pair := range response.Responses[0].GetResponseRange().Kvs {
-			ownerID, revision = string(pair.Value), pair.ModRevision
-		}
-		claimedKey := shortKey
-		switch {
-		case response.Responses[1].GetResponseRange().Count > 0:
-			meetingID = longID
-			return nil
-		case ownerID == deploymentID:
-			meetingID = shortID
-			return nil
-		case slices.Contains(registeredIDs, ownerID):
-			claimedKey = longKey
-		}
-		_, err = member.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(shortKey), "=", revision)).Then(clientv3.OpPut(claimedKey, deploymentID)).Commit()
-		return err
-	})
-	return meetingID, err
+	}
+	return deploymentID, err
 }

@@ -31,7 +31,7 @@ type handler struct {
 
 // NewHandler returns the handler for Pattern.
 func NewHandler(services *platform.Services, nonces *NonceStore) http.Handler {
-	h, mux := &handler{Services: services, nonces: nonces, courses: newCourseStore(nonces.Client)}, http.NewServeMux()
+	h, mux := &handler{Services: services, nonces: nonces, courses: newCourseStore(nonces.Client, services.Client)}, http.NewServeMux()
 	for pattern, serveRequest := range map[string]func(http.ResponseWriter, *http.Request, *admin.School) error{
 		LoginPattern: h.serveLogin, LaunchPattern: h.serveLaunch, KeySetPattern: serveKeySet,
 	} {
