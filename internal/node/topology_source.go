@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
@@ -133,10 +131,8 @@ func (e *Environment) FindZoneControllerTopology(ctx context.Context) *clusterpb
 	return e.ProbeControllers(ctx, &config.Topology{Zones: e.Config.Zones}).findNewestTopology()
 }
 
-// DiscoverTopology adopts the result of FindZoneControllerTopology, unless a global controller answers.
+// DiscoverTopology adopts the result of FindZoneControllerTopology. A connection to a global controller
+// is no reason to omit it, because a removed one accepts connections too.
 func (e *Environment) DiscoverTopology(ctx context.Context) error {
-	if slices.ContainsFunc(e.GlobalLeader.ListReplicas(), func(replica *grpc.ClientConn) bool { return replica.GetState() == connectivity.Ready }) {
-		return nil
-	}
 	return e.AdoptTopology(e.FindZoneControllerTopology(ctx))
 }
