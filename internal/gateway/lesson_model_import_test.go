@@ -13,8 +13,12 @@ import (
 
 // TestRepeatedImportsChangeNoLesson is TestLessonsMatchModelUnderFaults with imports, of which the model is not told.
 func TestRepeatedImportsChangeNoLesson(t *testing.T) {
+	// This one has failed before: journal/bugs/import-starts-unscheduled-lesson.md.
+	seeds := []int{12750333}
 	for offset := range *modelSeedCount / 4 {
-		seed := *modelFirstSeed + offset
+		seeds = append(seeds, *modelFirstSeed+offset)
+	}
+	for _, seed := range seeds {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			t.Parallel()
 			runWithModel(t, uint64(seed), func(r *modelRun) {
@@ -134,5 +138,20 @@ func TestTeacherRestartsEndedLessonAfterItsImport(t *testing.T) {
 		r.importSchedule(records[0])
 		r.advanceAndCompare(4 * time.Second)
 		require.Equal(r.t, r.lessonIDs[ended], student.client.lessonID)
+	})
+}
+
+func TestLobbyOfUnscheduledLessonReconnectsThereDuringImport(t *testing.T) {
+	runWithModel(t, 0, func(r *modelRun) {
+		r.sendAction(r.requireJoin("t1", "joined"), "enable_lobby", "")
+		student := r.requireJoin("s1", "waiting")
+		r.storeSchedule(nil, modelSchedule{start: time.Now().Add(20 * time.Minute), isOpenWithoutTeacher: true})
+		r.advanceAndCompare(19 * time.Minute)
+		records := r.deleteAllSchedules()
+		time.Sleep(time.Second)
+		r.cluster.update(func() { student.client.reconnectAfter(virtualRetryInterval) })
+		time.Sleep(10 * time.Second)
+		r.importSchedule(records[0])
+		r.advanceAndCompare(4 * time.Second)
 	})
 }

@@ -14,6 +14,13 @@
 
 **Test.** `TestJoinDuringImportStartsNoUnscheduledLesson`, `TestTeacherRestartsEndedLessonAfterItsImport`.
 
+## Two further seeds
+
+Of the next 1,250, two differed.
+
+- In 12750230, a student in the lobby of an overrunning unscheduled lesson reconnected between the two requests, and entered the next class. Without schedules, the timetable had named no lesson for that reconnection. It now does while the open lesson awaits its import: `TestLobbyOfUnscheduledLessonReconnectsThereDuringImport`.
+- In 12750333, a join reached a locked lesson's owner just after the removal of its schedule, and waited in the lobby instead of being refused. It now gets `unavailable` until the import. `TestRepeatedImportsChangeNoLesson` runs that seed.
+
 ## Two leads that break no rule
 
 - A closed lesson that admits without rule 7 during an import: not reproduced since `open_lesson_awaits_import` exists. `TestClosedLessonNeedsAdmissionDuringImport` keeps that.

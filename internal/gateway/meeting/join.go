@@ -144,6 +144,10 @@ func (m *Meeting) prepareSession(s *session) bool {
 	if m.roster.CloseRevivedLesson(description) || err == nil && m.roster.DeferRevivedJoin(wallTime, s.key.participantID, description) {
 		err = errRevivedLesson
 	}
+	if err == roster.ErrWaiting && m.isAwaitingImport() && !m.roster.IsWaiting(s.client.origin) {
+		// Only the import restores the policy, which may refuse this join.
+		err = errAwaitingImport
+	}
 	if description.IsLobbyOnly = err == roster.ErrWaiting; description.IsLobbyOnly {
 		if err = nil; m.roster.IsWaiting(s.client.origin) && m.roster.FindParticipant(s.key.participantID).Name == description.Member.Name {
 			m.addWaitingJoin(s)

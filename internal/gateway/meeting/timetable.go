@@ -18,7 +18,8 @@ var (
 	// ErrNoSuchLesson refuses a join for a lesson that is neither stored nor running.
 	ErrNoSuchLesson = &signaling.Error{Code: signaling.CodeMeetingEnded, Message: "the lesson is over or was deleted"}
 
-	errRedirected = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "another lesson of the meeting takes the newcomers now; reconnect and repeat the join", SameGateway: true}
+	errAwaitingImport = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the lesson was deleted, and has not been imported again yet"}
+	errRedirected     = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "another lesson of the meeting takes the newcomers now; reconnect and repeat the join", SameGateway: true}
 )
 
 // timetableState follows the meeting's scheduled lessons.
@@ -96,7 +97,7 @@ func describeLesson(scheduled *lesson.Lesson) signaling.Lesson {
 func (m *Meeting) buildTimetable() signaling.Timetable {
 	lessons := m.lessons.Load().all
 	timetable := signaling.Timetable{Lesson: signaling.Lesson{ID: m.getScheduledID()}}
-	if timetable.Lesson.ID == 0 && len(lessons) > 0 {
+	if timetable.Lesson.ID == 0 && (len(lessons) > 0 || m.lessons.Load().openLessonAwaitsImport) {
 		// A waiting client that reconnects after another lesson has opened must name this one.
 		timetable.Lesson.ID = m.roster.GetLesson().ID
 	}
@@ -152,7 +153,7 @@ func (m *Meeting) redirectLobby() {
 		m.timetable.storedTime = m.now
 	}
 	// During an import, another class's lesson can be the open one.
-	mayBeImported := lessons.openLessonAwaitsImport || lessons.awaitsImport && m.now-m.timetable.storedTime < lesson.CancellationTimeout
+	mayBeImported := lessons.openLessonAwaitsImport || m.isAwaitingImport()
 	if len(m.lobby.sessions) == 0 || m.roster.HasTeacher() || m.isAwaitingRemoval() || mayBeImported {
 		return
 	}
@@ -168,6 +169,11 @@ func (m *Meeting) redirectLobby() {
 			m.refuseJoin(client, ErrNoSuchLesson)
 		}
 	}
+}
+
+// isAwaitingImport reports whether an import may restore this lesson within lesson.CancellationTimeout of its removal.
+func (m *Meeting) isAwaitingImport() bool {
+	return m.lessons.Load().awaitsImport && m.now-m.timetable.storedTime < lesson.CancellationTimeout
 }
 
 // isAwaitingRemoval reports whether the global leader is about to remove this lesson from the timetable, which can open another one.
