@@ -147,17 +147,28 @@ func (s *spool) listUploadingIDs() (recordingIDs []string) {
 
 // checkStorage logs why recordings could not be stored or played. The recorder still takes lessons, because its disk bridges an outage.
 func (s *spool) checkStorage(ctx context.Context, recorderName string) {
-	checkContext, cancel := context.WithTimeout(ctx, storageTimeout)
-	defer cancel()
-	preparationErr := storage.Prepare(checkContext, s.destination, s.tables)
-	// In a new cluster, the database is usable only once a gateway runs.
-	for preparationErr != nil && clock.Sleep(checkContext, retryInterval) {
-		preparationErr = storage.Prepare(checkContext, s.destination, s.tables)
+	prepareStorage := func() error {
+		ctx, cancel := context.WithTimeout(ctx, storageTimeout)
+		defer cancel()
+		return storage.Prepare(ctx, s.destination, s.tables)
 	}
-	checkContext, cancel = context.WithTimeout(ctx, storageTimeout)
+	preparationErr := prepareStorage()
+	if preparationErr != nil {
+		s.waitForDatabase(ctx)
+		preparationErr = prepareStorage()
+	}
+	checkContext, cancel := context.WithTimeout(ctx, storageTimeout)
 	defer cancel()
 	if err := storage.Probe(checkContext, s.destination, recorderName); err != nil && ctx.Err() == nil {
 		s.logger.Error("the storage of recordings does not work; segments stay on this disk", "error", errors.Join(preparationErr, err))
+	}
+}
+
+// waitForDatabase has no timeout, because a new cluster's database is usable only after the bootstrap.
+func (s *spool) waitForDatabase(ctx context.Context) {
+	for isUsable := false; !isUsable && clock.Sleep(ctx, retryInterval); {
+		_, err := s.readOwnerIDs(ctx)
+		isUsable = err == nil
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -15,6 +16,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/database/databasetest"
+	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/recording"
 	"github.com/galewood-learning/galemeet/internal/recording/finisher"
@@ -165,4 +167,26 @@ func TestStorageThatCannotWorkIsLoggedAtTheStart(t *testing.T) {
 		newSpool(t.TempDir(), storage.Directory(path), nil, slog.New(slog.NewTextHandler(&log, nil))).checkStorage(t.Context(), "recorder-1")
 		require.Regexp(t, expectedPattern, log.String())
 	}
+}
+
+func TestStorageCheckWaitsForTheDatabaseOfANewCluster(t *testing.T) {
+	cluster := &config.Cluster{Directory: t.TempDir(), Recording: config.Recording{Directory: "recordings"}}
+	objects, err := storage.Open(cluster)
+	require.NoError(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		usableTime := time.Now().Add(10 * storageTimeout)
+		opened := databasetest.Open(t, cluster)
+		_, err := opened.ReadUnixMs(t.Context())
+		require.NoError(t, err)
+		tables := eventdb.New(opened.WithGuard(func(context.Context) error {
+			if time.Now().Before(usableTime) {
+				return events.ErrOtherDatabase
+			}
+			return nil
+		}))
+		var log strings.Builder
+		newSpool(t.TempDir(), objects, tables, slog.New(slog.NewTextHandler(&log, nil))).checkStorage(t.Context(), "recorder-1")
+		require.Empty(t, log.String())
+		require.NoError(t, storage.Probe(t.Context(), objects, "test"))
+	})
 }

@@ -77,9 +77,9 @@ func (f *Finisher) AdoptOrphans(ctx context.Context) (foreignIDs []string, _ err
 }
 
 func (f *Finisher) adoptIfOrphan(ctx context.Context, recordingID string, ownerIDs []string) (isOwned bool, _ error) {
-	// A refilled update of a lost recording creates a pending row, which nothing else makes due.
+	// A refilled update of a lost recording creates a pending row, which nothing else makes due. A failed one may have been searched in another storage.
 	known, err := f.Tables.FindRecording(ctx, recordingID)
-	if err != nil || known != nil && known.State != eventdb.RecordingPending {
+	if err != nil || known != nil && known.State != eventdb.RecordingPending && known.State != eventdb.RecordingFailed {
 		return true, err
 	}
 	description, err := recording.FindDescription(ctx, f.Objects, recordingID, ownerIDs)

@@ -10,6 +10,8 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/recording"
+	"github.com/galewood-learning/galemeet/internal/recording/storage"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
@@ -124,5 +126,21 @@ func TestRecordingThatRanDuringABackupKeepsItsResultAfterTheRestore(t *testing.T
 		f.insertEvents(f.setVersion(end))
 		require.NoError(t, f.finishRecordings())
 		require.Equal(t, expected, f.findRecording(target))
+	})
+}
+
+func TestRecordingThatFailedInAnotherStorageIsFinishedAgain(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.ReadOwnerIDs = func(context.Context) ([]string, error) { return []string{"store"}, nil }
+		target, objects := f.addRecording(time.Now(), "teacher"), f.Objects
+		description := &recording.Description{MeetingID: target.MeetingID, LessonID: target.LessonID, StartUnixMs: target.StartTime.UnixMilli(), OwnerIDs: []string{"store"}}
+		require.NoError(t, recording.WriteDescription(t.Context(), objects, target.ID, description))
+		f.Objects = storage.Directory(t.TempDir())
+		require.NoError(t, f.finishRecordings())
+		f.Objects = objects
+		require.NoError(t, f.searchStorage())
+		require.NoError(t, f.finishRecordings())
+		require.Equal(t, []roster.EventKind{"recording_failed", "recording_ready"}, f.listWebhookKinds())
+		require.True(t, f.findRecording(target).IsPublished)
 	})
 }
