@@ -12,4 +12,4 @@
 
 **Cost.** With more than 100,000 due lessons, reservations follow arrivals less often than every second: every 12 s with 1.2 million.
 
-**Test.** `TestPageOfMeetingsReadsOnlyItsOwnEntries`, `TestDueSchedulesAreScannedInBoundedSteps`, `TestExpiryPassesLongLessonsInBoundedSteps`, `TestCallerWaitsBehindOneRequestOfAnotherCallersBacklog`.
+**Test.** `TestPageOfMeetingsReadsOnlyItsOwnEntries`, `TestAbandonedCallDoesNotRunOnLeader`, `TestDueSchedulesAreScannedInBoundedSteps`, `TestExpiryPassesLongLessonsInBoundedSteps`, `TestCallerWaitsBehindOneRequestOfAnotherCallersBacklog`.

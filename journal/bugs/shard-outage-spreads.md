@@ -12,4 +12,4 @@
 
 **Cost.** With several shards, a gateway can hold that many times the pending joins. The leader's bulk reassignments still share `maxBacklogWriteCount` until a slow shard is suspended.
 
-**Test.** `TestPendingJoinsOfOneShardDisplaceNoOthers`, `TestChatThatWaitsForAnotherShardDoesNotLimitMeeting`, `TestPendingWritesOfSlowShardRefuseNoMeetingOfAnother`, `TestImportThatWaitsForSuspendedShardBlocksNoOther`.
+**Test.** `TestPendingJoinsOfOneShardDisplaceNoOthers`, `TestCreationsOnStalledShardRefuseNoMeetingOfAnother`, `TestChatThatWaitsForAnotherShardDoesNotLimitMeeting`, `TestPendingWritesOfSlowShardRefuseNoMeetingOfAnother`, `TestImportThatWaitsForSuspendedShardBlocksNoOther`.
