@@ -12,9 +12,9 @@
 
 **Rejected.** Streaming: a failure after the first page could not change the status, so a partial list would look successful.
 
-**Cost.** A large list of the history reads its first page twice. Two schools that read large lists slowly make others use pages. The export of a lesson with over 250,000 captions is refused.
+**Cost.** A large list of the history reads its first page twice. [Slow readers held the slots](slow-readers-hold-list-slots.md). The export of a lesson with over 250,000 captions is refused.
 
-**Test.** `TestLargeListsInMemoryAreBoundedPerCallerAndInTotal`, `TestPageOfLargeSchedulesIsCompleteAndCountsAsLargeList`, `TestExportOfManyCaptionsIsLargeList`, `TestUnreadResponseHoldsItsSlot`.
+**Test.** `TestLargeListsInMemoryAreBoundedPerCallerAndInTotal`, `TestPageOfLargeSchedulesIsCompleteAndCountsAsLargeList`, `TestLeaderTruncatesLargeScheduleList`, `TestExportOfManyCaptionsIsLargeList`, `TestUnreadResponseHoldsItsSlot`.
 
 ## The timetable
 

@@ -53,6 +53,7 @@ type Client struct {
 	outbox                *events.Outbox
 	importSlot            *importSlot
 	listSlots, querySlots *fairslots.Slots
+	responses             responseBudget
 	// teacherTokenLimiters has a *rate.Limiter for each getCallerKey.
 	teacherTokenLimiters sync.Map
 	owners               ownerConnections

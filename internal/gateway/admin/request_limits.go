@@ -8,12 +8,13 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/fairslots"
 )
 
 const (
-	// maxLargeListCount bounds the lists beyond one page that a gateway has in memory. One caller gets one of them.
+	// maxLargeListCount bounds the lists beyond one page that a gateway reads and encodes at once. One caller gets one of them.
 	maxLargeListCount = 2
 	// maxQueryCount is the size of the database's connection pool, of which one caller gets half.
 	maxQueryCount, maxCallerQueryCount = 8, 4
@@ -21,7 +22,7 @@ const (
 
 var (
 	errTooManyLargeLists = &signaling.Error{Code: signaling.CodeOverloaded, Message: fmt.Sprintf(
-		"the gateway serves %d large lists at once, and one per caller; repeat the request, or pass a lower limit and page_token", maxLargeListCount)}
+		"the gateway prepares %d large lists at once, one per caller, and limits the bytes of unread ones; repeat the request, or pass a lower limit and page_token", maxLargeListCount)}
 	errTooManyQueries = &signaling.Error{Code: signaling.CodeOverloaded, Message: "other queries of the history are in progress"}
 	// errListSlotRequired makes runQuery repeat its call with a slot for a large list.
 	errListSlotRequired = errors.New("the list has more than one page")
@@ -51,9 +52,11 @@ type requestKey struct{}
 type Request struct {
 	callerKey string
 
-	mutex        sync.Mutex
-	hasListSlot  bool
-	releaseFuncs []func()
+	mutex sync.Mutex
+	// releaseListSlot is nil unless the request holds a list slot. responses is the budget of that slot's Client.
+	releaseListSlot func()
+	responses       *responseBudget
+	releaseFuncs    []func()
 }
 
 // BeginRequest returns the context for the request's calls of a Client. The caller must call ReleaseSlots.
@@ -73,8 +76,20 @@ func (r *Request) SetCaller(caller *auth.Caller, releaseSlot func()) {
 	r.callerKey, r.releaseFuncs = getCallerKey(caller), append(r.releaseFuncs, releaseSlot)
 }
 
+// BeginResponse exchanges a list slot for the byteCount bytes of the encoded response, so that a slow reader holds no slot.
+// It follows the request's calls of a Client. r may be nil.
+func (r *Request) BeginResponse(byteCount int) {
+	if r == nil || r.releaseListSlot == nil {
+		return
+	}
+	r.responses.addBytes(r.callerKey, byteCount)
+	r.releaseListSlot()
+	r.releaseListSlot, r.releaseFuncs = nil, append(r.releaseFuncs, func() { r.responses.addBytes(r.callerKey, -byteCount) })
+}
+
 // ReleaseSlots ends the request.
 func (r *Request) ReleaseSlots() {
+	r.BeginResponse(0)
 	for _, releaseSlot := range r.releaseFuncs {
 		releaseSlot()
 	}
@@ -88,7 +103,7 @@ func lacksListSlot(ctx context.Context) bool {
 	}
 	request.mutex.Lock()
 	defer request.mutex.Unlock()
-	return !request.hasListSlot
+	return request.releaseListSlot == nil
 }
 
 // acquireListSlot makes lacksListSlot false.
@@ -99,14 +114,24 @@ func (c *Client) acquireListSlot(ctx context.Context) error {
 	}
 	request.mutex.Lock()
 	defer request.mutex.Unlock()
-	if request.hasListSlot {
+	if request.releaseListSlot != nil {
 		return nil
 	}
-	releaseSlot, err := waitForSlot(ctx, c.listSlots, request.callerKey, errTooManyLargeLists)
-	if err == nil {
-		request.hasListSlot, request.releaseFuncs = true, append(request.releaseFuncs, releaseSlot)
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	for isWaiting := true; isWaiting; isWaiting = clock.Sleep(ctx, retryInterval) {
+		releaseSlot, err := c.listSlots.AcquireSlot(ctx, request.callerKey)
+		if err != nil {
+			break
+		}
+		// Only the slot's holder sees the bytes of all earlier lists of its caller.
+		if c.responses.hasCapacity(request.callerKey) {
+			request.releaseListSlot, request.responses = releaseSlot, &c.responses
+			return nil
+		}
+		releaseSlot()
 	}
-	return err
+	return errTooManyLargeLists
 }
 
 // runQuery runs call within the caller's part of the database's connections. A call that waits for a list slot holds none of them.

@@ -89,6 +89,31 @@ func TestLargeListsInMemoryAreBoundedPerCallerAndInTotal(t *testing.T) {
 	}
 }
 
+func TestUnreadListsAreBoundedPerCallerAndInTotal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const responseBytes = 64 << 20
+		client := newLimitedClient(nil)
+		var requests []*Request
+		startUnreadLists := func(prefix string) (listCount int) {
+			for ; listCount*responseBytes <= maxUnreadListBytes; listCount++ {
+				ctx, request := beginSchoolRequest(t, prefix)
+				if err := client.acquireListSlot(ctx); err != nil {
+					require.Equal(t, errTooManyLargeLists, err)
+					break
+				}
+				request.BeginResponse(responseBytes)
+				requests = append(requests, request)
+			}
+			return listCount
+		}
+		for index, expectedCount := range []int{2, 2, 1, 1, 1, 1, 0} {
+			require.Equal(t, expectedCount, startUnreadLists(fmt.Sprint("school-", index)), "lists of school %d", index)
+		}
+		time.AfterFunc(time.Second, requests[0].ReleaseSlots)
+		require.Equal(t, 1, startUnreadLists("school-7"), "a list waits for the end of another's response")
+	})
+}
+
 func TestPageOfLargeSchedulesIsCompleteAndCountsAsLargeList(t *testing.T) {
 	ctx, _ := beginSchoolRequest(t, "school-1")
 	page, err := newLimitedClient(&timetableLeader{scheduleCount: 100, maxResponseLength: 7}).ListSchedules(ctx, PageRequest{Limit: 50}, ScheduleFilter{})

@@ -208,6 +208,7 @@ func writeResponse(writer http.ResponseWriter, request *http.Request, result any
 		// An Error always has an encoding.
 		response, _ = encodeResult(map[string]any{"error": refusal})
 	}
+	admin.FindRequest(request.Context()).BeginResponse(cap(response.content))
 	header.Set("Content-Type", response.contentType)
 	if response.nextPageToken != "" {
 		header.Set(nextPageHeader, response.nextPageToken)

@@ -2,6 +2,7 @@
 package bigbluebutton
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/xml"
 	"errors"
@@ -111,11 +112,15 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	case response == nil:
 		return
 	}
+	var body bytes.Buffer
+	// Every response has an encoding.
+	_ = xml.NewEncoder(&body).EncodeElement(response, xml.StartElement{Name: xml.Name{Local: "response"}})
+	admin.FindRequest(request.Context()).BeginResponse(body.Cap())
 	writer.Header().Set("Content-Type", "text/xml; charset=utf-8")
 	writer.Header().Set("Cache-Control", "no-store")
 	writer.WriteHeader(statusCode)
 	// A failure means that the caller has gone.
-	_ = xml.NewEncoder(writer).EncodeElement(response, xml.StartElement{Name: xml.Name{Local: "response"}})
+	_, _ = body.WriteTo(writer)
 }
 
 // describeFailure gives a final error status 200, because clients parse no other response.
