@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 // zoneLossFixture has a meeting whose owner and forwarder are in zone north, and one idle node of each role in south.
@@ -96,6 +97,21 @@ func TestMembersWithoutMediaDoNotCountTowardTheMajority(t *testing.T) {
 		f.ResolveMeeting(f.now, &clusterpb.ResolveMeetingRequest{MeetingId: "math", LookupOnly: true, SilentForwarder: f.oldForwarder, SilentParticipantId: participantID}, new(answer).receive)
 		require.Equal(t, expectedCommitCount, f.commitAll())
 	}
+}
+
+func TestNewLeaderOmitsMembersWithoutMediaFromTheMajority(t *testing.T) {
+	knownbug.ExpectFailure(t, "new-leader-counts-members-without-media", "the meeting waits for the zone's lease", func(t *testing.T) {
+		f := newZoneLossFixture(t)
+		f.reportReachability(f.oldForwarder, &clusterpb.ForwarderLoad{Meetings: []*clusterpb.MeetingLoad{{MeetingId: "math", MemberCount: 20, SignalingOnlyCount: 18}}})
+		f.startTerm()
+		f.SetMemberCount(f.now, "math", 20)
+		f.SetUnavailable(f.north)
+		f.SetUnresponsiveNodes(f.north)
+		for _, participantID := range []string{"teacher", "student"} {
+			f.ResolveMeeting(f.now, &clusterpb.ResolveMeetingRequest{MeetingId: "math", LookupOnly: true, SilentForwarder: f.oldForwarder, SilentParticipantId: participantID}, new(answer).receive)
+		}
+		require.Equal(t, 1, f.commitAll(), "the meeting waits for the zone's lease")
+	})
 }
 
 func TestNewMemberMovesMeetingOnlyIfAtMostOneMemberHasNotReportedSilence(t *testing.T) {
