@@ -70,7 +70,7 @@ func TestLimitKeyframesOfConsecutiveJoins(t *testing.T) {
 		m.advanceTime(250 * time.Millisecond)
 		m.addViewer(0, 0, camera)
 	}
-	require.LessOrEqual(t, camera.keyframeRequestCount, 15)
+	require.LessOrEqual(t, camera.keyframeRequestCount, 11)
 }
 
 func TestReplayNoReplacedSlideFromPartlyRelayedLog(t *testing.T) {

@@ -93,7 +93,7 @@ func (b *bandwidth) limitTiles(tiles []allocation.Tile) {
 			slot.cursor.Pause()
 		}
 		subscriptions[index] = overload.Subscription{
-			RequestedLayer: slot.maxLayer, PermittedLayer: min(slot.maxLayer, source.permittedLayer, source.sustainableLayer, source.fanOutLimit.getMaxLayer(slot)),
+			RequestedLayer: slot.maxLayer, PermittedLayer: min(slot.maxLayer, source.permittedLayer, source.sustainableLayer, source.fanOutLimit.getMaxLayer(slot), slot.getNewcomerMaxLayer()),
 			ForwardedLayer: int8(slot.cursor.GetLayer()),
 		}
 		if s.loop.isDenied() || s.loop.isBaseOnly.Load() {

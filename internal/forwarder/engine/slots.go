@@ -225,7 +225,7 @@ func (v *viewing) requestKeyframes() {
 			continue
 		}
 		if stream := slot.source.findActiveStream(); stream != nil && !slot.isStartDeferred() {
-			stream.requestKeyframe(min(slot.cursor.GetKeyframePriority(stream.log, layerCount), slot.getMaxKeyframePriority(stream)))
+			stream.requestKeyframe(slot.limitKeyframePriority(stream, slot.cursor.GetKeyframePriority(stream.log, layerCount)))
 			if slot.source.isScreen {
 				stream.keyframeRecoveryTime = max(stream.keyframeRecoveryTime, slot.cursor.GetKeyframeRecoveryTime())
 			}

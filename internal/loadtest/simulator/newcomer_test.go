@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/loadtest/simulator"
 )
 
@@ -34,5 +33,5 @@ cluster: {zones: [{name: north, role: home, forwarder_count: 1, origin_share: 1}
 meeting_groups: [{name: classes, meeting_count: 3, size: [75, 75, 75], publisher_share: 0.01, layout_shares: {speaker_only: 1}, arrival_cdf: [[0, 0], [12, 1]]}]`)
 	metrics := runPackets(t, simulator.Options{Scenario: parsed, Seed: *seed}, t.TempDir()).Metrics
 	require.Less(t, metrics["join_to_first_frame_p99_ms"], 1500.0)
-	knownbug.ExpectExcess(t, "keyframe-limits-exceeded", int(metrics["publisher_keyframes_per_10s"]), 12, 18)
+	require.LessOrEqual(t, metrics["publisher_keyframes_per_10s"], 12.0)
 }

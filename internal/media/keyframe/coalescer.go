@@ -27,8 +27,6 @@ const (
 	sustainedInterval = 1100 * time.Millisecond
 	budgetTolerance   = 500 * time.Millisecond
 	maxBudgetDebt     = 2 * time.Second
-	// A source is busy while its keyframes are over maxBusyDebt ahead of sustainedInterval: after about nine urgent ones.
-	maxBusyDebt = 6 * time.Second
 	// sustainedUrgentMargin lengthens UrgentInterval at maxBudgetDebt. With the two early keyframes
 	// of a new transport, its publisher then still sends at most 21 in 10 s.
 	sustainedUrgentMargin = 15 * time.Millisecond
@@ -56,8 +54,6 @@ type Coalescer struct {
 	earliestSendTimes [PriorityUrgent + 1]time.Duration
 	// budgetTime is when the next keyframe is due at one per sustainedInterval.
 	budgetTime time.Duration
-	// busyTime is budgetTime with a longer memory.
-	busyTime time.Duration
 	// unansweredCount is the number of requests since the latest keyframe.
 	unansweredCount int
 }
@@ -74,7 +70,6 @@ func (c *Coalescer) ObserveKeyframe(now time.Duration) {
 	requestTime := max(c.earliestSendTimes[PriorityUrgent]-UrgentInterval, now-senderInterval/2)
 	c.earliestSendTimes[PriorityUrgent] = max(c.earliestSendTimes[PriorityUrgent], now+senderInterval)
 	c.budgetTime = min(max(c.budgetTime, now)+sustainedInterval, now+maxBudgetDebt)
-	c.busyTime = min(max(c.busyTime, now)+sustainedInterval, now+maxBusyDebt+maxBudgetDebt)
 	c.earliestSendTimes[PriorityDeferred] = max(requestTime+DeferredInterval, c.budgetTime-budgetTolerance)
 }
 
@@ -109,8 +104,10 @@ func (c *Coalescer) GetPendingPriority(now time.Duration) Priority {
 	return PriorityNone
 }
 
-// IsBusy reports whether the source has sent keyframes faster than sustainedInterval for several seconds.
-func (c *Coalescer) IsBusy(now time.Duration) bool { return c.busyTime-now > maxBusyDebt }
+// DelaysDeferredRequest reports whether a request with PriorityDeferred would have to wait.
+func (c *Coalescer) DelaysDeferredRequest(now time.Duration) bool {
+	return now < c.earliestSendTimes[PriorityDeferred]
+}
 
 // HasUnansweredRequest reports whether a request was sent since the latest keyframe.
 func (c *Coalescer) HasUnansweredRequest() bool { return c.unansweredCount > 0 }
