@@ -64,8 +64,9 @@ type Limits struct {
 	// share never suspends the first tile.
 	FairShareKbps int
 	Dither        float32
-	// BaseShareKbps replaces a lower FairShareKbps for base layers.
+	// BaseShareKbps replaces a lower FairShareKbps for base layers, and MinBaseDither a lower Dither.
 	BaseShareKbps int
+	MinBaseDither float32
 }
 
 // NewLimits returns the limits of a link, with no further limit on enhancement layers.
@@ -192,14 +193,14 @@ func (l *Limits) fitsLink(totalKbps int, isHeld bool) bool {
 }
 
 func (l *Limits) fitsFairShare(allocatedKbps, stepKbps int, layer int8, isHeld bool) bool {
-	shareKbps := float32(l.FairShareKbps)
+	shareKbps, dither := float32(l.FairShareKbps), l.Dither
 	if layer == 0 {
-		shareKbps = max(shareKbps, float32(l.BaseShareKbps))
+		shareKbps, dither = max(shareKbps, float32(l.BaseShareKbps)), max(dither, l.MinBaseDither)
 	}
 	if isHeld {
 		shareKbps *= fairShareHysteresis
 	}
-	return l.FairShareKbps <= 0 || float32(allocatedKbps)+l.Dither*float32(stepKbps) <= shareKbps
+	return l.FairShareKbps <= 0 || float32(allocatedKbps)+dither*float32(stepKbps) <= shareKbps
 }
 
 // getKeyframeStepKbps returns the rate that a keyframe of an enhancement layer adds to the layers below it.

@@ -15,6 +15,9 @@ const (
 	riseThreshold = 8
 	riseAllowance = 0.3
 
+	// A bound is void once the measured noise exceeds the one that it assumed by maxNoiseRatio.
+	maxNoiseRatio = 1.5
+
 	// The excess of a trial doubles every trialDoublingTime plus two round trips.
 	trialDoublingTime = 300 * time.Millisecond
 
@@ -35,6 +38,8 @@ type capacityBound struct {
 	riseScore float32
 	// tokenBytes is the most that the token bucket can hold now. A negative value refutes it.
 	tokenBytes float32
+	// assumedNoiseSeconds is the noise with which rate was computed before the jitter was measured, or 0.
+	assumedNoiseSeconds float32
 	// maxQueueBytes is the longest own queue that the path has held.
 	maxQueueBytes float32
 	updateTime    time.Duration
@@ -65,12 +70,16 @@ func (c *Controller) updateBound(now time.Duration) {
 			boundRate = min(upperBound*reboundGain, b.rate)
 		}
 		b.setRate(boundRate, noiseSeconds)
+		if c.delay.jitterSampleCount < jitterWindowCount {
+			b.assumedNoiseSeconds = noiseSeconds
+		}
 	}
 	deviationCount := (sample.byteCount/float32(b.rate) - sample.seconds) / (noiseSeconds * sqrt(max(sample.trainCount, 1)))
 	b.riseScore = min(max(b.riseScore+min(deviationCount-riseAllowance, riseThreshold/2), 0), riseThreshold)
 	needsDelivery := b.isTokenBucketPossible(now) || now < b.withholdingEnd && e.lowerBound < b.rate*reboundGain
+	wasNoiseUnderestimated := b.assumedNoiseSeconds > 0 && noiseSeconds > maxNoiseRatio*b.assumedNoiseSeconds
 	switch {
-	case b.tokenBytes < 0 || b.riseScore == riseThreshold && !needsDelivery:
+	case wasNoiseUnderestimated || b.tokenBytes < 0 || b.riseScore == riseThreshold && !needsDelivery:
 		b.setRate(max(upperBound, b.rate), noiseSeconds)
 	case deviationCount < changeDeviations && upperBound < b.rate*hiddenLimitGain:
 		b.tokenBytes = min(b.tokenBytes, b.getEmptyBucketBytes(noiseSeconds))
@@ -78,7 +87,7 @@ func (c *Controller) updateBound(now time.Duration) {
 }
 
 func (b *capacityBound) setRate(boundRate rate, noiseSeconds float32) {
-	b.rate, b.riseScore, b.isLossy = boundRate, 0, false
+	b.rate, b.riseScore, b.isLossy, b.assumedNoiseSeconds = boundRate, 0, false, 0
 	b.tokenBytes = b.getEmptyBucketBytes(noiseSeconds)
 }
 

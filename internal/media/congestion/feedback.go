@@ -37,7 +37,9 @@ func (c *Controller) HandleFeedback(now time.Duration, packet []byte) error {
 	if !c.history.isInFlight(end - 1) {
 		return nil // Reordered or duplicated feedback.
 	}
-	c.delay.isQueueLikely = now < c.loss.ignoreUntil || c.getState(now) == stateCollapsed || c.isContended(now) || c.loss.meanShare > queueLossShare
+	// A collapse without a queue may be the error of unmeasured jitter, so it must not suspend that measurement.
+	hasCollapsed := c.getState(now) == stateCollapsed && c.delay.queueDelay > standingQueueDelay
+	c.delay.isQueueLikely = now < c.loss.ignoreUntil || hasCollapsed || c.isContended(now) || c.loss.meanShare > queueLossShare
 	if c.IsFeedbackOverdue(now) {
 		c.protection.stallEnd = now
 	}

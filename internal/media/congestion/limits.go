@@ -111,6 +111,10 @@ func (c *Controller) getBaseLimits(now time.Duration, current state) (keep, rais
 	case !hasOwnQueue:
 		uncertainRate := c.estimate * min(c.capacity.getUncertainty()*keepShare-(1-keepShare), maxBaseKeepShare)
 		keep = max(keep, min(uncertainRate, c.bound.rate*keepShare))
+		if current == stateSteady && c.bound.rate > hiddenLimitGain*c.estimate {
+			// No load has confirmed this estimate, so its uncertainty also counts in favor of a missing tile.
+			raise = max(raise, keep*baseRaiseShare/keepShare)
+		}
 		if current == stateOverloaded && now-c.stateStart < lateQueueDelay {
 			// A fall that builds no queue may be the jitter's, and waiting for more samples delays no picture.
 			keep = max(keep, c.allocatedRate/keepShare)

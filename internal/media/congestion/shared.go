@@ -18,6 +18,8 @@ type Observation struct {
 	MaxQueueDelay, QueueDelay time.Duration
 
 	ReceivedBytes, LostBytes int32
+	// ProvenKbps is the rate at which bursts have passed the narrowest link of the path.
+	ProvenKbps int32
 	// HasSpareCapacity means that the transport's own link cannot be the cause of QueueDelay.
 	HasSpareCapacity bool
 }
@@ -83,6 +85,12 @@ func (c *Controller) CanBottleneckCarry(totalKbps int) bool {
 	return rateFromKbps(totalKbps) < reboundGain*c.contention.meanCapacity
 }
 
+// IsDeliveringBesideDownload reports whether other traffic fills a queue that has neither dropped nor delayed the
+// transport's pictures for as long as a coordinator's cut needs to drain a queue of media.
+func (c *Controller) IsDeliveringBesideDownload(now time.Duration) bool {
+	return c.isContended(now) && now > c.backoff.queue.lastOverloadTime+2*stateDuration
+}
+
 // TakeObservation returns the observation since the previous call, or false if there is none.
 func (c *Controller) TakeObservation() (Observation, bool) {
 	observation := c.shared.observation
@@ -112,6 +120,7 @@ func (c *Controller) observeReport(r report) {
 		*o = Observation{} // Nobody takes the observations.
 	}
 	o.LastSendTime = c.delay.previousSendTime
+	o.ProvenKbps = int32(c.capacity.provenRate.toKbps())
 	o.SendSpan += r.sendSpan
 	o.ArrivalSpan += r.arrivalSpan
 	o.ReceivedBytes += r.receivedBytes

@@ -15,6 +15,8 @@ const (
 type sharedQueue struct {
 	// lastBusyTime is the latest time with more delay than jitter, and lastLosslessTime without loss in a queue.
 	lastBusyTime, lastLosslessTime time.Duration
+	// lastOverloadTime is the latest time with over shortQueueDelay, or with over randomLossShare of loss in a queue.
+	lastOverloadTime time.Duration
 	// The delay has risen riseCount times since the queue was empty, last to riseDelay.
 	riseDelay time.Duration
 	riseCount int32
@@ -42,6 +44,9 @@ func (q *sharedQueue) addReport(now time.Duration, r report, d *delayTracker) {
 
 	if d.queueDelay <= standingQueueDelay || q.lostBytes <= queueLossShare*q.deliveredBytes {
 		q.lastLosslessTime = now
+	}
+	if d.queueDelay > shortQueueDelay || d.queueDelay > standingQueueDelay && q.lostBytes > randomLossShare*q.deliveredBytes {
+		q.lastOverloadTime = now
 	}
 	q.isOverflowing = r.lostCount > 0 && now > q.lastLosslessTime+lateQueueDelay && q.lostBytes > randomLossShare*q.deliveredBytes
 }

@@ -9,6 +9,10 @@ import (
 func (g *group) shouldEnter(now time.Duration, fleet Summary) bool {
 	isUnanimous := g.congested.sendSeconds > unanimousShare*g.allSeconds
 	g.countDelayRise()
+	if fleet.LimitedCount >= minFleetLimitedCount && g.congested.getQueueDelay() > getGrownDelay(g.constantDelay) {
+		// A nearly full link also has a constant delay. It has grown because this loop left, and the others yield to it.
+		g.foreignDelayEnd = 0
+	}
 	if !g.isCongestionWidespread() || !g.congested.isOneQueue() {
 		g.evidence, g.initialDelay = 0, 0
 		return false

@@ -62,6 +62,10 @@ type group struct {
 
 	// allSeconds and limitedSeconds are the decaying observed time of all members and the limited ones.
 	allSeconds, limitedSeconds float32
+	// recoveredSeconds is the part of limitedSeconds whose bursts show a recovery of the link.
+	recoveredSeconds float32
+	// fleetCount is the number of limited members of all loops.
+	fleetCount float32
 	// peakCount is the number of reporting members, as a slowly decaying maximum.
 	peakCount float32
 	// congested holds the decaying observations of congested members.
@@ -75,6 +79,8 @@ type group struct {
 	overflowKbps float32
 	// Until baseCutEnd, base layers follow that cut too.
 	baseCutEnd time.Duration
+	// fallTime is when a measurement last showed a fall of the capacity.
+	fallTime time.Duration
 	// The delay has been about constantDelay since constantDelayStart.
 	constantDelay, constantDelayStart time.Duration
 	foreignDelayEnd                   time.Duration
@@ -106,8 +112,12 @@ func (g *group) addObservation(m *Member, o congestion.Observation) {
 	g.limitedSeconds += float32(o.SendSpan.Seconds())
 	g.maxDemandKbps = max(g.maxDemandKbps, m.demand.totalKbps)
 	if !isCongested {
+		if float32(o.ProvenKbps) > recoveryGain*max(m.congestedKbps, g.fleetCount*g.maxDemandKbps) {
+			g.recoveredSeconds += float32(o.SendSpan.Seconds())
+		}
 		return
 	}
+	m.congestedKbps = float32(o.ProvenKbps)
 	g.congested.addObservation(o)
 	if g.phase == phaseMeasuring {
 		g.measurement.addReport(m, o)
@@ -118,6 +128,10 @@ func (g *group) tick(now time.Duration, fleet Summary) {
 	if g.agreementTime != 0 && now >= g.agreementTime {
 		g.agreementTime = 0
 		g.adoptFleetShare(now, fleet)
+		if now < g.overloadEnd {
+			// The loop that cuts first gets the least of the link, and the other loops have not published their parts yet.
+			g.agreementTime = min(now+agreementDelay, g.overloadEnd)
+		}
 	}
 	g.raiseShare(now)
 	g.updateCommonQueue(now, fleet)
@@ -137,6 +151,9 @@ func (g *group) tick(now time.Duration, fleet Summary) {
 	case now < g.overloadEnd:
 	case g.isCongested():
 		g.startEpisode(now)
+	case g.phase != phaseHolding && g.recoveredSeconds > episodeShare*g.limitedSeconds:
+		g.shareKbps, g.agreementTime = g.getFullShareKbps(), 0
+		g.startHolding(now)
 	case g.phase == phaseRamping:
 		g.continueRamp(now)
 	case g.phase == phaseHolding && g.maxDemandKbps <= g.shareKbps:
@@ -149,7 +166,9 @@ func (g *group) tick(now time.Duration, fleet Summary) {
 	g.isOverloaded = now < g.overloadEnd && g.isCongested() &&
 		(g.congested.getQueueDelay() > overloadQueueDelay || g.congested.getLossShare() > pauseLossShare)
 	g.peakCount = max(g.peakCount*peakDecay, min(float32(countMembers(g.allSeconds)), float32(g.memberCount)))
+	g.fleetCount = max(float32(fleet.LimitedCount), g.peakCount*g.getLimitedShare())
 	g.allSeconds *= signalDecay
+	g.recoveredSeconds *= signalDecay
 	g.limitedSeconds *= signalDecay
 	g.congested.scale(signalDecay)
 }
@@ -220,16 +239,23 @@ func (g *group) isDelayForeign(now time.Duration) bool {
 
 func (g *group) continueRamp(now time.Duration) {
 	provenTime := now - proofDuration
+	if g.fleetCount <= float32(g.memberCount) {
+		provenTime = now - localProofDuration
+	}
 	switch {
 	case provenTime <= g.rampStart || (g.shareKbps+g.getRampKbps(provenTime))*targetLoad < g.maxDemandKbps:
 	case g.shareKbps >= g.maxDemandKbps:
-		g.phase, g.proposal, g.baseShareKbps = phaseHolding, Summary{}, unlimitedKbps
-		g.setTarget(now, g.getFullShareKbps())
+		g.startHolding(now)
 	default:
 		g.phase, g.proposal = phaseResting, Summary{}
 		g.setTarget(now, g.getFullShareKbps())
 		g.baseShareKbps = g.targetKbps * baseShareGain
 	}
+}
+
+func (g *group) startHolding(now time.Duration) {
+	g.phase, g.proposal, g.baseShareKbps = phaseHolding, Summary{}, unlimitedKbps
+	g.setTarget(now, g.getFullShareKbps())
 }
 
 // getRampKbps returns the padding per member at time now.

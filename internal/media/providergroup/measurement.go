@@ -41,6 +41,12 @@ func (s *measurement) addReport(m *Member, o congestion.Observation) {
 
 func (s *measurement) getAllocatedKbps() float32 { return s.allocatedKilobits / s.sendSeconds }
 
+// isUrgent reports whether base layers cannot wait for the fleet's share. One loop's part of a full link varies by
+// a quarter with the keyframes of all loops, so its measurement alone would suspend tiles that fit.
+func (s *measurement) isUrgent() bool {
+	return s.getQueueDelay() > exceededQueueDelay || s.getLossShare() > overloadLossShare
+}
+
 // subtractDither corrects a measured capacity. The dither of a few meetings does not average out, and their part of
 // the link follows it.
 func (s *measurement) subtractDither(capacityKbps float32) float32 {

@@ -36,6 +36,8 @@ type Member struct {
 	// allocatedKbps and demand are from the member's latest allocation. ditherKbps is what the dither added to it.
 	allocatedKbps, ditherKbps float32
 	demand                    demand
+	// congestedKbps is Observation.ProvenKbps at the member's latest congested report.
+	congestedKbps float32
 	// isCongested means that the member counts in its group's congestedMemberCount.
 	isCongested bool
 	// hasFairShare means that the group's share has limited the latest allocation.
@@ -75,10 +77,8 @@ func (m *Member) Allocate(
 		}
 		if m.IsLimited() {
 			limits.FairShareKbps, limits.Dither = int(g.shareKbps), m.computeDither()
-			limits.BaseShareKbps = int(g.getBaseShareKbps(now))
-			if controller.YieldsToDownload(now) && (g.overflowKbps == 0 || !controller.CanBottleneckCarry(int(g.overflowKbps))) {
-				// Downloads that start together on narrow lines look like a shared queue, and limits already allows for them.
-				// But a few viewers on one narrow link also take each other for a download. Together they get no more than that link carries.
+			limits.BaseShareKbps, limits.MinBaseDither = int(g.getBaseShareKbps(now)), g.getMinBaseDither(now)
+			if g.hasSeparateDownload(controller, now) {
 				limits.BaseShareKbps = unlimitedKbps
 			}
 			limits.EnhancementRaiseKbps = min(limits.EnhancementRaiseKbps, int(max(g.shareKbps, ownLinkShare*float32(controller.EstimateKbps()))))
@@ -101,12 +101,24 @@ func (m *Member) Allocate(
 	result := allocation.Allocate(tiles, audioKbps, limits)
 	m.allocatedKbps = float32(result.AllocatedKbps)
 	m.demand = demand{baseKbps: float32(min(result.BaseDemandKbps, limits.KeepKbps)), totalKbps: float32(min(result.DemandKbps, limits.KeepKbps))}
-	if m.ditherKbps = 0; control.HasFairShare {
+	// The next share must not make up for what MinBaseDither withholds.
+	isDithered := limits.MinBaseDither <= limits.Dither || result.BaseKbps == result.BaseDemandKbps
+	if m.ditherKbps = 0; control.HasFairShare && isDithered {
 		m.ditherKbps = m.allocatedKbps - m.demand.getMeanKbps(float32(limits.FairShareKbps), float32(limits.BaseShareKbps))
 	}
 	controller.SetRates(result.AllocatedKbps, result.DemandKbps)
 	controller.SetSharedControl(now, control)
 	return result
+}
+
+// hasSeparateDownload reports whether the member's delay is that of a download on its own line, for which its limits
+// already allow. Downloads that start together look like a shared queue, but only that queue drops every member's packets.
+func (g *group) hasSeparateDownload(controller *congestion.Controller, now time.Duration) bool {
+	if controller.IsDeliveringBesideDownload(now) {
+		return true
+	}
+	// A few viewers on one narrow link also take each other for a download. Together they get no more than that link carries.
+	return controller.YieldsToDownload(now) && (g.overflowKbps == 0 || !controller.CanBottleneckCarry(int(g.overflowKbps)))
 }
 
 // IsLimited reports whether the member is behind the bottleneck of a group that limits its members.

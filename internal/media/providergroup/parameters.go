@@ -83,6 +83,11 @@ const (
 	// time for a keyframe within the 2 s of a downshift.
 	baseCutDuration = 600 * time.Millisecond
 
+	// After a fall of the capacity, base layers have no dither for ditherPauseDuration, in which the downshift
+	// completes. The dither then returns within ditherReturnDuration.
+	ditherPauseDuration  = 1500 * time.Millisecond
+	ditherReturnDuration = 2 * time.Second
+
 	// shareDeadband is the relative error of the share that is not worth layer switches.
 	shareDeadband = 0.025
 
@@ -109,7 +114,13 @@ const (
 
 	// The link must carry a loop's whole demand for proofDuration before that loop takes it. Other loops
 	// may have started their ramps a second later, and need their part too.
-	proofDuration = 1500 * time.Millisecond
+	// localProofDuration applies if this loop has all limited members.
+	proofDuration      = 1500 * time.Millisecond
+	localProofDuration = 600 * time.Millisecond
+
+	// A link has recovered if bursts prove recoveryGain times both their rate in the latest episode and the demand of all
+	// limited members. Bursts overstate a shared link by less.
+	recoveryGain = 2
 
 	// A delay that stays constant for foreignDelayTimeout, with no more than randomLossShare of loss, is not the
 	// media's. The group then reacts only to overload for foreignDelayHold.

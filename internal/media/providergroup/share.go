@@ -13,6 +13,8 @@ func (g *group) applyMeasurement(now time.Duration) {
 	isOverflowing := g.isCongested() && m.getLossShare() > overloadLossShare
 	if isOverflowing {
 		// Members that receive nothing report nothing, so the time of all of them is the divisor.
+		// Their next report spans that silence too, also before the measurement.
+		memberSeconds = min(memberSeconds, float32(g.congestedMemberCount)*float32(measurementDuration.Seconds()))
 		memberSeconds = max(memberSeconds, g.getExpectedSeconds())
 	} else if !isFirst && memberSeconds <= minMeasuredShare*g.getExpectedSeconds() {
 		return
@@ -28,9 +30,12 @@ func (g *group) applyMeasurement(now time.Duration) {
 	isStillFalling := now < g.trend.steepEnd && m.getGrowth() > 1 && m.getAllocatedKbps() > capacityKbps
 	capacityKbps = m.subtractDither(capacityKbps)
 	isBaseLoadHigh := m.computeLoadKbps(0, g.baseShareKbps) > capacityKbps*cautiousLoad
-	if isStillFalling && isBaseLoadHigh {
+	if isStillFalling && isBaseLoadHigh && m.isUrgent() {
 		// Enhancement layers cannot absorb the fall until the fleet agrees.
 		g.baseShareKbps = min(g.baseShareKbps, m.findShare(capacityKbps*targetLoad)*baseShareGain)
+	}
+	if isFirst || isStillFalling || isOverflowing || isFillingFast {
+		g.fallTime = now
 	}
 	switch {
 	case isOverflowing || isFillingFast:
@@ -69,7 +74,7 @@ func (g *group) proposeShare(now time.Duration, loadKbps, shareKbps float32) {
 // share if the capacity carries them.
 func (g *group) cutShare(now time.Duration, capacityKbps, load float32) {
 	m := &g.measurement
-	if m.computeLoadKbps(0, g.baseShareKbps) > capacityKbps {
+	if m.computeLoadKbps(0, g.baseShareKbps) > capacityKbps && m.isUrgent() {
 		g.baseShareKbps = m.findShare(capacityKbps*targetLoad) * baseShareGain
 	}
 	if shareKbps := m.findShare(capacityKbps * load); shareKbps < g.targetKbps*(1-shareDeadband) {
@@ -117,6 +122,12 @@ func (g *group) getBaseShareKbps(now time.Duration) float32 {
 		return min(g.baseShareKbps, g.shareKbps*baseShareGain)
 	}
 	return g.baseShareKbps
+}
+
+// getMinBaseDither is 1 after a fall of the capacity, so that no member's base layers exceed their share. A tile that
+// the dither adds is not due, but its keyframe would refill the queue and delay those that are.
+func (g *group) getMinBaseDither(now time.Duration) float32 {
+	return min(float32(g.fallTime+ditherPauseDuration+ditherReturnDuration-now)/float32(ditherReturnDuration), 1)
 }
 
 func isWithin(value, reference, tolerance float32) bool {
