@@ -56,8 +56,8 @@ type videoStream struct {
 	packets    []*outgoingPacket
 	firstIndex uint64
 	sentCount  int
-	// nextCopyIndex is the RTP index at which sendCopies continues.
-	nextCopyIndex uint64
+	// nextCopyIndexes are the RTP indexes at which sendCopies continues with each copy.
+	nextCopyIndexes [maxCopyCount]uint64
 	rtx           rtpStream
 	pictureID     uint16
 	// layerCount is the number of layers of the previous picture. It is zero before the first keyframe.

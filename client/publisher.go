@@ -180,7 +180,12 @@ func (s *sender) allocateLayers(now time.Duration) {
 	if s.audio.isActive(now) {
 		audioKbps = s.audioKbps
 	}
-	result := allocation.Allocate(tiles[:], audioKbps, s.controller.GetLimits(now))
+	limits := s.controller.GetLimits(now)
+	if s.controller.DependsOnProtection(now) {
+		// Each lost packet without a copy freezes all viewers, so enhancement layers leave room for one.
+		limits = limits.CapEnhancement(int(float32(s.controller.EstimateKbps()) / (2 * copyHeadroom)))
+	}
+	result := allocation.Allocate(tiles[:], audioKbps, limits)
 	s.controller.SetRates(result.AllocatedKbps, result.DemandKbps)
 	for index, tile := range tiles {
 		if tile.MaxLayer != allocation.Suspended {

@@ -27,6 +27,11 @@ func (c *Controller) ObserveRepair(now, age time.Duration) {
 	}
 }
 
+// DependsOnProtection reports whether the path loses packets, and even their first requested retransmission is late.
+func (c *Controller) DependsOnProtection(now time.Duration) bool {
+	return now < min(c.protection.lateRepairExpiry, c.protection.lossExpiry) && c.roundTripTime > lateQueueDelay
+}
+
 // NeedsProtection reports whether the sender should repeat packets unasked, as far as its limits allow.
 func (c *Controller) NeedsProtection(now time.Duration) bool {
 	return now < min(c.protection.lateRepairExpiry, c.protection.lossExpiry) && !c.IsRecovering(now)
