@@ -106,6 +106,10 @@ func (c *Controller) takeTrainBytes(now time.Duration) int {
 		p.nextTime = now + twcc.FeedbackInterval
 		return min(clampProbeBytes(c.estimate.getBytesIn(probeDuration)), maxBlindProbeBytes)
 	}
+	if c.isContended(now) && c.delay.queueDelay > restartDelay {
+		// No layer is added at this delay, and a full queue would drop the probe instead of the download's packets.
+		return 0
+	}
 	if c.backoff.limit > 0 && c.delay.queueDelay > standingQueueDelay {
 		return 0
 	}
