@@ -68,6 +68,12 @@ func TestKeyframesDoNotFreezeNarrowLinks(t *testing.T) {
 			scenario: buildClassScenario(25, 8, 3, lectureFields, "downlink_kbps: [720, 800], rtt_ms: 20, queue_ms: 200",
 				"media: {keyframe_size_ratio: 9, periodic_keyframe_interval_s: 1, frame_size_variation: 0.5}", buildHostLink("uplink_kbps: 1000")),
 		},
+		{
+			name: "large-keyframe-at-650-kbps", seedCount: 3 * knownBugSeedCount, knownBug: "downshift-discards-keyframe", failurePattern: frozenBaseLayerPattern,
+			scenario: buildClassScenario(30, 6, 4, lectureFields, "downlink_kbps: [620, 700], rtt_ms: [20, 60], jitter_ms: 4, queue_ms: 250",
+				"media: {keyframe_size_ratio: 10, frame_size_variation: 0.4}", "churn: {rejoins_per_participant_minute: 2, rejoin_delay_s: [1, 2]}",
+				buildHostLink("uplink_kbps: [800, 1100], queue_ms: 300")),
+		},
 	})
 }
 
@@ -82,7 +88,7 @@ func TestRepairsFollowPacketLoss(t *testing.T) {
 			scenario: buildClassScenario(20, 3, 2, lectureFields, fastLinkFields, distantUplinkLoss, "pass_criteria: {max_main_freeze_share: 0.01}"),
 		},
 		{
-			name: "distant-uplink-without-room-for-copies", seedCount: knownBugSeedCount, knownBug: "distant-uplink-loss", failurePattern: `main_freeze_share .* FAIL|` + frozenBaseLayerPattern,
+			name: "distant-uplink-without-room-for-copies", seedCount: knownBugSeedCount, knownBug: "distant-uplink-loss", failurePattern: `main_freeze_share .* FAIL`,
 			scenario: buildClassScenario(20, 3, 2, lectureFields, fastLinkFields, distantUplinkLoss,
 				"- {type: step, target: 'host:classes', at_s: 0, uplink_kbps: 2500}", "pass_criteria: {max_main_freeze_share: 0.01}"),
 		},
@@ -142,6 +148,11 @@ func TestLayersFitDifficultLinksInTime(t *testing.T) {
 			buildClassScenario(19, 8, 6, seminarFields, mobileLink+"queue_ms: 500", buildCapacityDrop(300, 900),
 				"churn: {address_changes_per_participant_minute: 6}", "faults: [{at_s: 13, type: kill, target: forwarder_with_most_viewers}]")),
 		expectLateDownshift("small-excess-behind-token-bucket", "token-bucket-freezes", bucketExcessScenario),
+		expectLateDownshift("household-link-halves-beside-download", "ordinary-situations-break-promises",
+			buildClassScenario(24, 8, 3, "publisher_share: 0.6, layout_shares: {speaker_only: 0.4, phone: 0.3, speaker_with_strip: 0.3}",
+				"downlink_kbps: [1100, 1400], rtt_ms: [25, 70], jitter_ms: [2, 8], loss_rate: [0.0005, 0.005], base_rate_queue_ms: [60, 300]", `link_changes:
+- {type: tcp_cross_traffic, congestion_control: cubic, target: 'link_class:viewer', start_s: 6}
+- {type: step, target: 'link_class:viewer', at_s: 14, downlink_kbps: [560, 720]}`)),
 		{
 			name: "recovery-with-jitter", seedCount: knownBugSeedCount, knownBug: "slow-upshifts-and-screens", failurePattern: `upswitch_share_within_2s .* FAIL`,
 			scenario: buildClassScenario(25, 2, 6, lectureFields, "downlink_kbps: [2000, 4000], rtt_ms: 150, jitter_ms: 25, queue_ms: 200",

@@ -55,6 +55,37 @@ func runRegressionCases(t *testing.T, cases []regressionCase) {
 	}
 }
 
+// rareFailure is a scenario that shows a known bug in too few runs for a sample without one to prove a fix.
+type rareFailure struct {
+	// scenario is YAML without the field name.
+	name, scenario string
+	// Only failures that match failurePattern are accepted.
+	knownBug, failurePattern string
+	// At most maxFailedCount of seedCount runs may fail.
+	seedCount, maxFailedCount int
+}
+
+// runRareFailures bounds the number of failed runs, on the seeds of README.md's rates.
+func runRareFailures(t *testing.T, cases []rareFailure) {
+	const seedOffset = 8_840_000
+	for _, c := range cases {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			failedCount, parsed := 0, parseScenario(t, "name: "+c.name+"\n"+c.scenario)
+			for offset := range uint64(c.seedCount) {
+				result := runPackets(t, simulator.Options{Seed: *seed + seedOffset + offset, Scenario: parsed}, t.TempDir())
+				requireCorrectDelivery(t, result)
+				if requireOnlyKnownFailures(t, result, c.failurePattern); !result.Passed {
+					failedCount++
+				}
+			}
+			if failedCount > 0 {
+				knownbug.ExpectExcess(t, c.knownBug, failedCount, 0, c.maxFailedCount)
+			}
+		})
+	}
+}
+
 // runWithKnownBug runs body, which is expected to fail unless bugName is empty.
 func runWithKnownBug(t *testing.T, bugName, failurePattern string, body func(t *testing.T)) {
 	if bugName == "" {

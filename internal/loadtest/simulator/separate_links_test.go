@@ -28,7 +28,7 @@ link_changes:
 
 func TestCollapseOfSeparateLinksFreezesNoOtherViewer(t *testing.T) {
 	t.Parallel()
-	requireNoFreeze := func(t *testing.T, options simulator.Options) {
+	countFreezes := func(t *testing.T, options simulator.Options) int {
 		options.Scenario = parseScenario(t, separateLinksScenario)
 		result := runPackets(t, options, t.TempDir())
 		requireCorrectDelivery(t, result)
@@ -38,18 +38,18 @@ func TestCollapseOfSeparateLinksFreezesNoOtherViewer(t *testing.T) {
 				freezeCount++
 			}
 		}
-		require.Zero(t, freezeCount, "seed %d has %d freezes on links of constant capacity", options.Seed, freezeCount)
+		return freezeCount
 	}
 	t.Run("without-provider-groups", func(t *testing.T) {
 		t.Parallel()
-		requireNoFreeze(t, simulator.Options{Seed: *seed, DisableProviderGroups: true})
+		require.Zero(t, countFreezes(t, simulator.Options{Seed: *seed, DisableProviderGroups: true}), "freezes on links of constant capacity")
 	})
 	t.Run("with-provider-groups", func(t *testing.T) {
 		t.Parallel()
-		knownbug.ExpectFailure(t, "separate-links-limited-together", "freezes on links of constant capacity", func(t *testing.T) {
-			for offset := range uint64(knownBugSeedCount) {
-				requireNoFreeze(t, simulator.Options{Seed: *seed + offset})
-			}
-		})
+		freezeCount := 0
+		for offset := range uint64(knownBugSeedCount) {
+			freezeCount += countFreezes(t, simulator.Options{Seed: *seed + offset})
+		}
+		knownbug.ExpectExcess(t, "separate-links-limited-together", freezeCount, 0, 300)
 	})
 }

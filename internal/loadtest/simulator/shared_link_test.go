@@ -43,6 +43,16 @@ provider_groups: [{name: degraded, share: 1, shared_queue_ms: 120}]
 	})
 }
 
+// TestProviderGroupFillsSharedLinkSteadily has one seed of this case. Half of all seeds failed while base layers had a dither after a fall.
+func TestBaseLayersFitAfterCollapseOfSharedLink(t *testing.T) {
+	t.Parallel()
+	runRegressionCases(t, []regressionCase{{name: "collapse-below-base-layers", seedCount: 6, scenario: `duration_s: 17
+cluster: {zones: [{name: north, role: home, forwarder_count: 3, origin_share: 1}]}
+link_changes: [{type: shared_capacity_curve, target: 'provider:degraded', kbps_per_active_member: [[12, 3000], [12.1, 700]]}]
+pass_criteria: {min_downswitch_count: 100}
+` + strings.Replace(mixedProviderWorkload, "speaker_with_strip: 0.5, speaker_only: 0.25, phone: 0.15, gallery_9: 0.1", "speaker_with_strip: 1", 1)}})
+}
+
 func TestSmallProviderGroupKeepsItsLayers(t *testing.T) {
 	t.Parallel()
 	runRegressionCases(t, []regressionCase{{

@@ -234,7 +234,11 @@ func (g *group) isDelayForeign(now time.Duration) bool {
 	if g.constantDelay == 0 || isOneQueue && (delay > getGrownDelay(g.constantDelay) || getGrownDelay(delay) < g.constantDelay) {
 		g.constantDelay, g.constantDelayStart = delay, now
 	}
-	return g.isCongested() && now-g.constantDelayStart >= foreignDelayTimeout && (!isOneQueue || g.measurement.getLossShare() <= randomLossShare)
+	timeout := foreignDelayTimeout
+	if delay <= exceededQueueDelay && g.congested.getLossShare() < randomLossShare/2 {
+		timeout = shortForeignDelayTimeout
+	}
+	return g.isCongested() && now-g.constantDelayStart >= timeout && (!isOneQueue || g.measurement.getLossShare() <= randomLossShare)
 }
 
 func (g *group) continueRamp(now time.Duration) {

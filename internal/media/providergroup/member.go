@@ -117,8 +117,9 @@ func (g *group) hasSeparateDownload(controller *congestion.Controller, now time.
 	if controller.IsDeliveringBesideDownload(now) {
 		return true
 	}
-	// A few viewers on one narrow link also take each other for a download. Together they get no more than that link carries.
-	return controller.YieldsToDownload(now) && (g.overflowKbps == 0 || !controller.CanBottleneckCarry(int(g.overflowKbps)))
+	// A few viewers on one narrow link also take each other for a download. Together, on all loops, they get no more than that link carries.
+	totalKbps := g.overflowKbps * max(g.fleetCount/float32(g.memberCount), 1)
+	return controller.YieldsToDownload(now) && (g.overflowKbps == 0 || !controller.CanBottleneckCarry(int(totalKbps)))
 }
 
 // IsLimited reports whether the member is behind the bottleneck of a group that limits its members.

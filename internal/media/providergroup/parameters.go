@@ -126,4 +126,7 @@ const (
 	// media's. The group then reacts only to overload for foreignDelayHold.
 	foreignDelayTimeout = 2 * time.Second
 	foreignDelayHold    = 20 * time.Second
+	// A queue of up to exceededQueueDelay drops nothing and causes no cut. The fleet's smaller steps only just outpace a
+	// slow decline of the capacity, whose queue then stays constant for longer.
+	shortForeignDelayTimeout = 2 * foreignDelayTimeout
 )

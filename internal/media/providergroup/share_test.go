@@ -70,6 +70,55 @@ func TestConstantDelayCountsAsForeignAfterItsTimeout(t *testing.T) {
 	require.GreaterOrEqual(t, now, foreignDelayTimeout)
 }
 
+func TestShortQueueWithoutLossCountsAsForeignOnlyAfterALongerTimeout(t *testing.T) {
+	g := newMeasuredGroup(900, 1000, 2*congestedQueueDelay, speaker)
+	g.congested, g.limitedSeconds = g.measurement.signals, g.measurement.sendSeconds
+	require.False(t, g.isDelayForeign(0))
+	require.False(t, g.isDelayForeign(foreignDelayTimeout))
+	require.True(t, g.isDelayForeign(shortForeignDelayTimeout))
+}
+
+func TestLoopRejoinsALimitedFleetWhenAForeignDelayGrows(t *testing.T) {
+	const constantDelay = 2 * congestedQueueDelay
+	for delay, isEntering := range map[time.Duration]bool{constantDelay: false, 3 * constantDelay: true} {
+		g := newMeasuredGroup(900, 1000, delay, speaker)
+		g.congested, g.allSeconds = g.measurement.signals, g.measurement.sendSeconds
+		g.constantDelay, g.foreignDelayEnd = constantDelay, foreignDelayHold
+		require.Equal(t, isEntering, g.shouldEnter(time.Second, Summary{LimitedCount: minFleetLimitedCount}), "delay %v", delay)
+	}
+}
+
+func TestLoopAtAShortQueueLeavesBaseLayersToTheFleet(t *testing.T) {
+	g := newMeasuredGroup(unlimitedKbps, 700, 2*congestedQueueDelay, gallery)
+	g.applyMeasurement(0)
+	require.Less(t, g.shareKbps, float32(700))
+	require.GreaterOrEqual(t, g.baseShareKbps, gallery.baseKbps)
+}
+
+func TestLoopThatCutsFirstAdoptsTheLaterMeasurementsOfTheFleet(t *testing.T) {
+	g := newMeasuredGroup(400, 400, 0, gallery)
+	g.phase, g.overloadEnd, g.agreementTime, g.hasCut = phaseResting, overloadDuration, agreementDelay, true
+	for now := agreementDelay; now <= overloadDuration; now += tickInterval {
+		fleet := Summary{FollowerCount: 3, AvailableKbps: 3 * 900}
+		if now == agreementDelay {
+			fleet = Summary{FollowerCount: 1, AvailableKbps: 400}
+		}
+		g.congested = signals{}
+		g.tick(now, fleet)
+	}
+	require.InDelta(t, 900*baseShareGain, g.baseShareKbps, 1)
+}
+
+func TestSilenceBeforeAMeasurementDoesNotLowerTheCapacity(t *testing.T) {
+	const deliveredKbps = 1000
+	g := newMeasuredGroup(1400, deliveredKbps, 100*time.Millisecond, gallery, gallery)
+	g.congestedMemberCount = 2
+	g.measurement.lostBytes = g.measurement.receivedBytes
+	g.measurement.arrivalSeconds *= 2
+	g.applyMeasurement(0)
+	require.InDelta(t, deliveredKbps*targetLoad, g.baseShareKbps, 10)
+}
+
 func TestFewFollowersDoNotPayForAllMembers(t *testing.T) {
 	g := newMeasuredGroup(1200, 700, congestedQueueDelay, speaker, phone, phone, phone, phone, phone, phone, phone)
 	g.applyMeasurement(0)
