@@ -58,8 +58,8 @@ type videoStream struct {
 	sentCount  int
 	// nextCopyIndexes are the RTP indexes at which sendCopies continues with each copy.
 	nextCopyIndexes [maxCopyCount]uint64
-	rtx           rtpStream
-	pictureID     uint16
+	rtx             rtpStream
+	pictureID       uint16
 	// layerCount is the number of layers of the previous picture. It is zero before the first keyframe.
 	layerCount          int
 	isKeyframeRequested bool

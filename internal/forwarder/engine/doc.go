@@ -10,8 +10,8 @@
 //
 // Keyframe requests are merged per source across all loops and forwarders. Downshifts and viewers without a picture get
 // one at most every 500 ms. Upshifts and viewers' own requests get one at most every 950 ms, and wait up to 1.5 s to
-// keep the mean spacing of all keyframes at 1.1 s. After some seconds of urgent keyframes, a newcomer waits up to 1 s too.
-// Slow keyframes are spaced further. A viewer's request that crossed a
+// keep the mean spacing of all keyframes at 1.1 s. A newcomer waits for those for up to 1.25 s, and then starts at
+// layer 1 until its link is measured. Slow keyframes are spaced further. A viewer's request that crossed a
 // keyframe on its way is ignored. A reconfigured Chromium encoder starts with a keyframe of its base layer alone; an
 // upshift then waits only 300 ms.
 //

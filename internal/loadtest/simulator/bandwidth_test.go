@@ -104,6 +104,10 @@ func TestBaseLayersThatFitAreNotSuspended(t *testing.T) {
 			scenario: nearlyFullLinkScenario,
 		},
 	})
+	runRareFailures(t, []rareFailure{{
+		name: "nearly-full-link-rate", scenario: nearlyFullLinkScenario,
+		knownBug: "false-suspensions", failurePattern: frozenBaseLayerPattern, seedCount: 40, maxFailedCount: 12,
+	}})
 	t.Run("varying-rate", func(t *testing.T) {
 		t.Parallel()
 		requirePassedReport(t, runPackets(t, simulator.Options{Scenario: parseVaryingRateScenario(t), Seed: *seed}, t.TempDir()))
