@@ -2,13 +2,13 @@ const WORKER_SOURCE = 'onmessage = ({ data: { id, delayMs } }) => setTimeout(() 
 
 /**
  * Keeps its interval in a hidden page too. A browser runs that page's timers once per second, but not a worker's.
- * The page's own timer also runs, because a Content-Security-Policy without `worker-src blob:` blocks the worker.
+ * The page's own timer also runs, because a Content-Security-Policy without `worker-src blob:`, or with Trusted Types, blocks the worker.
  */
 export class PollTimer {
   /** Identifies the pending poll, which the earlier of both timers starts. */
   #pollID = 0;
   #pageTimer = 0;
-  /** @type {Worker | undefined} Exists once the page has been hidden. */
+  /** @type {Worker | null | undefined} Set once the page has been hidden. Null if the constructor was refused. */
   #worker;
   #intervalMs;
   #runPoll;
@@ -28,7 +28,9 @@ export class PollTimer {
     const id = ++this.#pollID;
     clearTimeout(this.#pageTimer);
     this.#pageTimer = setTimeout(() => this.#handleExpiry(id), delayMs);
-    if (globalThis.document?.hidden) (this.#worker ??= this.#startWorker()).postMessage({ id, delayMs });
+    if (!globalThis.document?.hidden) return;
+    if (this.#worker === undefined) this.#worker = this.#startWorker();
+    this.#worker?.postMessage({ id, delayMs });
   }
 
   stop() {
@@ -46,9 +48,14 @@ export class PollTimer {
 
   #startWorker() {
     const url = URL.createObjectURL(new Blob([WORKER_SOURCE], { type: 'text/javascript' }));
-    const worker = new Worker(url);
-    URL.revokeObjectURL(url);
-    worker.onmessage = ({ data: id }) => this.#handleExpiry(id);
-    return worker;
+    try {
+      const worker = new Worker(url);
+      worker.onmessage = ({ data: id }) => this.#handleExpiry(id);
+      return worker;
+    } catch {
+      return null;
+    } finally {
+      URL.revokeObjectURL(url);
+    }
   }
 }
