@@ -15,9 +15,9 @@ import { takeToken } from './credential.js';
 import { runDeviceCheck } from './device_check.js';
 import { DevicePicker } from './device_picker.js';
 import { LocalDevices } from './devices.js';
-import { findElement, handleClick, setText, setVisible } from './dom.js';
+import { findElement, handleClick, setText, setVisible, showNotice } from './dom.js';
 import { Downloads } from './downloads.js';
-import { describeEnd } from './errors.js';
+import { describeEnd, describeError } from './errors.js';
 import { getSlotOptions } from './layout.js';
 import { checkToken, decodeClaims, findLinkProblem } from './link.js';
 import { defineMessages, localizePage, translate } from './localization.js';
@@ -101,7 +101,11 @@ async function runMeeting(token, devices, picker, saved, { meeting: meetingID, r
     selectedLessonID = lessonID;
     session.leave();
   };
-  const timetableView = new TimetableView(session, meetingID, (lessonID, isAutomatic) => {
+  const timetableView = new TimetableView(session, meetingID, saved?.meeting?.hasOtherLessonBeenOpen ?? false, async (lessonID, isAutomatic) => {
+    // A session outlives its token, but could enter neither lesson again.
+    const { error: refusal } = await checkToken(token);
+    if (refusal) return showNotice(describeError(new SignalingError(refusal)));
+    if (session.isLeaving || session.state === 'ended' || (isAutomatic && session.members.length !== 1)) return;
     // Only a person's action takes a source into another lesson.
     if (isAutomatic) for (const kind of SOURCE_KINDS) devices.stop(kind);
     if (!teacherControls.confirmFinalLeave(() => changeLesson(lessonID))) changeLesson(lessonID);
@@ -151,7 +155,7 @@ async function runMeeting(token, devices, picker, saved, { meeting: meetingID, r
     if (session.isLeaving || session.state === 'ended') return undefined;
     // The session knows its lesson only from a gateway's answer.
     const lessonID = session.lessonID || session.timetable.lesson ? undefined : saved?.meeting?.lessonID;
-    return { session: session.suspend(), lessonID, announcedScope: recordingView.announcedScope };
+    return { session: session.suspend(), lessonID, announcedScope: recordingView.announcedScope, hasOtherLessonBeenOpen: timetableView.hasOtherLessonBeenOpen };
   };
   const endMeeting = () => {
     const preferences = devices.getPreferences();

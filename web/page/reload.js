@@ -18,7 +18,7 @@ import { readItem, writeItem } from './storage.js';
  * @property {string} [panelName]
  * @property {boolean} [areCaptionsHidden]
  * @property {string[]} [gatewayURLs] Those of the last session, because the link's gateway may be down.
- * @property {{session: SuspendedSession | null, lessonID?: number, announcedScope?: RecordingScope}} [meeting] Absent unless the participant was past the device check.
+ * @property {{session: SuspendedSession | null, lessonID?: number, announcedScope?: RecordingScope, hasOtherLessonBeenOpen?: boolean}} [meeting] Absent unless the participant was past the device check.
  */
 
 const STORAGE_KEY = 'galemeet';

@@ -45,14 +45,16 @@ export class TimetableView {
   #changeLesson;
   #renderedTimetable;
   /** A repeated import removes and adds the other lessons, which briefly opens the own one. */
-  #hasOtherLessonBeenOpen = false;
+  hasOtherLessonBeenOpen;
 
   /**
    * @param {MeetingSession} session
    * @param {string} meetingID The title of a lesson that has none.
+   * @param {boolean} hasOtherLessonBeenOpen The value from before a reload.
    * @param {(lessonID: number, isAutomatic?: boolean) => void} changeLesson
    */
-  constructor(session, meetingID, changeLesson) {
+  constructor(session, meetingID, hasOtherLessonBeenOpen, changeLesson) {
+    this.hasOtherLessonBeenOpen = hasOtherLessonBeenOpen;
     this.#session = session;
     this.#meetingID = meetingID;
     this.#changeLesson = changeLesson;
@@ -64,8 +66,8 @@ export class TimetableView {
 
   render() {
     const { timetable, self, state, members } = this.#session;
-    const isSuperseded = !this.#hasOtherLessonBeenOpen && isNearerLessonAdded(this.#renderedTimetable, timetable);
-    this.#hasOtherLessonBeenOpen ||= Boolean(timetable.previous_is_open || timetable.next_is_open);
+    const isSuperseded = !this.hasOtherLessonBeenOpen && isNearerLessonAdded(this.#renderedTimetable, timetable);
+    this.hasOtherLessonBeenOpen ||= Boolean(timetable.previous_is_open || timetable.next_is_open);
     this.#renderedTimetable = timetable;
     if (isSuperseded && self?.role === 'teacher' && members.length === 1) this.#changeLesson(timetable.previous?.id ?? 0, true);
     const title = timetable.lesson?.title || this.#meetingID;

@@ -4,6 +4,16 @@ import { isNearerLessonAdded } from '../page/timetable.js';
 import { joinMeeting, launchChromium, pressButton, waitForText } from './support/browser.js';
 import { startCluster } from './support/cluster.js';
 
+// Runs in a page, where each change of the lesson starts with a check of the token.
+function countTokenChecks() {
+  const originalFetch = fetch;
+  globalThis.tokenCheckCount = 0;
+  globalThis.fetch = (url, options) => {
+    if (url === '/check-token') globalThis.tokenCheckCount++;
+    return originalFetch(url, options);
+  };
+}
+
 test('only a newly scheduled open lesson counts as added', () => {
   const lesson = { id: 3, start_unix_ms: 3 };
   const after = { lesson, previous: { id: 2 }, previous_is_open: true };
@@ -56,4 +66,22 @@ test('a repeated import leaves a teacher who is alone in the selected lesson', a
   await callAPI('POST', 'schedules', { schedules: [current, next] });
   await waitForText(teacher, '#previous-lesson:not([hidden])', 'Cells');
   assert.ok(await teacher.evaluate(() => !session.isLeaving && session.timetable.lesson.title === 'Genes'));
+
+  await context.test('also after a reload during the import', async () => {
+    await callAPI('DELETE', 'schedules/biology');
+    await teacher.waitForSelector('#previous-lesson[hidden]');
+    await teacher.reload();
+    await waitForText(teacher, '#meeting-title', 'Genes');
+    await teacher.evaluate(countTokenChecks);
+    await callAPI('POST', 'schedules', { schedules: [current, next] });
+    await waitForText(teacher, '#previous-lesson:not([hidden])', 'Cells');
+    assert.ok(await teacher.evaluate(() => globalThis.tokenCheckCount === 0 && !session.isLeaving && session.timetable.lesson.title === 'Genes'));
+  });
+
+  await context.test('and so does a change of the lesson with an expired link', async () => {
+    await teacher.evaluate(() => (globalThis.fetch = async () => Response.json({ error: { code: 'token_expired', message: 'token has expired' } })));
+    await pressButton(teacher, '#previous-lesson button');
+    await waitForText(teacher, '#notice', 'link has expired');
+    assert.ok(await teacher.evaluate(() => session.state === 'joined' && session.timetable.lesson.title === 'Genes'));
+  });
 });
