@@ -185,6 +185,7 @@ export default {
   'Open the complete link to the recording that your school gave you.': 'افتح رابط التسجيل الكامل الذي أعطتك إياه مدرستك.',
   'Open the complete meeting link that your school gave you. Everyone has their own.': 'افتح رابط الاجتماع الكامل الذي أعطتك إياه مدرستك. لكل شخص رابطه الخاص.',
   'Open the link in a current Chrome, Edge or Firefox, or in Safari 16.4 or later. An iPad or iPhone needs system version 16.4 or later, with any browser.': 'افتح الرابط في إصدار حديث من Chrome أو Edge أو Firefox، أو في Safari 16.4 أو أحدث. يحتاج iPad أو iPhone إلى إصدار النظام 16.4 أو أحدث مع أي متصفح.',
+  'The meeting has its own window now. To open it again, reload this page.': 'أصبح للاجتماع نافذته الخاصة. لفتحه مرة أخرى، أعد تحميل هذه الصفحة.',
   'Open the meeting in a new window': 'فتح الاجتماع في نافذة جديدة',
   'Pause recording': 'إيقاف التسجيل مؤقتًا',
   'Pauses and missing parts: {count}': 'التوقفات والأجزاء الناقصة: {count}',

@@ -185,6 +185,7 @@ export default {
   'Open the complete link to the recording that your school gave you.': 'Abre el enlace completo a la grabación que te dio tu centro.',
   'Open the complete meeting link that your school gave you. Everyone has their own.': 'Abre el enlace completo de la reunión que te dio tu centro. Cada persona tiene el suyo.',
   'Open the link in a current Chrome, Edge or Firefox, or in Safari 16.4 or later. An iPad or iPhone needs system version 16.4 or later, with any browser.': 'Abre el enlace en una versión actual de Chrome, Edge o Firefox, o en Safari 16.4 o posterior. Un iPad o iPhone necesita el sistema 16.4 o posterior, con cualquier navegador.',
+  'The meeting has its own window now. To open it again, reload this page.': 'La reunión ya tiene su propia ventana. Para abrirla de nuevo, recarga esta página.',
   'Open the meeting in a new window': 'Abrir la reunión en una ventana nueva',
   'Pause recording': 'Pausar la grabación',
   'Pauses and missing parts: {count}': 'Pausas y partes que faltan: {count}',

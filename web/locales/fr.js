@@ -185,6 +185,7 @@ export default {
   'Open the complete link to the recording that your school gave you.': 'Ouvrez le lien complet de l’enregistrement fourni par votre établissement.',
   'Open the complete meeting link that your school gave you. Everyone has their own.': 'Ouvrez le lien complet de la réunion fourni par votre établissement. Chacun a le sien.',
   'Open the link in a current Chrome, Edge or Firefox, or in Safari 16.4 or later. An iPad or iPhone needs system version 16.4 or later, with any browser.': 'Ouvrez le lien dans une version récente de Chrome, Edge ou Firefox, ou dans Safari 16.4 ou ultérieur. Un iPad ou un iPhone nécessite le système 16.4 ou ultérieur, quel que soit le navigateur.',
+  'The meeting has its own window now. To open it again, reload this page.': 'La réunion a maintenant sa propre fenêtre. Pour la rouvrir, rechargez cette page.',
   'Open the meeting in a new window': 'Ouvrir la réunion dans une nouvelle fenêtre',
   'Pause recording': 'Suspendre l’enregistrement',
   'Pauses and missing parts: {count}': 'Pauses et parties manquantes : {count}',

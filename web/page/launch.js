@@ -16,6 +16,12 @@ const REASON_TEXTS = defineMessages({
 // The labels of the form, which package lti writes.
 defineMessages({ open: 'Open the meeting in a new window', add: 'Add this course’s video meeting' });
 
+// A platform accepts the form's lti_message_hint only once.
+document.querySelector('form[target="_blank"]')?.addEventListener('submit', () => {
+  const notice = Object.assign(document.createElement('p'), { role: 'status', textContent: translate('The meeting has its own window now. To open it again, reload this page.') });
+  findElement('button', HTMLButtonElement).replaceWith(notice);
+});
+
 await localizePage();
 if (document.querySelector('#detail')) {
   setText('#reason', translate(REASON_TEXTS[findElement('#detail', HTMLElement).dataset.errorCode ?? ''] ?? REASON_TEXTS.default));

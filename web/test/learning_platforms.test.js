@@ -71,6 +71,9 @@ test('a learning platform brings a teacher and a student into one lesson', async
     await submitFrameForm(page);
     const target = await waitUntil('the window has the meeting page', () => page.browserContext().targets().find((candidate) => candidate.url() === `${cluster.gateway_urls[0]}/`));
     await (await target.page()).waitForSelector('#join', { visible: true, timeout: 0 });
+    const frame = page.frames().find((candidate) => candidate.url().includes('/lti/'));
+    assert.match(await frame.$eval('form', (form) => form.innerText), /reload this page/);
+    assert.equal(await frame.$('button'), null);
   });
 
   await context.test('from a link that deep linking has added', async () => {
