@@ -60,10 +60,11 @@ function renderRules(rules) {
 /**
  * Also shows the servers that run now.
  * @param {string} token That of the link.
+ * @param {boolean} [probesTURN] Makes the gateway test the external TURN servers.
  * @returns {Promise<Run>} Rejected unless the gateway and the leader work.
  */
-async function startRun(token) {
-  const response = await fetch('/connection-test/start', { method: 'POST', headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(START_TIMEOUT_MS) });
+async function startRun(token, probesTURN = false) {
+  const response = await fetch(`/connection-test/start${probesTURN ? '?probe_turn' : ''}`, { method: 'POST', headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(START_TIMEOUT_MS) });
   if (!response.ok) throw new RefusalError(`the start of a run has the status ${response.status}`, { cause: response.status });
   const run = await response.json();
   renderRules(run.rules);
@@ -92,7 +93,7 @@ async function checkTURN(prober, token) {
   renderCheck('turn', 'pending', translate('Testing…'));
   const probes = [];
   for (const url of prober.turn.urls) probes.push({ url, result: await prober.probePath('udp', url) });
-  const { down_turn_urls: downURLs = [] } = probes.every(({ result }) => result) ? {} : await startRun(token);
+  const { down_turn_urls: downURLs = [] } = probes.every(({ result }) => result) ? {} : await startRun(token, true);
   const results = probes.filter(({ url, result }) => result || !downURLs.includes(url)).map(({ result }) => result);
   if (results.length > 0) return renderPath('turn', results);
   renderCheck('turn', 'warning', translate('Not tested, because the service’s TURN servers are down.'));

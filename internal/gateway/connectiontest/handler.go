@@ -54,6 +54,7 @@ type Run struct {
 	Token string         `json:"token"`
 	Rules []FirewallRule `json:"rules"`
 	// DownTURNURLs has the cluster's own TURN servers that do not report to the leader. Rules omits them.
+	// With the parameter probe_turn, it also has the external ones that do not answer the gateway.
 	DownTURNURLs []string `json:"down_turn_urls,omitempty"`
 }
 
@@ -133,6 +134,9 @@ func (h *handler) startRun(writer http.ResponseWriter, request *http.Request) {
 		} else {
 			run.DownTURNURLs = append(run.DownTURNURLs, server.URL)
 		}
+	}
+	if request.URL.Query().Has("probe_turn") {
+		run.DownTURNURLs = append(run.DownTURNURLs, listDownExternalURLs(request.Context(), h.TURNServers)...)
 	}
 	run.Rules = buildRules(h.ListGatewayURLs(), directory.GetForwarders(), turnServers)
 	writer.Header().Set("Content-Type", "application/json")

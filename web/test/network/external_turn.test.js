@@ -4,7 +4,6 @@ import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { test } from 'node:test';
 import { launchChromium, openPage, waitUntil } from '../support/browser.js';
-import { expectFailure } from '../support/known_bug.js';
 import { addTURNHosts, createHomeNetwork, deploySite } from '../support/site.js';
 
 test('a dead external TURN server is not blamed on the firewall', async (context) => {
@@ -23,7 +22,6 @@ test('a dead external TURN server is not blamed on the firewall', async (context
   await waitUntil('the test has ended', () => page.$eval('#start', (button) => button.ariaDisabled === 'false'));
   const getState = (selector) => page.$eval(selector, ({ dataset }) => dataset.state);
   assert.equal(await getState('#udp'), 'good');
-  await expectFailure('test-blames-firewall', /the TURN server reads .*Blocked/s, async () => {
-    assert.notEqual(await getState('#turn'), 'bad', `the TURN server reads ${await page.$eval('#turn', (item) => item.innerText)}`);
-  });
+  assert.equal(await getState('#turn'), 'warning');
+  assert.match(await page.$eval('#turn', (item) => item.innerText), /TURN servers are down/);
 });
