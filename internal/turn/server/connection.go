@@ -23,7 +23,8 @@ const (
 )
 
 var (
-	errTCPRelay = errors.New("turn: only UDP is relayed")
+	errTCPRelay      = errors.New("turn: only UDP is relayed")
+	errRequestedPort = errors.New("turn: a relay cannot request its port")
 	// The library logs each client's address.
 	disabledLoggers = &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}
 )
@@ -149,8 +150,11 @@ func (c *connection) writeBytes(content []byte) error {
 // Validate implements pionturn.RelayAddressGenerator.
 func (c *connection) Validate() error { return nil }
 
-// AllocatePacketConn implements pionturn.RelayAddressGenerator. It ignores a requested port.
+// AllocatePacketConn implements pionturn.RelayAddressGenerator. It refuses the port that EVEN-PORT or RESERVATION-TOKEN requests.
 func (c *connection) AllocatePacketConn(config pionturn.AllocateListenerConfig) (net.PacketConn, net.Addr, error) {
+	if config.RequestedPort != 0 {
+		return nil, nil, errRequestedPort
+	}
 	socket, err := net.ListenUDP(config.Network, &net.UDPAddr{IP: c.server.relayAddress.AsSlice()})
 	if err != nil {
 		return nil, nil, err

@@ -133,6 +133,34 @@ func TestRefuseInvalidCredentialsAndTCPRelays(t *testing.T) {
 	require.Error(t, err)
 }
 
+func TestRefuseEvenPort(t *testing.T) {
+	s := startServer(t, 1)
+	stream, err := net.Dial("tcp", s.address)
+	require.NoError(t, err)
+	defer stream.Close()
+	require.NoError(t, stream.SetDeadline(time.Now().Add(stepTimeout)))
+	messages, buffer := pionturn.NewSTUNConn(stream), make([]byte, maxDatagramBytes)
+	allocate := func(credentials ...stun.Setter) *stun.Message {
+		request := stun.MustBuild(append([]stun.Setter{
+			stun.TransactionID, stun.NewType(stun.MethodAllocate, stun.ClassRequest),
+			stun.RawAttribute{Type: stun.AttrRequestedTransport, Value: []byte{17, 0, 0, 0}}, stun.RawAttribute{Type: stun.AttrEvenPort, Value: []byte{0}},
+		}, credentials...)...)
+		_, err := request.WriteTo(stream)
+		require.NoError(t, err)
+		length, _, err := messages.ReadFrom(buffer)
+		require.NoError(t, err)
+		response := &stun.Message{}
+		require.NoError(t, stun.Decode(buffer[:length], response))
+		return response
+	}
+	var nonce stun.Nonce
+	require.NoError(t, nonce.GetFrom(allocate()))
+	username := fmt.Sprintf("%d:emma", time.Now().Add(time.Hour).Unix())
+	var refusal stun.ErrorCodeAttribute
+	require.NoError(t, refusal.GetFrom(allocate(stun.NewUsername(username), stun.NewRealm(realm), nonce, stun.NewLongTermIntegrity(username, realm, s.secret.ComputePassword(username)))))
+	require.Equal(t, stun.CodeInsufficientCapacity, refusal.Code)
+}
+
 func TestExpiredCredentialsOnlyContinueTheirAllocation(t *testing.T) {
 	c := &connection{server: newTestServer(1), allocatedUsername: "1000:emma"}
 	for username, isExpected := range map[string]bool{"1000:emma": true, "1001:emma": false, "": false, "emma": false, "-1:emma": false} {
