@@ -201,6 +201,21 @@ func (l *Leader) writeSchedule(change ScheduleChange, handleCommit func()) {
 		}
 		l.removeUnusedDeletions(schedule.MeetingId)
 		l.refreshMeetingLessons(schedule.MeetingId)
-		handleCommit()
+		l.awaitAssignments(schedule.MeetingId, handleCommit)
 	})
+}
+
+// awaitAssignments calls handleCommit once the assignments of meetingID are stored, and their owners' notifications are queued.
+func (l *Leader) awaitAssignments(meetingID string, handleCommit func()) {
+	remainingCount := 1
+	countCommit := func(*clusterpb.AssignmentResponse, error) {
+		if remainingCount--; remainingCount == 0 {
+			handleCommit()
+		}
+	}
+	for _, target := range l.listAssignedLessons(meetingID) {
+		remainingCount++
+		target.replyWhenCommitted(countCommit)
+	}
+	countCommit(nil, nil)
 }

@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
+	"github.com/galewood-learning/galemeet/internal/system"
+)
+
+func TestLinkWorksRightAfterItsImport(t *testing.T) {
+	runWithModel(t, 0, func(r *modelRun) {
+		scheduled := r.addLessonAfter(time.Minute)
+		r.requireJoin("s1", "waiting")
+		records := r.deleteAllSchedules()
+		time.Sleep(time.Second)
+		r.importSchedule(records[0])
+		// This is the latency of the owner's notification.
+		time.Sleep(2 * time.Millisecond)
+		teacher := r.startSession(modelSession{participantID: "t1", isTeacher: true, hasLessonClaim: true}, scheduled, signaling.Join{})
+		r.requireStatusAfter(4*time.Second, teacher, "joined")
+	})
+}
+
+func TestAcknowledgedBanHoldsAtOwnerThatIsCutOffFromLeader(t *testing.T) {
+	knownbug.ExpectFailure(t, "stale-owner-admits-banned-student", "the banned student has entered", func(t *testing.T) {
+		runWithModel(t, 0, func(r *modelRun) {
+			scheduled := r.addLessonAfter(0)
+			r.requireJoin("t1", "joined")
+			r.cluster.update(func() { r.cluster.notificationTime = time.Now().Add(5 * time.Second) })
+			r.storeSchedule(scheduled, modelSchedule{start: scheduled.schedule.start, bannedIDs: []string{"s1"}})
+			student := r.startSession(modelSession{participantID: "s1"}, nil, signaling.Join{})
+			time.Sleep(2 * time.Second)
+			var lessonID int64
+			r.cluster.update(func() { lessonID = student.client.lessonID })
+			require.Zero(r.t, lessonID, "the banned student has entered")
+		})
+	})
+}
+
+// slowSystem has a wall clock that is 12 s behind.
+type slowSystem struct{ system.Real }
+
+func (slowSystem) ReadWallClock() time.Time { return time.Now().Add(-12 * time.Second) }
+
+func TestOwnerWithSlowClockTakesNoNewcomerAfterBoundary(t *testing.T) {
+	knownbug.ExpectFailure(t, "skewed-boundary", "the student is in the previous lesson", func(t *testing.T) {
+		runWithModel(t, 0, func(r *modelRun) {
+			for _, g := range r.cluster.gateways {
+				g.router.registry.services.System = slowSystem{}
+			}
+			previous := r.storeSchedule(nil, modelSchedule{start: time.Now().Add(-time.Hour), end: time.Now().Add(10 * time.Minute)})
+			r.addLessonAfter(6 * time.Minute)
+			r.requireJoin("t1", "joined")
+			time.Sleep(58 * time.Second)
+			for index := range 6 {
+				student := r.startSession(modelSession{participantID: fmt.Sprint("s", index)}, nil, signaling.Join{})
+				time.Sleep(time.Second)
+				var lessonID int64
+				r.cluster.update(func() { lessonID = student.client.lessonID })
+				require.NotEqual(r.t, r.lessonIDs[previous], lessonID, "the student is in the previous lesson")
+			}
+		})
+	})
+}
