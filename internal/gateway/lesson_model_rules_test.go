@@ -327,7 +327,8 @@ func (l *modelLesson) endLesson(needsTeacher bool) {
 
 // hasDecisions counts a restriction of the policy, and also its lifting.
 func (l *modelLesson) hasDecisions() bool {
-	hasPolicy := l.schedule != nil && !l.isRemoved && (l.schedule.modelSettings != modelSettings{} || len(l.schedule.bannedIDs) > 0)
+	schedule := cmp.Or(l.schedule, l.formerSchedule)
+	hasPolicy := schedule != nil && !l.isRemoved && (schedule.modelSettings != modelSettings{} || len(schedule.bannedIDs) > 0)
 	return hasPolicy || len(l.chat)+len(l.bannedIDs)+len(l.teacherBannedIDs)+len(l.mutedIDs) > 0 || l.modelSettings != modelSettings{}
 }
 

@@ -39,7 +39,7 @@ const (
 // TestLessonsMatchModelUnderFaults compares what each client sees, and the attendance events, with lessonModel.
 func TestLessonsMatchModelUnderFaults(t *testing.T) {
 	// These have failed before: journal/bugs/deleted-lesson-misroutes-joins.md.
-	seeds := []int{9303473, 9304198, 10400242, 10402034, 10402794, 10404031}
+	seeds := []int{9303473, 9304198, 10400242, 10402034, 10402794, 10404031, 12774166}
 	for offset := range *modelSeedCount {
 		seeds = append(seeds, *modelFirstSeed+offset)
 	}

@@ -12,7 +12,7 @@ Four of the next 5,000 seeds differed too. In 10400242, a teacher started an uns
 
 Two of a further 5,000 seeds differed. In 11500165 (takeover-prolongs-cancelled-lobby), a new owner restarted `lesson.CancellationTimeout`. The head now stores its start in the additive field `cancelled_since_unix_ms`, which costs one commit if somebody waits at the deletion. A new owner whose clock is ahead shortens the wait by that much. `TestTakeoverDoesNotProlongLobbyOfDeletedLesson` runs that seed.
 
-In 11504284 (model-lacks-removal-of-redirected-join), a waiting student moved on by rule 6, the first lesson's teacher removed them, and a deletion moved them back. The product refused them, and the model admitted them. The product is right: by rule 11, only a person's action takes a device back after a removal or an `end`. The model now has that rule for a returning join, and `TestModelAgreesOnRemovalOfRedirectedJoin` runs the seed. The only difference in the next 15,000 seeds of the earlier model, 12719127, was the same after an `end`, and passes with that rule.
+In 11504284 (model-lacks-removal-of-redirected-join), a waiting student moved on by rule 6, the first lesson's teacher removed them, and a deletion moved them back. The product refused them, and the model admitted them. The product is right: by rule 11, only a person's action takes a device back after a removal or an `end`. The model now has that rule for a returning join, and `TestModelAgreesOnRemovalOfRedirectedJoin` runs the seed. The only difference in the next 15,000 seeds of the earlier model, 12719127, was the same after an `end`, and passes with that rule. In 12774166, the model forgot that an adopted lesson had had a restrictive policy once its schedule was deleted, and ended it after 10 s instead of rule 8's 10 minutes.
 
 **Cost.** The resume of an unknown session without `lesson_id` needs the global leader.
 
