@@ -30,6 +30,41 @@ func TestSlowClassesThatOpenTogetherKeepCapacityForTheirLastMembers(t *testing.T
 	})
 }
 
+// Until the ninth class opens, these pairs cause the same events as the classes of the preceding test.
+func TestPairsThatOpenLikeSlowClassesAreAdmitted(t *testing.T) {
+	require.Zero(t, openMeetings(newTestFleet(1), 20, 2, 500*time.Millisecond, 3*time.Second))
+}
+
+// newFleetAfterPeriods returns an empty fleet of one forwarder that has served historyMeetingCount undeclared classes twice.
+func newFleetAfterPeriods(t *testing.T, memberInterval time.Duration) *Fleet {
+	const classesPerPeriod = 5
+	fleet := newTestFleet(1)
+	for range 2 * historyMeetingCount / classesPerPeriod {
+		var classes []*Meeting
+		for range classesPerPeriod {
+			classes = append(classes, placeMeeting(t, fleet, 0, 1))
+		}
+		for memberCount := 2; memberCount <= initialMemberCount; memberCount++ {
+			fleet.AdvanceClock(fleet.now + memberInterval)
+			for _, class := range classes {
+				fleet.SetMemberCount(fleet.now, class, memberCount)
+			}
+		}
+		fleet.AdvanceClock(fleet.now + 2*undeclaredHoldTime)
+		for _, class := range classes {
+			fleet.RemoveMeeting(class)
+		}
+	}
+	return fleet
+}
+
+func TestEarlierSlowClassesKeepCapacityForLastMembersOfTheNext(t *testing.T) {
+	const meetingCount = 20
+	admittedCount := meetingCount - openMeetings(newFleetAfterPeriods(t, 3*time.Second), meetingCount, initialMemberCount, 500*time.Millisecond, 3*time.Second)
+	require.InDelta(t, forwarderKbps/memberKbps/initialMemberCount-1, admittedCount, 1, "admitted classes")
+	require.Zero(t, openMeetings(newFleetAfterPeriods(t, 300*time.Millisecond), meetingCount, 2, 500*time.Millisecond, 3*time.Second), "pairs that are refused after fast classes")
+}
+
 func TestSmallMeetingsWithLateMembersReserveNoClass(t *testing.T) {
 	require.Zero(t, openMeetings(newTestFleet(4), 150, 3, 500*time.Millisecond, 13*time.Second))
 }

@@ -5,7 +5,7 @@
 - **Cause:** imminent growth came from a join rate with a memory of 1.5 s, so a slow class looked like a small meeting however long it grew.
 - **Fix:** a rate that has lasted for 12 s is extrapolated over a minute. Younger meetings borrow the mean gain of all growing meetings. This growth only refuses new meetings.
 - **Failed attempts:** lending the whole arrival share, also that of fast classes, made tutoring sessions count as classes. `herding.yaml` refused a join on 3 of 3 seeds. Adding the growth to the imminent load also changed the ranking of forwarders, and `TestDistributeJoinsWithStaleReports` reached 1.253 times the mean load, against 1.25.
-- **Still open:** classes that open within about 15 s of the first give no evidence yet. Their first joins equal those of a burst of small meetings, which must be admitted.
+- **Still open:** unless the leader has seen slow classes before, those that open within about 15 s of the first give no evidence yet. Their first joins equal those of a burst of small meetings, which must be admitted.
 - **Cost:** none showed in the pass counts or admissions of ten scenarios on ten seeds each (simulator, flow mode).
 - **Tests:** `TestSlowlyFillingClassesKeepCapacityForTheirLastMembers`. `TestSlowClassesThatOpenTogetherKeepCapacityForTheirLastMembers` is an expected failure.
 
@@ -37,6 +37,20 @@ None was kept. The only rule that reaches 95% in both columns refuses 36% of the
 
 The order of refusals does hold: in all 20 runs of the present rule, the leader placed its last new meeting at least 14 s before it first refused a member.
 
+## Third attempt, kept
+
+Schools repeat their periods, but the leader forgot a slow arrival as soon as its class was complete. It now remembers the mean slow share of the last 200 undeclared meetings, and credits each new one with it. `TestEarlierSlowClassesKeepCapacityForLastMembersOfTheNext` admitted all 20 classes before, where 8 fit.
+
+Simulator in flow mode, mean of seeds 8101 to 8105. Each workload follows 30 periods of 10 classes that fill over 60 s:
+
+| Workload | Measure | Before | After |
+|---|---|---|---|
+| 80 slow classes open within 50 s | Refused members of running classes, from their share | 370 | 79 |
+| Within 150 s | The same | 91 | 37 |
+| `small-meeting-burst.yaml` | Refused sessions | 0 | 299 |
+
+**Cost.** The last row: after slow classes, a burst of small meetings that would not fit as classes is refused until the leader has learned their size, for up to 27 s in one run. The next section shows that no rule avoids both. A new meeting can retry, while a running class stays incomplete. Without such a history, `small-meeting-burst`, `herding`, `overload`, `period-change` and `overflow` admit the same number of sessions as before. A new leader starts without the history.
+
 ## A workload that no admission rule can serve
 
 Assume that the leader decides from past events only, ends no admitted meeting, and keeps the load within the capacity.
@@ -46,4 +60,4 @@ Assume that the leader decides from past events only, ends no admitted meeting, 
 3. The running meetings now have about 525 + 160 × 24 = 4,365 members. The fleet holds about 1,790 of them at 95% (seed 8101, with that group's size set to 24), so under 1,900 at 100%.
 4. Over half of the members of running meetings are refused, whatever the rule.
 
-This covers classes whose first joins equal those of small meetings that must be admitted. The model tester `t-media` confirmed it for this constructed workload. It does not apply to the workload of the test that is expected to fail. It does not show that 57% and 86% are the best possible: there, some evidence exists, and the table shows the price of acting on it earlier. A declared size or a schedule supplies the missing information.
+This covers classes whose first joins equal those of small meetings that must be admitted. The model tester `t-media` confirmed it for this constructed workload. The same argument covers the test that is expected to fail. Its ninth class exceeds the capacity, and opens before any has a third member. Until then, the 20 pairs of `TestPairsThatOpenLikeSlowClassesAreAdmitted` cause the same events, and they fill a fifth of the forwarder. No rule passes both tests. It does not show that 57% and 86% are the best possible: there, some evidence exists, and the table shows the price of acting on it earlier. A declared size or a schedule supplies the missing information.
