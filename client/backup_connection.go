@@ -1,9 +1,16 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
 
 // maxGatewayDelay exceeds the 1 s within which even an overloaded gateway serves or refuses a handshake, or sends its first heartbeat.
 const maxGatewayDelay = 1250 * time.Millisecond
+
+// maxJoinAnswerTime is the time from the start of a connection within which its join is promised an answer.
+const maxJoinAnswerTime = 5 * time.Second
 
 // BackupHost is an optional interface of a Host. With it, the engine opens a second WebSocket beside one that
 // has stalled before its first message, as it does silently when a NAT changes the client's address.
@@ -32,11 +39,23 @@ func (c *gatewayConnection) runBackupTimer(now time.Duration) {
 	case !isSupported || !c.isOpening || c.backup.isUsed:
 	case c.progressTime == c.openTime:
 		c.scheduleTimer(now + maxGatewayDelay)
-	case c.pollDeadline(now, c.progressTime+maxGatewayDelay+c.roundTripTime):
+	case c.pollDeadline(now, c.getBackupTime()):
 		c.lastID++
 		c.backup = backupConnection{id: c.lastID, openTime: now, isUsed: true}
 		host.OpenBackupConnection(c.backup.id, c.gatewayURLs[c.gatewayIndex])
 	}
+}
+
+// getBackupTime returns when the next message is later than any gateway would send it. On a long path, a backup must open sooner
+// to be answered within maxJoinAnswerTime. It does so if an idle gateway's message is overdue by then.
+func (c *gatewayConnection) getBackupTime() time.Duration {
+	jitter := c.roundTripTime / 8
+	dueTime := c.progressTime + c.roundTripTime
+	latestTime := c.openTime + maxJoinAnswerTime - (signaling.HandshakeCount+1)*c.roundTripTime - jitter
+	if latestTime < dueTime+jitter {
+		return dueTime + maxGatewayDelay
+	}
+	return min(dueTime+maxGatewayDelay, latestTime)
 }
 
 func (c *gatewayConnection) closeBackup() {

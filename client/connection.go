@@ -173,7 +173,12 @@ func (c *gatewayConnection) getRetransmissionAllowance() time.Duration { return 
 // getHandshakeDeadline also allows the time that a replacement would need to get as far, which covers TCP's backoff.
 func (c *gatewayConnection) getHandshakeDeadline() time.Duration {
 	replacementTime := min(c.progressTime-c.openTime, signaling.HandshakeCount*c.roundTripTime) + c.roundTripTime
-	return c.progressTime + min(signaling.FirstMessageTimeout<<min(c.failureCount/2, 8), signaling.MaxFirstMessageTimeout) + max(c.getRetransmissionAllowance(), replacementTime)
+	deadline := c.progressTime + min(signaling.FirstMessageTimeout<<min(c.failureCount/2, 8), signaling.MaxFirstMessageTimeout) + max(c.getRetransmissionAllowance(), replacementTime)
+	if c.backup.id != 0 {
+		// The timeout would also close the backup, which is closer to an answer than a replacement.
+		return max(deadline, c.getBackupTime()+(signaling.HandshakeCount+1)*c.roundTripTime)
+	}
+	return deadline
 }
 
 // mergeGatewayURLs lists current, then announced from a random index, then the configured URLs, without

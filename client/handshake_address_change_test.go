@@ -78,9 +78,25 @@ func TestAddressChangeDuringHandshakesDoesNotDelayJoin(t *testing.T) {
 	}
 
 	runCase("one-change-with-long-round-trip", func(h *monitoredHost) time.Duration { return measureJoinDelay(h, 400*time.Millisecond, 1) })
-	t.Run("one-change-with-very-long-round-trip", func(t *testing.T) {
+	measureUnansweredJoinDelay := func(h *monitoredHost, roundTripTime time.Duration) time.Duration {
+		startTime := h.now
+		h.completeNewestHandshakes(3, roundTripTime)
+		h.waitForNextConnection()
+		h.acknowledgeJoin(roundTripTime)
+		return h.now - startTime
+	}
+	runCase("one-change-with-very-long-round-trip", func(h *monitoredHost) time.Duration { return measureJoinDelay(h, 600*time.Millisecond, 1) })
+	runCase("change-before-tls-handshake", func(h *monitoredHost) time.Duration {
+		startTime := h.now
+		h.completeNewestHandshakes(1, 500*time.Millisecond)
+		h.waitForNextConnection()
+		h.acknowledgeJoin(500 * time.Millisecond)
+		return h.now - startTime
+	})
+	runCase("change-before-answer", func(h *monitoredHost) time.Duration { return measureUnansweredJoinDelay(h, 600*time.Millisecond) })
+	t.Run("eight-round-trips-exceed-limit", func(t *testing.T) {
 		knownbug.ExpectFailure(t, "address-change-stalls-handshake", `the join was answered after \S+`, func(t *testing.T) {
-			requireTimelyAnswer(t, func(h *monitoredHost) time.Duration { return measureJoinDelay(h, 600*time.Millisecond, 1) })
+			requireTimelyAnswer(t, func(h *monitoredHost) time.Duration { return measureUnansweredJoinDelay(h, 650*time.Millisecond) })
 		})
 	})
 	runCase("two-changes", func(h *monitoredHost) time.Duration { return measureJoinDelay(h, 100*time.Millisecond, 2) })

@@ -15,13 +15,24 @@
 
 **Result.** At round trips of 100 to 400 ms and 6 changes per minute, 27 of 6,000 simulated joins are unanswered for 5 s, against 136. On real processes it is 8 of 1,500, against 44. With a stalled first connection, Chromium and Firefox join after 2.2 and 2.5 s, against 6.0 and 6.2 s.
 
-**Still open.** One change costs the Go client up to 8 round trips and 1.25 s in all, and a browser up to 13 round trips and 2 s. By that arithmetic a join can exceed 5 s above about 400 and 230 ms. So can one with several changes.
+**Second fix.** Above a round trip of 375 ms, the stalled connection's timeout closed the backup during its handshakes, and the client began a third connection. That timeout now waits for the backup. On a long path, the backup also opens as late as still permits an answer within 5 s, provided that the next message is overdue by then.
 
-**Cost.** At most one more handshake per join or resume. In three runs with a throttled gateway, no join was unanswered before or after. The p99 of the join time was 3.6, 3.8 and 6.7 s, against 3.7, 3.9 and 4.1 s.
+| Late joins of 6,000 at 400 to 600 ms and 6 changes per minute (simulation) | Seeds 1 to 10 | Seeds 11 to 20, not used before |
+|---|---|---|
+| Before | 817 | 867 |
+| Only the earlier backup | 662 | |
+| Only the timeout | 340 | |
+| Both | 184 | 231 |
+
+I first built only the earlier backup, which passed the expected failure. The simulator showed that it had missed the larger cause.
+
+**Still open.** A change just before the answer ends every connection that the client has, and a new one needs four round trips. No client can therefore meet 5 s above 625 ms, or with enough changes. The Go client meets it for one change up to about 600 ms. A browser needs up to 13 round trips and 2 s, which exceeds 5 s above 230 ms. It hides the handshakes, so the page knows neither the round trip nor the progress, and it opens no second WebSocket to a host until the first has opened.
+
+**Cost.** The Go client leaves a hanging gateway later by two round trips less 0.75 s, if that is positive. At most one more handshake per join or resume. In three runs with a throttled gateway, no join was unanswered before or after. The p99 of the join time was 3.6, 3.8 and 6.7 s, against 3.7, 3.9 and 4.1 s.
 
 **Failed attempt.** A `firstMessageTimeout` of 1 s passes the two cases of a join, and 250 ms passes all three. Both close connections that TCP is still repairing, and fail `TestJoinWithOneSecondRoundTripAndLostSegments` and `TestConnectionOutlastsRetransmissionsOfJoinAndAnswer`.
 
-**Test.** `client/backup_connection_test.go`, `stalled_handshake.test.js`, `connection.test.js`, and `TestAddressChangeDuringHandshakesDoesNotDelayJoin`, whose case of 600 ms is expected to fail.
+**Test.** `client/backup_connection_test.go`, `stalled_handshake.test.js`, `connection.test.js`, and `TestAddressChangeDuringHandshakesDoesNotDelayJoin`, whose case of 650 ms is expected to fail.
 
 | Case | Answer before | After |
 |---|---|---|

@@ -23,7 +23,9 @@ So a sender can do better, but neither remedy ends the bug, and neither was buil
 
 **Third attempt.** The backup connection of address-change-stalls-handshake.md does not help: 30 of 20,000 simulated joins are unanswered with and without it, at 450 ms and 3% loss. It opens after 1.7 s without progress and needs another 1.8 s, which is about when the timeout would have replaced the connection. Opening it earlier would add handshakes at every gateway that is merely busy.
 
-**Arithmetic, which nobody else has checked yet.** For a round trip *T* and independent losses of rate *p*:
+**Fourth attempt.** The backup now opens earlier on long paths, and the timeout waits for it. At 450 ms and 3% loss, 6 of 6,000 simulated joins are unanswered, against 7. That is no change.
+
+**Arithmetic,** whose four figures a second model developer has reproduced. For a round trip *T* and independent losses of rate *p*:
 
 - Each of the 8 flights waits for its slowest segment. One of *n* segments needs at most *k* retransmissions with probability (1 − *p*^(*k*+1))^*n*, and *k* cost (2^*k* − 1) × (*T* + 200 ms). A join is late if 4*T* and these costs exceed 5 s.
 - At 450 ms and 3%, that gives 0.14% of the joins, and 0.035% with one segment per flight, the least for one connection. At 600 ms and 8% it gives 9.3% and 2.5%. Like the simulator, this omits fast retransmission, which helps flights of several segments.
