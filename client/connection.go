@@ -38,7 +38,9 @@ type gatewayConnection struct {
 	backup     backupConnection
 	// failureCount counts the connections since the last acknowledged join or resume.
 	failureCount int
-	isOpen       bool
+	// unavailableCount counts those that the client has left because their gateway could not serve the join.
+	unavailableCount int
+	isOpen           bool
 	// isOpening implies isOpen, and that the connection has delivered no message.
 	isOpening bool
 	// isJoined implies isOpen, and that the join or resume of this connection was acknowledged.
@@ -130,7 +132,7 @@ func (c *gatewayConnection) markJoined(announcedURLs, announcedZones []string) {
 func (c *gatewayConnection) recordGateways(announcedURLs, announcedZones []string) {
 	c.announcedURLs, c.announcedZones, c.failureCount, c.hasAvoidedOwnerZone = announcedURLs, announcedZones, 0, false
 	c.gatewayURLs, c.gatewayIndex = c.mergeGatewayURLs(c.gatewayURLs[c.gatewayIndex], announcedURLs), 0
-	c.backup.isUsed = false
+	c.backup.isUsed, c.unavailableCount = false, 0
 }
 
 // sendMessage drops message while no connection has joined. A resume restores what it would have said.

@@ -131,6 +131,9 @@ func (m *membership) handleConnectionError(now time.Duration, refusal *signaling
 func (m *membership) isGatewayCutOff(now time.Duration, refusal *signaling.Error) bool {
 	c := &m.connection
 	isUnavailable := refusal.Code == signaling.CodeUnavailable || refusal.Code == signaling.CodeOutcomeUnknown
+	if refusal.SameGateway && c.unavailableCount >= len(c.gatewayURLs) {
+		return false
+	}
 	return isUnavailable && c.isOpen && len(c.gatewayURLs) > 1 && now >= c.progressTime+signaling.UnavailableGatewayTimeout+c.roundTripTime
 }
 

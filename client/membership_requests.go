@@ -174,6 +174,7 @@ func (m *membership) handleRefusal(now time.Duration, r *request, refusal *signa
 		if sent.Join != nil && m.isGatewayCutOff(now, refusal) {
 			// The owner may instead be lost with its zone.
 			m.connection.avoidOwnerZone()
+			m.connection.unavailableCount++
 			m.replaceConnection(now, refusal)
 		}
 		return

@@ -54,6 +54,7 @@ const (
 	JoinRepeatDelay = 500 * time.Millisecond
 	// UnavailableGatewayTimeout is how long a gateway may fail to reach the meeting's owner or the store
 	// before the next one is tried. A member that stayed on a partitioned gateway would expire.
+	// After one pass over all gateways, a client stays on one that refuses with Error.SameGateway.
 	UnavailableGatewayTimeout = 2 * time.Second
 	// UncertainJoinLifetime is how long a join that may have been applied is repeated under its IDs.
 	// Later the member can have expired and its meeting been deleted, and a repetition would apply twice.

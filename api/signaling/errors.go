@@ -61,6 +61,7 @@ type Error struct {
 	RetryAfterMs uint32 `json:"retry_after_ms,omitempty"`
 	// SameGateway, on an error that ends the connection, says that only the meeting's owner
 	// has changed. The client reconnects to this gateway, because the next may be the failed one.
+	// On the refusal of a join, it says that the outage is not this gateway's. A client that has tried all gateways stays.
 	SameGateway bool `json:"same_gateway,omitempty"`
 	// OtherZone, on an error that ends the connection, says that the client should reconnect to a gateway of another zone.
 	OtherZone bool `json:"other_zone,omitempty"`

@@ -45,6 +45,8 @@ type LeaderConnection struct {
 	leaderIndex atomic.Int32
 	// followerAnswerTime is that of the last ErrNotLeader, or nil.
 	followerAnswerTime atomic.Pointer[time.Time]
+	// leaderlessTime is that of the last call that every replica answered with ErrNotLeader, or nil.
+	leaderlessTime atomic.Pointer[time.Time]
 	// callScopes maps a replica's connection to the *callScope of its unary calls.
 	callScopes sync.Map
 }
@@ -119,6 +121,7 @@ func closeReplicas(replicas, retained []*grpc.ClientConn) error {
 // Invoke implements grpc.ClientConnInterface.
 func (c *LeaderConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	var err error
+	hasOnlyFollowers := true
 	replicas, firstIndex := c.ListReplicas(), c.leaderIndex.Load()
 	for offset := range int32(len(replicas)) {
 		index := (firstIndex + offset) % int32(len(replicas))
@@ -131,6 +134,7 @@ func (c *LeaderConnection) Invoke(ctx context.Context, method string, request, r
 			err = status.Error(codes.Unavailable, "the connection to the global controller was closed or is silent")
 		}
 		c.recordAnswer(err)
+		hasOnlyFollowers = hasOnlyFollowers && errors.Is(err, ErrNotLeader)
 		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded || errors.Is(err, ErrRestoreHold) || errors.Is(err, ErrShardUnavailable) {
 			if err == nil {
 				c.leaderIndex.Store(index)
@@ -141,6 +145,9 @@ func (c *LeaderConnection) Invoke(ctx context.Context, method string, request, r
 		if ctx.Err() != nil {
 			return err
 		}
+	}
+	if hasOnlyFollowers {
+		c.leaderlessTime.Store(new(time.Now()))
 	}
 	return status.Errorf(codes.Unavailable, "no global controller is the leader: %s", status.Convert(err).Message())
 }
@@ -180,8 +187,12 @@ func (c *LeaderConnection) NewStream(ctx context.Context, description *grpc.Stre
 func (c *LeaderConnection) Close() error { return closeReplicas(c.ListReplicas(), nil) }
 
 // ReachesFollower reports whether a global controller has answered with ErrNotLeader within the time that a call needs to try all.
-func (c *LeaderConnection) ReachesFollower() bool {
-	answerTime := c.followerAnswerTime.Load()
+func (c *LeaderConnection) ReachesFollower() bool { return c.isRecent(c.followerAnswerTime.Load()) }
+
+// ReachesOnlyFollowers reports whether all global controllers have answered one call with ErrNotLeader within that time.
+func (c *LeaderConnection) ReachesOnlyFollowers() bool { return c.isRecent(c.leaderlessTime.Load()) }
+
+func (c *LeaderConnection) isRecent(answerTime *time.Time) bool {
 	return answerTime != nil && time.Since(*answerTime) < time.Duration(len(c.ListReplicas()))*leaderTimeout
 }
 

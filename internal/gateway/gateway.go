@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -186,6 +187,7 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		PromptMessages:       meeting.NewPromptMessageLimiter(),
 		ChatBudget:           meeting.NewChatBudget(),
 		InputLimiter:         &meeting.InputLimiter{},
+		RetryPacer:           meeting.NewRetryPacer(runtime.GOMAXPROCS(0)),
 		GetHeartbeatInterval: endpoint.hub.GetHeartbeatInterval,
 		CheckRevocation:      g.revocations.CheckSessionToken,
 		ReadClock:            clock.ReadBootTime,
@@ -202,6 +204,7 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		proxies:     proxy.NewPool(environment.Name, newDialer(environment, pki.RoleGateway), g.cluster.ReportFailedPath, environment.Logger),
 	}
 	endpoint.router, g.router.checkRevocation = g.router, g.revocations.CheckMeetingToken
+	endpoint.isLeaderAbsent = g.isLeaderAbsent
 	g.service = &service{router: g.router}
 	g.metrics.addGauge("connections", "Open WebSockets.", g.endpoint.hub.GetCount)
 	g.metrics.addGauge("meetings", "Owned meetings.", g.registry.getCount)

@@ -35,6 +35,15 @@ func (g *gateway) mayBePartitioned() bool {
 	return g.cluster.membership.IsZonePartitioned() || g.cluster.getLeaderSilence() > 2*leaderSilenceTimeout
 }
 
+// isLeaderAbsent reports whether the whole cluster lacks a global leader. A leader would fence a gateway
+// that alone has lost it, and the zone controllers of a zone that has lost it say so.
+func (g *gateway) isLeaderAbsent() bool {
+	if !g.cluster.holdsLease() {
+		return g.environment.GlobalLeader.ReachesOnlyFollowers()
+	}
+	return !g.cluster.membership.IsZonePartitioned() && g.cluster.getLeaderSilence() > 2*leaderSilenceTimeout
+}
+
 // probeStore repeats a linearizable read until ctx ends.
 func (g *gateway) probeStore(ctx context.Context) {
 	for isActive := true; isActive; isActive = clock.Sleep(ctx, storeProbeInterval) {

@@ -14,6 +14,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/gateway/proxy"
 	"github.com/galewood-learning/galemeet/internal/gateway/socket"
 	"github.com/galewood-learning/galemeet/internal/stack"
+	"github.com/galewood-learning/galemeet/internal/system"
 )
 
 // maxHeldMessageCount exceeds the repeats of a join within routeTimeout.
@@ -44,6 +45,7 @@ type relay struct {
 	heldPayloads [][]byte
 	// isRefused means that a join has been refused.
 	isRefused bool
+	pacedJoin meeting.PacedJoin
 	// silentForwarder is that of the last held report_silence. The owner that would act on it may be lost too.
 	silentForwarder atomic.Uint64
 }
@@ -70,6 +72,7 @@ func runRelay(endpoint *signalEndpoint, client *socket.Socket) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.idleTimer.Stop()
+	r.pacedJoin.EndWait()
 	if r.cancelJoin != nil {
 		r.cancelJoin()
 	} else if r.upstream != nil {
@@ -144,14 +147,24 @@ func namesSilentForwarder(payload []byte) bool {
 func (r *relay) routeJoin(ctx context.Context, payload []byte) {
 	defer r.containPanic()
 	stack.Grow()
-	if !r.endpoint.waitForStart(ctx) {
+	hasStarted := r.endpoint.waitForStart(ctx)
+	if !hasStarted && !r.endpoint.isLeaderAbsent() {
 		if !r.client.IsClosed() {
 			r.endpoint.closeSocket(r.client, errNotServing)
 		}
 		return
 	}
 	var upstream proxy.Upstream
-	join, requestID, refusal := r.endpoint.router.parseCachedJoin(ctx, payload, &r.joins)
+	var join *joinRequest
+	var requestID uint64
+	var refusal *signaling.Error
+	if hasStarted {
+		join, requestID, refusal = r.endpoint.router.parseCachedJoin(ctx, payload, &r.joins)
+	} else {
+		// No token can be checked before the revocations are known.
+		message, _ := r.joins.ParseMessage(context.WithoutCancel(ctx), payload)
+		requestID, refusal = message.RequestID, errClusterStarting
+	}
 	if refusal == nil && !r.slot.acquireSlot(join.message.Join.Resume) {
 		join, requestID, refusal = nil, 0, errTooManyConnections
 	}
@@ -166,6 +179,7 @@ func (r *relay) routeJoin(ctx context.Context, payload []byte) {
 	r.cancelJoin()
 	r.cancelJoin, r.heldPayloads, r.isRefused = nil, nil, refusal != nil
 	r.silentForwarder.Store(0)
+	r.pacedJoin.EndWait()
 	switch {
 	case refusal == nil && r.client.IsClosed():
 		upstream.Detach()
@@ -175,13 +189,19 @@ func (r *relay) routeJoin(ctx context.Context, payload []byte) {
 		for _, held := range heldPayloads {
 			upstream.Deliver(held)
 		}
-	case join == nil:
+	case join == nil && hasStarted:
 		r.endpoint.metrics.ObserveRefusal(refusal.Code)
 		r.client.Close(meeting.EncodeError(requestID, refusal))
 	case !r.client.IsClosed():
 		// The refusal also answers the held repeats, which have the same request ID.
 		r.endpoint.metrics.ObserveRefusal(refusal.Code)
+		if hasStarted {
+			refusal = r.pacedJoin.PaceRefusal(r.endpoint.router.registry.services.RetryPacer, system.Real{}, join.claims.Role, join.message.Join, refusal)
+		}
+		if !hasStarted || r.endpoint.isLeaderAbsent() {
+			refusal = meeting.MarkSameGateway(refusal)
+		}
 		r.slot.Send(meeting.EncodeError(requestID, refusal))
-		r.idleTimer.Reset(meeting.UnjoinedTimeout)
+		r.idleTimer.Reset(r.pacedJoin.GetUnjoinedTimeout())
 	}
 }

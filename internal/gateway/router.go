@@ -13,6 +13,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 	"github.com/galewood-learning/galemeet/internal/gateway/proxy"
 	"github.com/galewood-learning/galemeet/internal/lesson"
@@ -106,11 +107,14 @@ func (r *router) parseCachedJoin(ctx context.Context, payload []byte, joins *mee
 func (r *router) attach(ctx context.Context, connection meeting.Connection, join *joinRequest) (proxy.Upstream, *signaling.Error) {
 	// knownOwner is tried first, unless it may be lost with a silent forwarder, and again while the global leader is unreachable.
 	knownOwner := r.resolver.findRoute(join.claims.MeetingID, join.getLessonID())
-	mayBeApplied := false
+	mayBeApplied, hasLeaderRefused := false, false
 	for attempt := 0; ; attempt++ {
 		upstream, err := r.attemptAttach(ctx, connection, join, knownOwner, attempt == 0 && join.message.Join.SilentForwarder == 0)
 		var refusal *signaling.Error
 		mayBeApplied = mayBeApplied || errors.Is(err, proxy.ErrUnanswered)
+		if ctx.Err() == nil {
+			hasLeaderRefused = errors.Is(err, clusternet.ErrShardUnavailable) || errors.Is(err, clusternet.ErrRestoreHold)
+		}
 		switch {
 		case err == nil:
 			return upstream, nil
@@ -128,6 +132,8 @@ func (r *router) attach(ctx context.Context, connection meeting.Connection, join
 			return nil, errOwnerSilent
 		case refusal != nil:
 			return nil, refusal
+		case hasLeaderRefused:
+			return nil, meeting.MarkSameGateway(errNoOwner)
 		default:
 			return nil, errNoOwner
 		}

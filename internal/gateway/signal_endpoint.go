@@ -13,6 +13,7 @@ import (
 
 var (
 	errNotServing         = &signaling.Error{Code: signaling.CodeUnavailable, Message: "this gateway is not serving; use another one", RetryAfterMs: 1}
+	errClusterStarting    = &signaling.Error{Code: signaling.CodeUnavailable, Message: "this gateway is starting, and no global controller leads yet"}
 	errStoppedServing     = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "this gateway has stopped serving; use another one and repeat any unanswered request"}
 	errTooManyConnections = &signaling.Error{Code: signaling.CodeOverloaded, Message: "this gateway has reached its connection limit"}
 )
@@ -27,6 +28,8 @@ type signalEndpoint struct {
 	isDraining atomic.Bool
 	// hasHeldLease is false while the gateway starts.
 	hasHeldLease atomic.Bool
+	// isLeaderAbsent is gateway.isLeaderAbsent.
+	isLeaderAbsent func() bool
 }
 
 // waitForStart lets a join wait for the first lease, and returns false if ctx ends before. After an outage of all nodes, a refusal would

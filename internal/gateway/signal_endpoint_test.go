@@ -24,7 +24,8 @@ func TestOnlyStartingGatewayHoldsJoinUntilItHasLease(t *testing.T) {
 	t.Parallel()
 	endpoint := &signalEndpoint{
 		hub: socket.NewHub(func() bool { return false }), metrics: newMetrics(prometheus.NewRegistry()), slots: &connectionSlots{limits: computeConnectionLimits(10, 1000)},
-		router: &router{cluster: missingLease{}, registry: newRegistry(&meeting.Services{IsZonePartitioned: func() bool { return false }})},
+		isLeaderAbsent: func() bool { return false },
+		router:         &router{cluster: missingLease{}, registry: newRegistry(&meeting.Services{IsZonePartitioned: func() bool { return false }})},
 	}
 	server := httptest.NewUnstartedServer(endpoint)
 	server.Listener = socket.WrapListener(server.Listener)

@@ -39,6 +39,8 @@ export class ConnectionState {
   connectTimeoutMs = CONNECT_TIMEOUT_MS;
   /** Counts the connections since the last acknowledged join or resume. */
   failureCount = 0;
+  /** Counts those that the client has left because their gateway could not serve the join. */
+  unavailableCount = 0;
   stallMonitor = new StallMonitor();
   #overloadCount = 0;
   #heartbeatIntervalMs = HEARTBEAT_INTERVAL_MS;

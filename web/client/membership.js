@@ -131,7 +131,7 @@ export class Membership {
    */
   replaceSession(cause) {
     for (const { body, listener } of this.#endSession(cause)) this.#requests.addRequest(new Request(++this.#counters.lastRequestID, body, listener));
-    [this.#sessionID, this.#isMember, this.#connection.failureCount] = ['', false, 0];
+    [this.#sessionID, this.#isMember, this.#connection.failureCount, this.#connection.unavailableCount] = ['', false, 0, 0];
   }
 
   /**
@@ -452,7 +452,7 @@ export class Membership {
     }
     if (request && announcement) {
       request.deadlineMs = Infinity;
-      this.#connection.failureCount = 0;
+      [this.#connection.failureCount, this.#connection.unavailableCount] = [0, 0];
       this.#connection.stallMonitor.permitRequest();
       this.#gateways.recordAnnouncement(announcement, this.#host.drawRandom());
     } else if (request && request !== this.#join) {
@@ -496,8 +496,9 @@ export class Membership {
    * @param {number} nowMs
    * @param {SignalingError} refusal
    */
-  #isGatewayPartitioned(nowMs, { code }) {
-    const { openTimeMs, roundTripMs } = this.#connection;
+  #isGatewayPartitioned(nowMs, { code, sameGateway }) {
+    const { openTimeMs, roundTripMs, unavailableCount } = this.#connection;
+    if (sameGateway && unavailableCount >= this.#gateways.count) return false;
     const isUnavailable = code === 'unavailable' || code === 'outcome_unknown';
     return isUnavailable && this.#gateways.count > 1 && nowMs >= openTimeMs + UNAVAILABLE_GATEWAY_TIMEOUT_MS + roundTripMs;
   }
@@ -517,6 +518,7 @@ export class Membership {
     this.#failAttempt(nowMs, join, refusal);
     if (this.#isGatewayPartitioned(nowMs, refusal)) {
       this.#gateways.selectNextOutsideOwnerZone();
+      this.#connection.unavailableCount++;
       this.#reconnect(nowMs, refusal);
     } else {
       this.#listener.onInterrupted(refusal);

@@ -172,7 +172,7 @@
  * @property {ErrorCode} code
  * @property {string} message
  * @property {number} [retry_after_ms] RetryAfterMs includes jitter. It is zero if a retry cannot succeed.
- * @property {boolean} [same_gateway] SameGateway, on an error that ends the connection, says that only the meeting's owner has changed. The client reconnects to this gateway, because the next may be the failed one.
+ * @property {boolean} [same_gateway] SameGateway, on an error that ends the connection, says that only the meeting's owner has changed. The client reconnects to this gateway, because the next may be the failed one. On the refusal of a join, it says that the outage is not this gateway's. A client that has tried all gateways stays.
  * @property {boolean} [other_zone] OtherZone, on an error that ends the connection, says that the client should reconnect to a gateway of another zone.
  * @property {AppliedRequest} [last_request] LastRequest comes with the end of a session that the meeting remembers. No Leave, Change or Moderate with a higher RequestID was applied, or will be. Without it, an unanswered request has an unknown outcome.
  */

@@ -15,7 +15,7 @@ import (
 )
 
 // UnjoinedTimeout closes a connection that is not joined and has no join in progress.
-// It exceeds every retry interval.
+// It exceeds every retry interval that no RetryPacer has extended.
 const UnjoinedTimeout = 15 * time.Second
 
 // firstJoinTimeout bounds the routing of a connection's first join and its wait for the store together. The
@@ -76,6 +76,7 @@ type Client struct {
 	acknowledgementTime time.Duration
 	// wasRefusedForCapacity is set once the global leader has refused a join.
 	wasRefusedForCapacity bool
+	pacedJoin             PacedJoin
 	isClosed              bool
 	// confirmsRecording is that of the acknowledged join.
 	confirmsRecording bool
@@ -286,6 +287,7 @@ func (m *Meeting) removeClient(client *Client) {
 	client.isClosed = true
 	delete(m.clients, client)
 	delete(m.unjoined, client)
+	client.pacedJoin.EndWait()
 	participantID := client.origin.ParticipantID
 	m.participantClients[participantID] = slices.DeleteFunc(m.participantClients[participantID], func(other *Client) bool { return other == client })
 	if len(m.participantClients[participantID]) == 0 {
@@ -303,7 +305,7 @@ func (m *Meeting) expireUnjoinedClients() {
 	for client := range sortClients(m.unjoined) {
 		isOverdue := client.join != nil && !client.hasWaited && !client.hasJoined && client.firstJoinDeadline != 0 && m.now >= client.firstJoinDeadline
 		switch age := m.now - client.joinTime; {
-		case client.join == nil && age > UnjoinedTimeout:
+		case client.join == nil && age > client.pacedJoin.GetUnjoinedTimeout():
 			m.closeClient(client, errNotJoined)
 		case client.join != nil && m.roster == nil && (isOverdue || age > roster.DefaultRequestTimeout):
 			m.refuseJoin(client, errRosterMissing)

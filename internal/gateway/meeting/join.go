@@ -273,6 +273,7 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 		client.sentVersion = join.RosterVersion
 	}
 	client.join, client.isJoined, client.hasJoined = nil, true, true
+	client.pacedJoin.EndWait()
 	if delete(m.unjoined, client); !join.Resume {
 		client.acknowledgementTime = m.now
 	}
@@ -287,6 +288,13 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 	}
 }
 
+// MarkSameGateway returns the refusal of a join with signaling.Error.SameGateway, if its code would make the client leave its gateway.
+func MarkSameGateway(refusal *signaling.Error) *signaling.Error {
+	marked := *refusal
+	marked.SameGateway = refusal.Code == signaling.CodeUnavailable || refusal.Code == signaling.CodeOutcomeUnknown
+	return &marked
+}
+
 // refuseJoin answers client's join with err. The connection stays open for a retry.
 func (m *Meeting) refuseJoin(client *Client, err *signaling.Error) {
 	request, s := client.join, client.session
@@ -298,6 +306,11 @@ func (m *Meeting) refuseJoin(client *Client, err *signaling.Error) {
 		m.submitDeparture(client)
 	}
 	client.join, client.joinTime, client.firstJoinDeadline, client.isRoutedToOpenLesson = nil, m.now, 0, false
+	err = client.pacedJoin.PaceRefusal(m.services.RetryPacer, m.services.System, client.claims.Role, request.Join, err)
+	if m.services.IsZonePartitioned == nil || !m.services.IsZonePartitioned() {
+		// Every gateway would relay the join to this owner.
+		err = MarkSameGateway(err)
+	}
 	m.sendError(client, request.RequestID, err)
 	if s != nil && !client.isJoined {
 		m.disconnectSession(s)

@@ -43,6 +43,8 @@ type Services struct {
 	ChatBudget *ChatBudget
 	// InputLimiter limits each participant's large messages.
 	InputLimiter *InputLimiter
+	// RetryPacer, unless nil, bounds the retries of students that are refused for lack of capacity.
+	RetryPacer *RetryPacer
 	// CheckRevocation, unless nil, is admin.Revocations.CheckSessionToken.
 	CheckRevocation func(*auth.Claims) *signaling.Error
 	// IsZonePartitioned, unless nil, is membership.Membership.IsZonePartitioned.
