@@ -125,6 +125,8 @@ type ServerMessage struct {
 	SessionCheck *SessionCheck `json:"session_check,omitempty"`
 	// Gateways replaces the list of Joined or Waiting when that has become longer.
 	Gateways *GatewayAnnouncement `json:"gateways,omitempty"`
+	// Disconnections is sent after each change, and with Joined unless it is empty.
+	Disconnections *Disconnections `json:"disconnections,omitempty"`
 	// HeartbeatIntervalMs replaces HeartbeatInterval for the rest of the connection.
 	HeartbeatIntervalMs uint32 `json:"heartbeat_interval_ms,omitempty"`
 	// Error without a RequestID ends the connection.
@@ -375,4 +377,11 @@ type UplinkTimeout struct {
 type LayerDemand struct {
 	SourceID   SourceID `json:"source_id"`
 	LayerCount uint8    `json:"layer_count"`
+}
+
+// Disconnections lists the members who have had no connection for 3 s, and have not yet expired.
+// A meeting of over 100 members lists only teachers.
+type Disconnections struct {
+	// Indexes has the Member.Index of each, in ascending order.
+	Indexes []uint32 `json:"indexes,omitempty"`
 }

@@ -50,6 +50,16 @@ func (r *Roster) Disconnect(now time.Duration, origin Origin) {
 	}
 }
 
+// ListDisconnected returns, in any order, the members who have had no connection since latestStart or before.
+func (r *Roster) ListDisconnected(latestStart time.Duration) (members []*Participant) {
+	for participantID, disconnectTime := range r.presence.disconnectTimes {
+		if disconnectTime <= latestStart {
+			members = append(members, r.FindParticipant(participantID))
+		}
+	}
+	return members
+}
+
 // ReportSilence precedes Disconnect. If the member then expires, its attendance ends earlier by silence.
 func (r *Roster) ReportSilence(origin Origin, silence time.Duration) {
 	if r.isCurrentConnection(origin) {

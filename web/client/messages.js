@@ -156,6 +156,12 @@
  */
 
 /**
+ * Disconnections lists the members who have had no connection for 3 s, and have not yet expired. A meeting of over 100 members lists only teachers.
+ * @typedef {object} Disconnections
+ * @property {number[]} [indexes] Indexes has the Member.Index of each, in ascending order.
+ */
+
+/**
  * Empty is the body of a message without parameters.
  * @typedef {object} Empty
  */
@@ -549,6 +555,7 @@
  * @property {ChatPosition} [chat_position] ChatPosition comes with Chat and ChatGap. It is the value for the next Join.ChatPosition.
  * @property {SessionCheck} [session_check] SessionCheck repeats ClientMessage.SessionCheck.
  * @property {GatewayAnnouncement} [gateways] Gateways replaces the list of Joined or Waiting when that has become longer.
+ * @property {Disconnections} [disconnections] Disconnections is sent after each change, and with Joined unless it is empty.
  * @property {number} [heartbeat_interval_ms] HeartbeatIntervalMs replaces HeartbeatInterval for the rest of the connection.
  * @property {ErrorBody} [error] Error without a RequestID ends the connection.
  */

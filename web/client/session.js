@@ -96,6 +96,8 @@ export class MeetingSession extends SessionEventTarget {
   lobby = { count: 0 };
   /** @type {LobbyParticipant[]} The lesson's banned participants. Only teachers get them. */
   bans = [];
+  /** @type {number[]} The indexes of the members who have had no connection for 3 s. Above 100 members, it has only teachers. */
+  disconnectedIndexes = [];
   /** @type {Timetable} The scheduled lesson and its neighbors. */
   timetable = {};
   /** The cluster has a storage for recordings. */
@@ -567,6 +569,7 @@ export class MeetingSession extends SessionEventTarget {
     if (message.timetable) delete this.#options.lessonID;
     if (message.joined || message.poll) this.poll = message.poll;
     if (message.unix_ms) this.#clockOffsetMs = message.unix_ms - performance.now();
+    if (message.joined || message.disconnections) this.disconnectedIndexes = message.disconnections?.indexes ?? [];
     if (message.bans) this.bans = message.bans.participants ?? [];
     if (message.joined || message.enforcement) this.#isEnforcing = message.enforcement?.pending ?? false;
     if (!this.#participantID && this.#isHandRaised && this.#lessonID === message.joined?.lesson_id) {

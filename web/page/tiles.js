@@ -98,6 +98,7 @@ export class TileList {
     renderAvatar(findElement('.avatar', HTMLElement, element), member);
     setVisible('.placeholder', !track || isSuspended, element);
     setVisible('.frozen', isCamera && !isSelf && !isSuspended && this.#freezeMonitor.isFrozen(track), element);
+    setVisible('.disconnected', isCamera && !isSelf && !track && session.disconnectedIndexes.includes(member.index), element);
     setVisible('.suspended', isSuspended, element);
     setText('.suspended', session.isServerOverloaded ? translate('Video paused while the service is busy') : translate('Video paused to save bandwidth'), element);
     setVisible('.muted', isCamera && !hasMicrophoneOn(member), element);

@@ -1,9 +1,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { setTimeout as sleep } from 'node:timers/promises';
 import { waitForVideo } from './support/browser.js';
 import { startClassPages } from './support/class_pages.js';
-import { expectFailure } from './support/known_bug.js';
 
 // Twice the delay of the mark on a camera's tile, and below the member timeout.
 const MARK_TIMEOUT_MS = 6000;
@@ -17,13 +15,12 @@ test('a crashed member', async (context) => {
     await teacher.click('#camera');
     await student.waitForFunction(() => !session.members.find(({ id }) => id === 'teacher').camera);
     const getTileText = () => student.$eval(TEACHER_TILE, (tile) => tile.innerText);
-    const textBeforeCrash = await getTileText();
+    assert.doesNotMatch(await getTileText(), /interrupted/);
 
     const crashed = new Promise((resolve) => teacher.once('error', resolve));
     (await teacher.createCDPSession()).send('Page.crash').catch(() => {});
     await crashed;
-    await sleep(MARK_TIMEOUT_MS);
-    const textAfterCrash = await getTileText();
-    await expectFailure('dead-member-looks-present', /the tile has no mark/, async () => assert.notEqual(textAfterCrash, textBeforeCrash, 'the tile has no mark'));
+    await student.waitForSelector(`${TEACHER_TILE} .disconnected`, { visible: true, timeout: MARK_TIMEOUT_MS });
+    assert.match(await getTileText(), /Connection: interrupted/);
   });
 });

@@ -279,6 +279,7 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 	}
 	client.joins.Clear()
 	client.confirmsRecording = join.ConfirmsRecording
+	reply.Disconnections = m.getDisconnections()
 	m.addJoinNotice(client, participant, reply)
 	client.send(m.broadcast.addFirstRoster(client, reply))
 	m.chat.replay(client, join.ChatPosition)

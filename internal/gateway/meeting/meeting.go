@@ -80,6 +80,8 @@ type Meeting struct {
 	capacityRefusal    capacityRefusal
 	// gatewayCount is the length of Cluster.GetGatewayURLs at the last tick, or at the start.
 	gatewayCount int
+	// disconnectedIndexes is what the members were last told.
+	disconnectedIndexes []uint32
 	// isEnforcing is what the teachers were last told.
 	isEnforcing bool
 }
@@ -220,6 +222,7 @@ func (m *Meeting) tick() {
 	m.redirectMinority()
 	m.announceTimetable()
 	m.announceGateways()
+	m.announceDisconnections()
 	m.redirectLobby()
 	m.reviewLobby()
 	m.expireRecorder()
