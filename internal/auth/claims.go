@@ -39,6 +39,8 @@ type Claims struct {
 	PinnedZone string
 	// Lobby makes a student or viewer wait until a teacher is present.
 	Lobby bool
+	// SkipsLobby exempts the participant from the lesson's setting Lobby, unless a teacher has removed the participant.
+	SkipsLobby bool
 	// LessonID, if not zero, is the only lesson of the meeting to which the token admits.
 	LessonID int64
 	// IssuerTokenID, if set, is the ID of the API token whose revocation also revokes this token.

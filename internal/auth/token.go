@@ -42,6 +42,7 @@ type payload struct {
 	DeclaredSize uint32         `json:"size,omitempty"`
 	PinnedZone   string         `json:"zone,omitempty"`
 	Lobby        bool           `json:"lobby,omitempty"`
+	SkipsLobby   bool           `json:"skips_lobby,omitempty"`
 	LessonID     int64          `json:"lesson,omitempty"`
 	// IssuerTokenID is not the registered claim iss, to which portals may give any value.
 	IssuerTokenID string `json:"issuer_token_id,omitempty"`
@@ -62,6 +63,7 @@ func (k *Keyring) IssueToken(claims Claims) (string, error) {
 		DeclaredSize:  claims.DeclaredSize,
 		PinnedZone:    claims.PinnedZone,
 		Lobby:         claims.Lobby,
+		SkipsLobby:    claims.SkipsLobby,
 		LessonID:      claims.LessonID,
 		IssuerTokenID: claims.IssuerTokenID,
 	}
@@ -87,6 +89,7 @@ func (k *Keyring) VerifyToken(token string, now time.Time) (Claims, error) {
 		DeclaredSize:  content.DeclaredSize,
 		PinnedZone:    content.PinnedZone,
 		Lobby:         content.Lobby,
+		SkipsLobby:    content.SkipsLobby,
 		LessonID:      content.LessonID,
 		IssuerTokenID: content.IssuerTokenID,
 	}

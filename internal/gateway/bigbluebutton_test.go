@@ -46,9 +46,11 @@ type bigBlueButtonResponse struct {
 	InternalMeetingID string   `xml:"internalMeetingID"`
 	CreateTime        int64    `xml:"createTime"`
 	IsRunning         bool     `xml:"running"`
+	CanRecord         bool     `xml:"recording"`
 	ModeratorCount    int      `xml:"moderatorCount"`
 	URL               string   `xml:"url"`
 	UserIDs           []string `xml:"attendees>attendee>userID"`
+	TotalCount        int      `xml:"totalElements"`
 	MeetingIDs        []string `xml:"meetings>meeting>meetingID"`
 	Recordings        []struct {
 		RecordID         string   `xml:"recordID"`
@@ -137,6 +139,13 @@ func TestServeBigBlueButtonAPIOnRealCluster(t *testing.T) {
 	t.Run("RefuseInvalidRequests", func(t *testing.T) { school.testRefuseInvalidRequests(t, otherSchool) })
 	t.Run("DisableRecordingByRepeatedCreate", school.testDisableRecordingByRepeatedCreate)
 	t.Run("ManageRecordings", func(t *testing.T) { school.testManageRecordings(t, otherSchool) })
+	t.Run("RefuseUnenforceableParameters", school.testRefuseUnenforceableParameters)
+	t.Run("ApplyExceptionsToRestrictions", school.testApplyExceptionsToRestrictions)
+	t.Run("KeepRecordingWithoutRecordParameter", school.testKeepRecordingWithoutRecordParameter)
+	t.Run("AcceptSemicolon", school.testAcceptSemicolon)
+	t.Run("RedirectFailedJoin", school.testRedirectFailedJoin)
+	t.Run("HoldOnlyGuestsInLobby", school.testHoldOnlyGuestsInLobby)
+	t.Run("SelectRecordings", school.testSelectRecordings)
 	t.Run("RefuseInvalidCommands", school.testRefuseInvalidCommands)
 	t.Run("RotateAndRevokeSecrets", school.testRotateAndRevokeSecrets)
 }

@@ -53,6 +53,7 @@ func (d *draft) checkJoin(origin Origin, join *Join) *signaling.Error {
 func (d *draft) checkAdmission(participant *Participant, join *Join) *signaling.Error {
 	policy := d.getStartPolicy()
 	isLocked := d.head.Settings.Locked || policy.Locked
+	skipsLobby := join.SkipsLobby && (participant == nil || participant.Stops.Session == 0)
 	needsTeacher := join.NeedsTeacher || d.head.Lesson.NeedsTeacher || d.roster.schedule.needsTeacher()
 	switch {
 	case join.Member.Role == signaling.RoleTeacher:
@@ -63,7 +64,7 @@ func (d *draft) checkAdmission(participant *Participant, join *Join) *signaling.
 		return nil
 	case isLocked && !d.head.isWaiting(participant):
 		return errLocked
-	case isLocked || d.head.Settings.Lobby || policy.Lobby || join.NeedsAdmission || needsTeacher && d.teacherCount == 0:
+	case isLocked || (d.head.Settings.Lobby || policy.Lobby) && !skipsLobby || join.NeedsAdmission || needsTeacher && d.teacherCount == 0:
 		return ErrWaiting
 	}
 	return nil

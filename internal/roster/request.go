@@ -70,6 +70,8 @@ type Join struct {
 	NeedsTeacher bool
 	// NeedsAdmission keeps the participant in the lobby until it is admitted, whatever the settings.
 	NeedsAdmission bool
+	// SkipsLobby exempts a participant who has not been removed from Settings.Lobby.
+	SkipsLobby bool
 	// IsEarly is set before the scheduled start.
 	IsEarly bool
 	// TokenLessonID, unless it is zero, is the only lesson that the token permits.

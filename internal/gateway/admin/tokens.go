@@ -57,6 +57,8 @@ type TokenOptions struct {
 	DeclaredSize    uint32    `json:"declared_size"`
 	Zone            string    `json:"zone"`
 	Lobby           bool      `json:"lobby"`
+	// SkipsLobby is only for launches.
+	SkipsLobby bool `json:"-"`
 }
 
 // Participant is the holder of a token.
@@ -145,7 +147,7 @@ func (i TokenIssuer) buildSharedClaims(ctx context.Context, meetingID string, op
 	validFrom := time.Unix(max(time.Now().Unix(), options.NotBefore.Unix()), 0).UTC()
 	claims := auth.Claims{
 		MeetingID: meetingID, LessonID: options.LessonID, NotBefore: options.NotBefore, ExpiresAt: validFrom.Add(defaultTokenLifetime),
-		DeclaredSize: options.DeclaredSize, PinnedZone: options.Zone, Lobby: options.Lobby,
+		DeclaredSize: options.DeclaredSize, PinnedZone: options.Zone, Lobby: options.Lobby, SkipsLobby: options.SkipsLobby,
 	}
 	if options.LifetimeSeconds != nil {
 		claims.ExpiresAt = validFrom.Add(time.Duration(*options.LifetimeSeconds) * time.Second)

@@ -188,6 +188,7 @@ func (m *Meeting) describeJoin(s *session) *roster.Join {
 		SlotLayers:   join.SlotLayers,
 		HasMedia:     join.Offer != nil,
 		NeedsTeacher: claims.Lobby,
+		SkipsLobby:   claims.SkipsLobby,
 		// A client can name any lesson, but its token is only for the open one.
 		NeedsAdmission:  claims.LessonID == 0 && !s.client.isRoutedToOpenLesson && !m.isOpen(),
 		IsEarly:         unixMs < m.timetable.announced.Lesson.StartUnixMs,

@@ -33,7 +33,8 @@ func computeChecksum(digest hash.Hash, callName, query string, secret *clusterpb
 // authenticateRequest returns the parameters of request, and the valid secret of school that has signed them.
 func authenticateRequest(school *admin.School, callName string, request *http.Request) (url.Values, *clusterpb.SchoolSecret, error) {
 	query, readErr := readQuery(request)
-	parameters, err := url.ParseQuery(query)
+	// BigBlueButton accepts a literal semicolon, which ParseQuery refuses.
+	parameters, err := url.ParseQuery(strings.ReplaceAll(query, ";", "%3B"))
 	if err = errors.Join(readErr, err); err != nil {
 		return nil, nil, admin.RejectInput(fmt.Errorf("parameters: %w", err))
 	}

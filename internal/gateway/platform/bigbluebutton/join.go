@@ -3,6 +3,8 @@ package bigbluebutton
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/json"
+	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
@@ -34,7 +36,7 @@ func selectRole(parameters url.Values, passwords *clusterpb.OnDemandLesson) (sig
 	return "", rejectRequest("invalidPassword", "role is missing, and password is neither the meeting's moderatorPW nor its attendeePW")
 }
 
-func (h *handler) joinMeeting(request *apiRequest) (any, error) {
+func (h *handler) launchParticipant(request *apiRequest) (any, error) {
 	schedule, err := h.findLesson(request)
 	if err != nil {
 		return nil, err
@@ -57,5 +59,27 @@ func (h *handler) joinMeeting(request *apiRequest) (any, error) {
 	if parameters.Get("userID") == "" {
 		participant.ID += "guest:" + rand.Text()
 	}
-	return nil, h.LaunchMeeting(request.Context(), request.writer, request.caller, schedule.MeetingID, admin.TokenOptions{LessonID: schedule.LessonID}, participant)
+	options := admin.TokenOptions{LessonID: schedule.LessonID, SkipsLobby: schedule.Policy.Lobby && strings.EqualFold(parameters.Get("guest"), "false")}
+	return nil, h.LaunchMeeting(request.Context(), request.writer, request.caller, schedule.MeetingID, options, participant)
+}
+
+// joinMeeting sends the browser to errorRedirectUrl if the join fails. Only a signed request can name that URL.
+func (h *handler) joinMeeting(request *apiRequest) (any, error) {
+	errorURL, parseErr := url.Parse(request.parameters.Get("errorRedirectUrl"))
+	if parseErr != nil {
+		return nil, rejectRequest("validationError", "errorRedirectUrl is no URL")
+	}
+	isRedirected := errorURL.String() != "" && isBrowserJoin(request.parameters)
+	response, err := h.launchParticipant(request)
+	if err == nil || !isRedirected {
+		return response, err
+	}
+	failure, _ := describeFailure(err)
+	// Strings can always be encoded.
+	encoded, _ := json.Marshal([]map[string]string{{"key": failure.MessageKey, "message": failure.Message}})
+	query := errorURL.Query()
+	query.Set("errors", string(encoded))
+	errorURL.RawQuery = query.Encode()
+	http.Redirect(request.writer, request.Request, errorURL.String(), http.StatusFound)
+	return nil, nil
 }

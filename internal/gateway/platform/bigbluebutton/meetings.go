@@ -59,7 +59,7 @@ func (h *handler) createMeeting(request *apiRequest) (any, error) {
 	parameters := request.parameters
 	meetingID, idErr := request.mapMeetingID(parameters.Get("meetingID"))
 	policy, err := parsePolicy(parameters)
-	if err = cmp.Or(idErr, err); err != nil {
+	if err = cmp.Or(idErr, checkSupport(parameters, h.GetCluster().Transcription.URL != ""), err); err != nil {
 		return nil, err
 	}
 	if strings.Contains(parameters.Get("meetingID"), ",") {
@@ -88,6 +88,10 @@ func (h *handler) createMeeting(request *apiRequest) (any, error) {
 	}
 	if studentPassword != "" && studentPassword != stored.OnDemand.StudentPassword || teacherPassword != "" && teacherPassword != stored.OnDemand.TeacherPassword {
 		return nil, rejectRequest("idNotUnique", "a meeting with this meetingID and other passwords exists")
+	}
+	if !parameters.Has("record") {
+		// The default would stop a running recording.
+		policy.RecordingDisabled = stored.Policy.RecordingDisabled
 	}
 	if fields := listAddedRestrictions(stored.Policy, policy); len(fields) > 0 {
 		stored.Policy = policy

@@ -10,10 +10,15 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
-// No lesson policy has these restrictions, so create refuses them.
+// No lesson policy has these settings, so create refuses them.
 var (
-	unsupportedRestrictions = []string{"maxParticipants", "duration", "meetingCameraCap", "webcamsOnlyForModerator", "lockSettingsHideUserList", "isBreakout"}
-	permanentFeatures       = []string{"privateChat", "breakoutRooms", "polls"}
+	// unsupportedOptions are accepted while they are turned off.
+	unsupportedOptions = []string{
+		"maxParticipants", "duration", "meetingCameraCap", "webcamsOnlyForModerator", "lockSettingsHideUserList", "isBreakout", "breakoutRoomsRecord", "allowModsToUnmuteUsers",
+	}
+	// unsupportedTimeouts are refused with any value, because zero means "never".
+	unsupportedTimeouts = []string{"meetingExpireIfNoUserJoinedInMinutes", "meetingExpireWhenLastUserLeftInMinutes"}
+	permanentFeatures   = []string{"privateChat", "breakoutRooms", "polls", "captions"}
 )
 
 func parseBoolean(parameters url.Values, name string, defaultValue bool) (bool, error) {
@@ -35,30 +40,49 @@ func splitList(value string) (entries []string) {
 }
 
 func rejectRestriction(name, value string) error {
-	return rejectRequest("unsupportedParameter", "%s is %.40q, which galemeet cannot enforce; turn this setting off", name, value)
+	return rejectRequest("unsupportedParameter", "%s is %.40q, which galemeet cannot enforce; omit this setting", name, value)
 }
 
-// parsePolicy converts the parameters of create. Each restriction is applied or refused.
-func parsePolicy(parameters url.Values) (policy signaling.LessonPolicy, err error) {
-	for _, name := range unsupportedRestrictions {
+func listDisabledFeatures(parameters url.Values) []string {
+	excluded := splitList(parameters.Get("disabledFeaturesExclude"))
+	return slices.DeleteFunc(splitList(parameters.Get("disabledFeatures")), func(feature string) bool { return slices.Contains(excluded, feature) })
+}
+
+// checkSupport refuses the parameters of create that no policy can apply. canTranscribe is set if the cluster has a speech-to-text server.
+func checkSupport(parameters url.Values, canTranscribe bool) error {
+	for _, name := range unsupportedOptions {
 		if value := parameters.Get(name); !slices.Contains([]string{"", "0", "-1", "false"}, strings.ToLower(value)) {
-			return policy, rejectRestriction(name, value)
+			return rejectRestriction(name, value)
 		}
 	}
-	disabledFeatures := splitList(parameters.Get("disabledFeatures"))
-	for _, feature := range permanentFeatures {
-		if slices.Contains(disabledFeatures, feature) {
-			return policy, rejectRestriction("disabledFeatures", feature)
+	for _, name := range unsupportedTimeouts {
+		if value := parameters.Get(name); value != "" {
+			return rejectRestriction(name, value)
 		}
 	}
+	for _, feature := range listDisabledFeatures(parameters) {
+		if slices.Contains(permanentFeatures, feature) || feature == "liveTranscription" && canTranscribe {
+			return rejectRestriction("disabledFeatures", feature)
+		}
+	}
+	if hasRooms, err := parseBoolean(parameters, "breakoutRoomsEnabled", true); err != nil || !hasRooms {
+		return cmp.Or(err, rejectRestriction("breakoutRoomsEnabled", "false"))
+	}
+	return nil
+}
+
+// parsePolicy converts the parameters of create that checkSupport accepts.
+func parsePolicy(parameters url.Values) (policy signaling.LessonPolicy, err error) {
+	disabledFeatures := listDisabledFeatures(parameters)
 	getFlag := func(name string, defaultValue bool) bool {
 		value, parseErr := parseBoolean(parameters, name, defaultValue)
 		err = cmp.Or(err, parseErr)
 		return value
 	}
-	policy.MuteAll = getFlag("lockSettingsDisableMic", false)
-	policy.CamerasDisabled = getFlag("lockSettingsDisableCam", false)
-	policy.ChatDisabled = getFlag("lockSettingsDisablePublicChat", false) || slices.Contains(disabledFeatures, "chat")
+	hasLocks := getFlag("lockSettingsLockOnJoin", true)
+	policy.MuteAll = getFlag("lockSettingsDisableMic", false) && hasLocks
+	policy.CamerasDisabled = getFlag("lockSettingsDisableCam", false) && hasLocks
+	policy.ChatDisabled = getFlag("lockSettingsDisablePublicChat", false) && hasLocks || slices.Contains(disabledFeatures, "chat")
 	policy.ScreensDisabled = slices.Contains(disabledFeatures, "screenshare")
 	if getFlag("endWhenNoModerator", false) {
 		const delayName = "endWhenNoModeratorDelayInMinutes"
@@ -68,6 +92,9 @@ func parsePolicy(parameters url.Values) (policy signaling.LessonPolicy, err erro
 		policy.TeacherAbsence = signaling.AbsenceEnd
 	}
 	if canRecord := getFlag("record", false); canRecord && getFlag("autoStartRecording", false) {
+		if !getFlag("allowStartStopRecording", true) {
+			return policy, cmp.Or(err, rejectRestriction("allowStartStopRecording", "false"))
+		}
 		policy.Record = signaling.ScopeTeachers
 	} else {
 		policy.RecordingDisabled = !canRecord || !getFlag("allowStartStopRecording", true)

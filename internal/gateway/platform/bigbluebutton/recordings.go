@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"net/url"
 	"regexp"
 	"slices"
 	"strconv"
@@ -16,13 +17,21 @@ import (
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
 )
 
-// playbackLifetime is short, because a platform requests the links whenever it shows them.
-const playbackLifetime = 24 * time.Hour
+const (
+	// playbackLifetime is short, because a platform requests the links whenever it shows them.
+	playbackLifetime = 24 * time.Hour
+	// maxPageSize is the API's largest limit of getRecordings.
+	maxPageSize     = 100
+	processingState = "processing"
+)
 
 // metadataKeyPattern matches the keys that are valid XML names.
 var metadataKeyPattern = regexp.MustCompile(`^[a-zA-Z][\w-]*$`)
 
-// lessonRecording has the finished recordings of one lesson, in order. The API knows one recording per meeting, so each is a playback format.
+// recordIDPrefixPattern matches an incomplete result of formatInternalID, whose lesson ID has 13 digits.
+var recordIDPrefixPattern = regexp.MustCompile(`^([0-9a-f]{1,40}|[0-9a-f]{40}-\d{0,12})$`)
+
+// lessonRecording has the recordings of one lesson, in order. The API knows one recording per meeting, so each ready one is a playback format.
 type lessonRecording []eventdb.Recording
 
 type recordingInfo struct {
@@ -48,8 +57,15 @@ type playbackFormat struct {
 	LengthMinutes int    `xml:"length"`
 }
 
+func (r lessonRecording) listReadyParts() lessonRecording {
+	return slices.DeleteFunc(slices.Clone(r), func(part eventdb.Recording) bool { return part.State != eventdb.RecordingReady })
+}
+
 func (r lessonRecording) getState() string {
-	if slices.ContainsFunc(r, func(part eventdb.Recording) bool { return part.IsPublished }) {
+	readyParts := r.listReadyParts()
+	if len(readyParts) == 0 {
+		return processingState
+	} else if slices.ContainsFunc(readyParts, func(part eventdb.Recording) bool { return part.IsPublished }) {
 		return "published"
 	}
 	return "unpublished"
@@ -66,7 +82,7 @@ func (r *apiRequest) parseMetadata() map[string]string {
 	return metadata
 }
 
-// buildFilters returns disjoint filters for recordIDs, or else for the parameter meetingID, or else for the whole school.
+// buildFilters returns disjoint filters for complete recordIDs, or else for the parameter meetingID, or else for the whole school.
 func (r *apiRequest) buildFilters(recordIDs []string) (filters []eventdb.Filter) {
 	prefix, externalIDs := r.school.GetIDPrefix(), splitList(r.parameters.Get("meetingID"))
 	for _, recordID := range recordIDs {
@@ -90,16 +106,26 @@ func (r *apiRequest) buildFilters(recordIDs []string) (filters []eventdb.Filter)
 	return filters
 }
 
-func (h *handler) findRecordings(request *apiRequest) (recordings []lessonRecording, _ error) {
+// findRecordings omits failed parts. With acceptsPrefixes, an entry of the parameter recordID may be the start of an ID.
+func (h *handler) findRecordings(request *apiRequest, acceptsPrefixes bool) (recordings []lessonRecording, _ error) {
 	recordIDs, indexesByID := splitList(request.parameters.Get("recordID")), map[string]int{}
-	for _, filter := range request.buildFilters(recordIDs) {
+	filters := request.buildFilters(recordIDs)
+	if acceptsPrefixes && slices.ContainsFunc(recordIDs, recordIDPrefixPattern.MatchString) {
+		filters = []eventdb.Filter{{MeetingIDPrefix: request.school.GetIDPrefix()}}
+	}
+	isRequested := func(recordID string) bool {
+		return len(recordIDs) == 0 || slices.ContainsFunc(recordIDs, func(entry string) bool {
+			return entry == recordID || acceptsPrefixes && strings.HasPrefix(recordID, entry)
+		})
+	}
+	for _, filter := range filters {
 		page, err := h.Client.ListRecordings(request.Context(), filter, admin.PageRequest{})
 		if err != nil {
 			return nil, err
 		}
 		for _, part := range page.Items {
 			recordID := formatInternalID(part.MeetingID, part.LessonID)
-			if _, isMapped := request.unmapID(part.MeetingID); !isMapped || part.State != eventdb.RecordingReady || len(recordIDs) > 0 && !slices.Contains(recordIDs, recordID) {
+			if _, isMapped := request.unmapID(part.MeetingID); !isMapped || part.State == eventdb.RecordingFailed || !isRequested(recordID) {
 				continue
 			}
 			if index, isKnown := indexesByID[recordID]; isKnown {
@@ -113,7 +139,7 @@ func (h *handler) findRecordings(request *apiRequest) (recordings []lessonRecord
 }
 
 func (h *handler) describeRecording(request *apiRequest, recording lessonRecording) (recordingInfo, error) {
-	first := recording[0]
+	first, readyParts := recording[0], recording.listReadyParts()
 	recordID := formatInternalID(first.MeetingID, first.LessonID)
 	info := recordingInfo{
 		RecordID: recordID, InternalMeetingID: recordID, State: recording.getState(), StartUnixMs: first.StartTime.UnixMilli(), ParticipantCount: first.AttendeeCount,
@@ -125,7 +151,7 @@ func (h *handler) describeRecording(request *apiRequest, recording lessonRecordi
 			info.Metadata.Entries = append(info.Metadata.Entries, element{xml.Name{Local: key}, first.Metadata[key]})
 		}
 	}
-	for index, part := range recording {
+	for index, part := range readyParts {
 		link, err := admin.IssuePlaybackLink(request.caller, h.Keyring, request.school.GatewayUrl, &part, playbackLifetime)
 		if err != nil {
 			return info, err
@@ -140,8 +166,23 @@ func (h *handler) describeRecording(request *apiRequest, recording lessonRecordi
 	return info, nil
 }
 
+// selectPage applies the parameters offset and limit. Without both, it returns all recordings.
+func selectPage(parameters url.Values, recordings []lessonRecording) ([]lessonRecording, error) {
+	offsetText, limitText := parameters.Get("offset"), parameters.Get("limit")
+	if offsetText == "" && limitText == "" {
+		return recordings, nil
+	}
+	offset, offsetErr := strconv.Atoi(cmp.Or(offsetText, "0"))
+	limit, limitErr := strconv.Atoi(cmp.Or(limitText, strconv.Itoa(maxPageSize)))
+	if offsetErr != nil || limitErr != nil || offset < 0 || limit < 1 || limit > maxPageSize {
+		return nil, rejectRequest("validationError", "offset is %.40q and limit is %.40q; expected at least 0, and 1 to %d", offsetText, limitText, maxPageSize)
+	}
+	recordings = recordings[min(offset, len(recordings)):]
+	return recordings[:min(limit, len(recordings))], nil
+}
+
 func (h *handler) listRecordings(request *apiRequest) (any, error) {
-	recordings, err := h.findRecordings(request)
+	recordings, err := h.findRecordings(request, true)
 	if err != nil {
 		return nil, err
 	}
@@ -152,8 +193,14 @@ func (h *handler) listRecordings(request *apiRequest) (any, error) {
 				return true
 			}
 		}
-		return !slices.Contains(states, "any") && !slices.Contains(states, recording.getState())
+		// "any" omits a recording without a link, because callers poll it until they can play one.
+		state := recording.getState()
+		return !slices.Contains(states, state) && (state == processingState || !slices.Contains(states, "any"))
 	})
+	totalCount := len(recordings)
+	if recordings, err = selectPage(request.parameters, recordings); err != nil {
+		return nil, err
+	}
 	infos := make([]recordingInfo, len(recordings))
 	for index, recording := range recordings {
 		if infos[index], err = h.describeRecording(request, recording); err != nil {
@@ -163,19 +210,21 @@ func (h *handler) listRecordings(request *apiRequest) (any, error) {
 	return struct {
 		status
 		Recordings []recordingInfo `xml:"recordings>recording"`
-	}{newListStatus(len(infos), "noRecordings"), infos}, nil
+		TotalCount int             `xml:"totalElements"`
+	}{newListStatus(len(infos), "noRecordings"), infos, totalCount}, nil
 }
 
 // changeRecordings calls applyChange for each part of the recordings in the parameter recordID.
+// A lesson's last part comes first, so that the refusal to delete a running one leaves the others.
 func (h *handler) changeRecordings(request *apiRequest, applyChange func(*eventdb.Recording) error) error {
 	if len(splitList(request.parameters.Get("recordID"))) == 0 {
 		return rejectRequest("missingParamRecordID", "recordID is missing")
 	}
-	recordings, err := h.findRecordings(request)
+	recordings, err := h.findRecordings(request, false)
 	if len(recordings) == 0 {
 		return cmp.Or[error](err, admin.ErrNoSuchRecording)
 	}
-	for _, part := range slices.Concat(recordings...) {
+	for _, part := range slices.Backward(slices.Concat(recordings...)) {
 		if err := applyChange(&part); err != nil {
 			return err
 		}
