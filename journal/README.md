@@ -120,6 +120,7 @@ Each file is one design decision, with the options tried, their figures and the 
 - [Languages](languages.md)
 - [The stored form of recordings](recording-format.md)
 - [Learning platforms](learning-platforms.md)
+- [The platforms' APIs and TURN against their references](platform-conformance.md)
 - [TURN for networks that permit only TLS](turn.md)
 - [Every device publishes three layers](camera-modes.md)
 - [The browser client against real Chromium](browser-client.md)
