@@ -78,3 +78,17 @@ A tenth of the size on four shared vCPUs shows both outcomes, one run each:
 | 6,000 | 30% | Also, a refused member waits up to 2 s | 0.2 | After 5 s | 0 |
 
 The wait was not kept: it delays the last members, and a real client's CPU is not the servers'. Neither was the niceness. With it, a full run had 2,386 late rosters and chat messages, 0.9% late admissions and joins of 6.6 s at p99, and members of other zones lost their connections too. That run was invalid, and its host withheld 260 vCPU-seconds during the benchmark.
+
+## The mechanism in virtual time
+
+`TestRefusedHandshakesDoNotDelayResumesOnSharedProcessors` is the expected failure. Real client engines share a fiftieth of the 8 idle vCPUs with a model of the gate. A connection costs 0.8 ms, and a resume as much as a join, 3.3 ms. The table has the last resume and the connections per member, one seed each:
+
+| A refused member waits | 4,000 members | 8,000 | 13,000 |
+|---|---|---|---|
+| Not refused: the work alone, calculated | 2.1 s, 1 | 4.1 s, 1 | 6.7 s, 1 |
+| Up to 0.8 s, as now | 2.5 s, 1.8 | 8.0 s, 4.3 | 20.2 s, 11.1 |
+| As a newcomer does | 3.3 s, 1.6 | 8.3 s, 2.5 | 16.0 s, 3.2 |
+| Up to 3 s | 4.0 s, 1.6 | 7.2 s, 2.2 | 11.2 s, 3.5 |
+| Up to 1 s per refusal, and at most 4 s | 3.3 s, 1.7 | 7.8 s, 2.9 | 12.2 s, 4.5 |
+
+No wait was kept. None reaches 5 s with 8,000 members, and each delays the smaller failover. The gain with 13,000 comes from the cost of dialing, which real clients pay on their own processors. At these costs, 13,000 members exceed 5 s on that machine even without a refusal.

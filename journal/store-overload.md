@@ -84,3 +84,14 @@ Real processes, one run per row. The first three had 12 or 24 vCPUs of a 32-vCPU
 | The same | One processor per node | Stops of the same length |
 
 The leader allocates 12 KB per commit, nearly all inside etcd: 19% for traces that nobody reads, and 9% for copies of its write buffer. The rate also falls with time, probably because each collection and checkpoint visits the growing history.
+
+## A longer election timeout
+
+Under a quota, a collection stops the whole process, so followers cannot tell it from a paused host. Real processes on four shared vCPUs, with SIGSTOP in place of the collection:
+
+| Election timeout | Terms that six pauses of 0.8 s ended | New leader after a lasting pause, four times |
+|---|---|---|
+| 0.5 s | 6 | 0.52 to 0.59 s |
+| 1 s | 0 | 1.06 to 1.33 s |
+
+The longer one was not kept: [guarantees.md](../docs/guarantees.md) promises a new leader within 0.8 s. No timeout both replaces a leader that is silent for 0.8 s and keeps one, so only shorter stops can end this bug, and the three changes above did not shorten them. `TestLeaderKeepsItsTermThroughGarbageCollectionsUnderCPUQuota` is the expected failure. It has no quota and no load, so it would not notice shorter collections.
