@@ -26,7 +26,7 @@
 
 I first built only the earlier backup, which passed the expected failure. The simulator showed that it had missed the larger cause.
 
-**Still open.** A change just before the answer ends every connection that the client has, and a new one needs four round trips. No client can therefore meet 5 s above 625 ms, or with enough changes. The Go client meets it for one change up to about 600 ms. A browser needs up to 13 round trips and 2 s, which exceeds 5 s above 230 ms. It hides the handshakes, so the page knows neither the round trip nor the progress, and it opens no second WebSocket to a host until the first has opened.
+**Still open.** A change just before the answer ends every connection that the client has, and a new one needs four round trips. No client can therefore meet 5 s above 625 ms, or with enough changes. The Go client meets it for one change up to about 600 ms. A browser now also shortens its wait after the HTTP response if that lets a replacement finish in time. By calculation, it meets 5 s up to 410 ms for a change during the handshakes, and up to 290 ms for a later one. It hides the handshakes, so the page knows neither the round trip nor the progress, and it opens no second WebSocket to a host until the first has opened.
 
 **Cost.** The Go client leaves a hanging gateway later by two round trips less 0.75 s, if that is positive. At most one more handshake per join or resume. In three runs with a throttled gateway, no join was unanswered before or after. The p99 of the join time was 3.6, 3.8 and 6.7 s, against 3.7, 3.9 and 4.1 s.
 

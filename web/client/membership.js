@@ -247,7 +247,7 @@ export class Membership {
 
   /** @param {number} nowMs */
   handleGatewayResponse(nowMs) {
-    this.#connection.stallMonitor.recordResponse(nowMs);
+    this.#connection.stallMonitor.recordResponse(nowMs, this.#connection.createTimeMs);
   }
 
   /**

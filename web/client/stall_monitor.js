@@ -1,5 +1,9 @@
 /** A working gateway completes or refuses the handshakes, and sends its first heartbeat, within half of this time. */
 const STALL_TIMEOUT_MS = 2000;
+/** The time from the creation of a WebSocket within which its join is promised an answer. */
+const MAX_JOIN_ANSWER_TIME_MS = 5000;
+/** A join needs four round trips, and the HTTP request three. The remainder is a margin. */
+const JOIN_TIME_PER_REQUEST_TIME = 1.4;
 
 /**
  * Recognizes a WebSocket that has ended silently before its first message, as it does when a NAT changes the address.
@@ -30,10 +34,15 @@ export class StallMonitor {
 
   /**
    * TCP may still be repairing the WebSocket, which therefore gets the time that a replacement's handshakes would take.
+   * It gets less if a replacement can only then be answered within MAX_JOIN_ANSWER_TIME_MS.
    * @param {number} nowMs
+   * @param {number} createTimeMs When the WebSocket was created.
    */
-  recordResponse(nowMs) {
-    if (this.#requestTimeMs !== undefined) this.deadlineMs = nowMs + (nowMs - this.#requestTimeMs);
+  recordResponse(nowMs, createTimeMs) {
+    if (this.#requestTimeMs === undefined) return;
+    const durationMs = nowMs - this.#requestTimeMs;
+    const latestTimeMs = createTimeMs + MAX_JOIN_ANSWER_TIME_MS - JOIN_TIME_PER_REQUEST_TIME * durationMs;
+    this.deadlineMs = Math.min(nowMs + durationMs, latestTimeMs >= nowMs ? latestTimeMs : Infinity);
   }
 
   /**

@@ -249,6 +249,14 @@ for (const isOpen of [false, true]) {
   });
 }
 
+test('a WebSocket that stalls in its handshakes on a long path is replaced in time for an answer within 5 s', async (context) => {
+  const roundTripMs = 400;
+  const { connection, sockets, advanceTime } = openProbedConnection(context, 3 * roundTripMs);
+  await advanceTime(5000 - 4 * roundTripMs);
+  assert.equal(sockets.length, 2);
+  connection.close(null);
+});
+
 test('a WebSocket that TCP repairs soon after the answer to that request is kept', async (context) => {
   const { connection, sockets, advanceTime } = openProbedConnection(context, 1400);
   await advanceTime(4500);
