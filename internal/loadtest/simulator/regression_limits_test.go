@@ -39,7 +39,7 @@ var regressionLimits = map[string]float64{
 	"oversized-keyframe-from-narrow-uplink":     3.91,  // 1.83
 	"recovery-with-jitter":                      0.319, // 0.55
 	"screen-above-rate-limit":                   0.313, // 0.33
-	"shallow-queue":                             0.11,  // 0.0766
+	"shallow-queue":                             0.05,  // 0.0247
 	"simultaneous-downloads":                    0.837, // 0.881
 	"simultaneous-downloads-on-narrow-links":    0.788, // 0.875
 	"small-excess-behind-token-bucket":          1.33,  // 0.5

@@ -92,7 +92,9 @@ type group struct {
 }
 
 func (g *group) addObservation(m *Member, o congestion.Observation) {
-	isCongested := o.QueueDelay >= congestedQueueDelay
+	// A queue of about twice congestedQueueDelay drops a meeting's bursts before it stands, and would never end a ramp.
+	isDropping := m.IsLimited() && o.LostBytes > 0 && o.QueueDelay >= congestedQueueDelay/2
+	isCongested := o.QueueDelay >= congestedQueueDelay || isDropping
 	m.setCongested(isCongested)
 	// A member whose own link may be the cause must at least have the group's delay.
 	delay := g.congested.getQueueDelay()
