@@ -38,7 +38,7 @@
 
 ## Tests and promises to revisit
 
-- Simulator cases of shared links that must pass on one seed show open bugs on others: `steep-decline-below-base-layers` and `collapse-below-base-layers` on 2 of 12 and `freezes-are-brief` on 4 of 24 (shared-link-late-downshift), `three-large-meetings` on 1 of 12 (small-group-oscillates). `three-viewers-exceed-capacity` misses its enhancement ratio on 1 of 24, which was not traced. A change of the engine's timing can fail them.
+- Simulator cases of shared links that must pass on one seed show open bugs on others: `steep-decline-below-base-layers` on 2 of 12 (shared-link-late-downshift), `three-large-meetings` on 1 of 12 (small-group-oscillates). `three-viewers-exceed-capacity` misses its enhancement ratio on 1 of 24, which was not traced. A change of the engine's timing can fail them.
 - `TestDistributeJoinsWithStaleReports/10000ms` failed on 1 of 4 other seeds. `TestQuarantineCoversAnIncarnation…` also depends on its seed.
 - Check 10 omits pictures that a recorded uplink loss has delayed. The acceptance criteria have no such exception.
 - A backoff sends no probe at a standing queue. A suspended viewer without audio then sends nothing that would update that delay. Seen only on an experimental build.

@@ -23,3 +23,9 @@ It is worse for a publisher that sends no copies: its uplink has no room, or it 
 **Later.** The forwarder now [requests fewer layers](../capacity-bound.md#frozen-time-by-cause) from such a publisher.
 
 **State at 3360fe69.** 3% loss on an uplink with a round trip over 500 ms freezes its viewers, most if the publisher sends no copies, as on a narrow uplink. Simulated on 24 seeds from 8840001, `TestRepairsFollowPacketLoss` is frozen for 6% of the time, or 46% without copies.
+
+**Second fix.** Most of the remaining freezes were losses of both a packet and its copy. Without room for copies, the forwarder's limit of layers never applied to a publisher that receives no media. Where loss is reported and the round trip exceeds 400 ms, the Go client now sends a second copy if it has room, and gives up enhancement layers until it has room for one.
+
+Figures are simulated, on 100 paired unused seeds from 760001, against 4cab3940. In runs of 40 s, viewers are frozen for 1.6% of the time instead of 4.9%, and behind an uplink of 2.5 Mbps for 1.8% instead of 61%, with 0 instead of 230 violations of check 9. The first loss still freezes them, because a clean uplink may carry no copies. Browsers gain nothing.
+
+**Cost.** Three times the uplink rate while such loss lasts. At 0.2% of loss on 2 Mbps, viewers get 643 instead of 1,110 kbps, and freeze for 0.9% of the time instead of 7.6%. Both cases of `TestRepairsFollowPacketLoss` have lower regression limits, and the second accepts no violation of check 9.

@@ -23,3 +23,5 @@
 **Test.** `TestPacingExceedsShareInLongQueueOfDownload`. The group's rule: `TestBaseShareExemptsOnlyViewersThatYieldToADownload`. `TestLayersFitDifficultLinksInTime/download-start` is expected to fail. `TestViolationsOnDifficultLinksAreRare/download-start` fails without the second fix.
 
 **State at 3360fe69.** When a download starts on a link of 1 Mbps with a 300 ms queue, its overflow loses packets beyond timely repair. In `halved-narrow-links.yaml` 1 downshift in 60 is late, so nearly every run fails. Simulated on 24 seeds from 8840001, `TestLayersFitDifficultLinksInTime` has 15 of 720 downshifts.
+
+**Third fix.** Downshifts of 5.5 s came from a provider group. It compared the total of one loop's few members with a viewer's own link, found that link able to carry it, and ended the viewer's exemption. The total now covers all loops. Figures are simulated, on 100 paired unused seeds from 760001, against 4cab3940. Late downshifts fell from 207 to 145 of 3,000. `TestViolationsOnDifficultLinksAreRare/download-start` failed without it, after the change to newcomers' keyframes had redrawn its sample.

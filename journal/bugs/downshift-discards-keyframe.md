@@ -23,3 +23,7 @@ The wait idles the link, so more keyframes lose a layer. In the case above, the 
 **Test.** `TestKeyframesDoNotFreezeNarrowLinks/downshift-during-keyframe` and `packetlog/keyframe_layers_test.go`. The case `oversized-keyframe-from-narrow-uplink` is expected to fail, with three times the usual number of seeds. No test bounds its rate, so CI would not notice a rise.
 
 **State at 3360fe69.** A large keyframe from a narrow uplink can freeze a tile for 0.2 to 0.4 s: on a nearly full link, after a link recovers within 2 s of an overflow, or for a whole class if it closely follows another. 1 in 30 runs of `narrow-uplink.yaml` has such a freeze. Simulated on 24 seeds from 8840001, `TestKeyframesDoNotFreezeNarrowLinks` has 8 of 24 runs.
+
+**At 650 kbps.** `large-keyframe-at-650-kbps` has keyframes of 10 pictures with a variation of 0.4, from uplinks of 800 to 1,100 kbps. It fails 6 of 24 seeds on b5090c41, and 20 of 100 now. In two traces, the cursor had the whole layer and projected a delay of 380 ms, but the pictures arrived after over 500 ms. The likely rest is their wait on the uplink, which the forwarder does not see.
+
+Two attempts were not kept. Counting each packet's headers in that projection lowered the violations of `oversized-keyframe-from-narrow-uplink` from 54 to 34 in 100 paired seeds, and with a freeze delay of 500 ms to 26. The new case kept its 23 to 25, and with the first, 10 instead of 4 of 48 runs of `narrow-uplink.yaml` failed.

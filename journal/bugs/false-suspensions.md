@@ -25,3 +25,15 @@ In seed 9200087 of `random-links-kills.yaml` on `7be9ebe`, the only tile on a li
 **State at 3360fe69.** With 40 ms of jitter on a link that is 84% full, a viewer can lose a tile that fits for several seconds, soon after joining. Reordering on such a link can do so for 1 s, and loss beside a download for 4 s. Random loss on such a link rarely passes for a download, which suspends even the only tile for about 0.6 s. Simulated on 24 seeds from 8840001, `TestBaseLayersThatFitAreNotSuspended` has 12 of 24 runs.
 
 **Unconfirmed lead.** After about 1 in 14,000 steps to 400 to 1,500 kbps without a download, the estimate was halved for 1.3 s as if for one, which suspended reference tiles. The seed no longer shows it after the larger probes, but no rule addresses it.
+
+**Fourth fix.** Traces of `nearly-full-link-with-jitter` showed three causes in a viewer's first seconds.
+
+| Cause | Fix |
+|---|---|
+| The capacity bound was computed with the initial jitter of 3 ms, and stayed for seconds after 10 ms were measured | Such a bound is void once the noise is 1.5 times what it assumed |
+| The false collapse suspended the measurement of the jitter that had caused it | Only a collapse with a queue does |
+| A tile that was never started needed the estimate's lower bound, which is 20% too low there | While no load has set a bound, the uncertainty counts in the tile's favor |
+
+Figures are simulated, on 100 paired unused seeds from 760001, against 4cab3940. Failed runs fell from 45 to 17, and suspended time from 3.7 to 0.5 s per hour. Small excesses under jitter, token buckets and plain steps did not change. Applying the third rule to every link doubled the violations of check 12 under jitter. `TestBaseLayersThatFitAreNotSuspended/nearly-full-link-rate` fails without these fixes.
+
+**The school hour's seed 9520006** has two links of 1,386 kbps. One is a mobile link with `gallery_9`, whose tiles exceed it. 8,000 simulated sessions of that kind, half of them with stalls of 25 ms, had no false suspension, so that case is still untraced. One had a freeze of 2 s: feedback stopped for 0.5 s, the pacer waited, and the backlog drained at the spare 7%.

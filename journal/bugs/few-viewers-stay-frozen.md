@@ -61,3 +61,17 @@ That left the real browsers frozen: their group found no common queue, so each t
 **State at 3360fe69.** Five viewers whose base layers and audio need 77% of a shared link with a 100 ms queue are frozen or suspended at times. If their base layers exceed a link with a 30 ms queue, main tiles freeze for about a fifth of the time. If no provider group recognizes such a link, they freeze for 3 to 50% at 200 ms too, and of three real browsers only one regained video. Simulated on 24 seeds from 8840001, `TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers` has 5 of 24 runs, frozen for 0.6% of the time.
 
 **Later.** Groups of 4 to 11 viewers [now get a fair share](ordinary-situations-break-promises.md#a-small-school-line-fills-or-falls-back), and `short-queue` has a late downshift in 2 of 120 seeds. The queue of 30 ms and links without a group remain.
+
+## Three viewers, and a queue of 30 ms
+
+Figures are simulated, on 100 paired unused seeds from 760001, against 4cab3940.
+
+| Case | Cause | Fix | Result |
+|---|---|---|---|
+| Three viewers with three tiles each | Their backoff limited base layers only after a second run of loss, 1 s after the fall | It does so after 400 ms of loss beyond repair, if the members' layers exceed the link | Failed runs 38 → 0, late downshifts 80 → 0 |
+| Five viewers | The dither granted a second tile to all of them | [No dither after a fall](shared-link-late-downshift.md#base-layers-after-a-fall) | Failed runs 21 → 3; 11 of 96 on other seeds |
+| A queue of 30 ms | It drops bursts before a report's least delay reaches 15 ms, so the group's ramp continued into 40% of loss | A limited member with loss and 7.5 ms of delay counts as congested | Main tiles frozen for 7.8 → 2.5% of the time |
+
+**Failed attempts.** Limiting base layers at the first such loss emptied the link before a group of five had measured it: 59 instead of 0 late downshifts in 48 runs. Counting delay that jitter explains froze 1.4% of the time at 30 ms, but delayed the recovery of lossy links from 3.8 to 6.7 s.
+
+**Test.** `TestFewViewersKeepMainTilesOnLinkBelowTheirBaseLayers`. It had passed on four fixed seeds, while a quarter of all seeds failed. It now bounds the failed runs of 32 seeds, as `short-queue`, `fifteen-viewers-fit-in-time` and `freezes-are-brief` do for theirs. Outside those seeds, the first two also break check 12 in 1 of 96 runs each.

@@ -1,12 +1,12 @@
 # keyframe-limits-exceeded
 
-**Partly fixed.** Found by a model that ran the scenarios.
+**Fixed for `forwarder-crash.yaml`.** Found by a model that ran the scenarios.
 
 **How it showed.** A publisher sent 20 keyframes in 10 s in `forwarder-crash.yaml`, whose limit is 12, and once 22 in the school hour, whose limit is 21.
 
 **Cause.** Joins, not the crash. A newcomer may start at no earlier keyframe, so each request was urgent, and a filling class got a keyframe every 515 ms.
 
-**Fix.** Once a source has sent about nine keyframes in quick succession, a newcomer's request is deferred for 1 s from the creation of its transport, less twice the duration of its handshake. Distant viewers, who make up the slowest percentile, therefore wait least.
+**First fix.** Once a source has sent about nine keyframes in quick succession, a newcomer's request is deferred for 1 s from the creation of its transport, less twice the duration of its handshake. Distant viewers, who make up the slowest percentile, therefore wait least.
 
 Simulation of `forwarder-crash.yaml --scale 0.1` and `school-hour.yaml --scale 0.5`. Cells are the mean and the maximum over the seeds.
 
@@ -22,8 +22,23 @@ Simulation of `forwarder-crash.yaml --scale 0.1` and `school-hour.yaml --scale 0
 
 The wait at every source misses the limit of 12 too, and raises the median time to the first frame from 476 to 610 ms. It also changes when viewers start in every simulation, and three tests of shared links then failed on their fixed seeds. Without it, those fail on 1, 6 and 9 of 12 unused seeds, and with it on 0, 1 and 3.
 
-**Still open.** The limit of 12. Every wait that meets it breaks the school hour's 1.5 s to the first frame, and real processes add about 0.1 s. Both scenarios have meetings with five joins per second. The next idea is a faster join, which would leave more time for the wait.
+**Second fix.** Every newcomer's request is deferred, for 1.25 s less two handshakes, and becomes urgent exactly then. The rule for busy sources is gone: a deferred request leaves at once if the last keyframe is 950 ms old. A newcomer who had to wait starts at layer 1 until its link is measured. Its first keyframe then overflows no narrow link, which saves an urgent downshift and about 100 ms at p99. In a filling class, the upshift uses a keyframe that is due anyway.
 
-**Cost.** The median time to the first frame rises from 476 to 495 ms in the school hour.
+| Simulation | Seeds | Keyframes in 10 s, mean and maximum | First frame at p99, ms |
+|---|---|---|---|
+| `forwarder-crash.yaml`, unscaled | 5 from 720001 | 12, 12; all pass | 1,290 |
+| Three classes of 75 that fill in 12 s | 48 | 17.3, 19 → 11.8, 13 | 1,116 → 1,263 |
+| The first 34 s of `school-hour.yaml` | 12 | Mean 17.2 → 14.4 | 1,265 → 1,360; worst 1,371 → 1,436 |
 
-**Test.** `TestLimitKeyframesOfConsecutiveJoins`. `TestNewcomersShareKeyframes` is expected to exceed 12, and fails above 18.
+| Failed attempt | Result |
+|---|---|
+| A token bucket that also holds back newcomers past their deadline | 12 keyframes, but downshifts empty it in the school hour, whose p99 rose to 1,490 ms |
+| Probes during the wait, in place of layer 1 | Half of the gain at p99 |
+| The deadline from the join's `age_ms`, passed to the forwarder | 11.5 instead of 11.7 keyframes, and the same tail. Not worth a field of the protocol |
+| A replay of the stored keyframe | Not run: it would show pictures from [before the admission](replay-from-source-off.md) |
+
+**Still open.** If every class has 75 members and fills in 12 s, 6 of 48 runs have 13 keyframes. Distant newcomers and downshifts cannot wait, and a publisher starts with two keyframes.
+
+**Cost.** The school hour's median time to the first frame rises from 490 to 619 ms. A newcomer who waited gets the top layer up to 1.5 s later.
+
+**Test.** `TestLimitKeyframesOfConsecutiveJoins`. `TestNewcomersShareKeyframes` accepts 13 keyframes in up to 5 of 12 runs, and no more.

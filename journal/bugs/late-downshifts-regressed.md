@@ -1,6 +1,6 @@
 # late-downshifts-regressed
 
-**Fixed** on the links below; `home-population.yaml` was not compared with 1bae2d4 again. On 30 paired seeds of it, the later changes together leave 42 instead of 47 late downshifts, and 9 instead of 5 violations of check 12. Found by a model that read the journal: without a download, `home-population.yaml` had 54 late downshifts against 36 with the controller of 1bae2d4.
+**Fixed** on the links below, but not on `home-population.yaml`, whose comparison is at the end. On 30 paired seeds of it, the later changes together leave 42 instead of 47 late downshifts, and 9 instead of 5 violations of check 12. Found by a model that read the journal: without a download, `home-population.yaml` had 54 late downshifts against 36 with the controller of 1bae2d4.
 
 **Tracing.** Simulations in which every weak Wi-Fi and mobile link of that scenario falls repeatedly, on paired unused seeds. Their queues have a size in bytes, so [the emulator's backlog](emulator-drops-backlog.md) has no part in them.
 
@@ -22,3 +22,12 @@ In the one downshift that was traced, the link had accepted 2.4 s of packets at 
 **Fix.** It was found by accident: [a late repair after overdue feedback no longer starts copies](repair-share-at-stalling-forwarder.md). By itself, on 40 further paired seeds, it lowers the late downshifts from 50 to 37, and the main tiles' frozen time from 51.5 to 46.9 s per hour. The likely cause is that the repairs of one collapse started 30 s of copies, whose bytes filled the queue at the next. That was not traced, and copies exist in 1bae2d4 too. The sum of both columns is now 134 against 146.
 
 **Test.** `TestStalledForwarderStartsNoProtection`. The remaining late ones: [layers-exceed-link](layers-exceed-link.md).
+
+**`home-population.yaml`**, simulated on 60 paired seeds from 730001, with 1,837 downshifts. 74a95be was built with the present link emulator and scenario, and its own scorer.
+
+| Controller | Late downshifts | Beside a download's queue of over 400 ms | Without a download | Check 12 | Check 9 | Main tile frozen, s per hour |
+|---|---|---|---|---|---|---|
+| 74a95be, that of 1bae2d4 | 72 | 44 | 25 | 43 | 3 | 6.6 |
+| c04c69ae | 79 | 47 | 30 | 6 | 0 | 4.5 |
+
+The difference in late downshifts is one standard error, so they are not fewer. Of the 30 without a download, 29 end below 700 kbps.

@@ -40,14 +40,20 @@ On real processes, the line of nine members fell to 800 kbps each in 3 seeds. Wi
 
 ## A provider declines, recovers and falls again
 
-**Open**, as [shared-link-late-downshift](shared-link-late-downshift.md), which has the attempts. 16 of 40 seeds fail, mostly by up to 0.2 s after the second fall. Suspensions of 6 s did not appear.
+The long suspensions were reproduced with 100 viewers with thumbnails, and [are fixed](shared-link-late-downshift.md#base-layers-after-a-fall): 0 instead of 7 of 50 seeds fail. An earlier scenario of this situation, with 16 of 40 failures, was not kept, and so was not run again.
+
+## A household's link halves beside a download
+
+**Open.** It needs a queue whose size is in bytes, so that it holds twice as long after the fall. `TestLayersFitDifficultLinksInTime/household-link-halves-beside-download` fails 17 of 24 seeds on b5090c41.
+
+**Cause.** Nearly all late downshifts have a download's queue of over 400 ms. In the traced one, the layers fitted after 0.5 s, but the queue stayed at 460 to 540 ms for 8 s, so every picture was late. A download that reacts only to loss refills whatever the media releases.
+
+**Partial fix.** Probes took a fifth of the viewer's rate there, although no layer is added above 270 ms. They are no longer sent. On 100 paired seeds, late downshifts fell from 158 to 125 of 2,089.
+
+## A large keyframe at 650 kbps
+
+**Open**, and reproduced in [downshift-discards-keyframe](downshift-discards-keyframe.md).
 
 ## Not reproduced
 
-These passed in the simulator without a fix, so their causes on real processes are unknown.
-
-| Situation | Simulated as | Seeds |
-|---|---|---|
-| A household's link halves beside a download | 1,100 to 1,400 kbps fall to 560 to 720, with one or two tiles | 12 |
-| An undeclared assembly over several forwarders | 750 viewers at four times the CPU cost | 4 |
-| A large keyframe from a narrow uplink | Keyframes of 12 pictures, viewers at 620 to 700 kbps. [downshift-discards-keyframe](downshift-discards-keyframe.md) has a case that fails | 12 |
+An undeclared assembly over several forwarders passed 4 seeds in the simulator, as 750 viewers at four times the CPU cost. Its cause on real processes is unknown.

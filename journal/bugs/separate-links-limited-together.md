@@ -20,3 +20,7 @@
 **Test.** `TestCollapseOfSeparateLinksFreezesNoOtherViewer/with-provider-groups` is expected to fail.
 
 **State at 3360fe69.** If the viewers of one provider start downloads together on separate links with equal queues, tiles that fit can freeze for 2 s. If most of those links then collapse, tiles on the others freeze for up to 5 s. Simulated on 24 seeds from 8840001, `TestCollapseOfSeparateLinksFreezesNoOtherViewer` has 12 of 24 runs.
+
+**Mostly fixed.** A trace showed the group losing 46% of its packets while a viewer on a healthy link lost none, and was cut to one tile. A shared queue drops every member's packets. A viewer beside other traffic is now exempt from the base layers' share after 2 s without a queue of 120 ms or 12% of loss.
+
+Figures are simulated, on 100 paired unused seeds from 760001, against 4cab3940. Freezes on healthy links fell from 5,237 to 513, and violations of check 9 from 1,372 to 165. **Cost:** main tiles are frozen for 619 instead of 592 s per hour there. With 1 s instead of 2, a shared school line broke check 12 in 2 of 36 runs. Downloads with a queue above 120 ms get no such exemption. The test now bounds the freezes of 24 seeds at 300.

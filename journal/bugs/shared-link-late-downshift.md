@@ -38,3 +38,31 @@ A collapse to 1.3 times the base layers of one class is late in [2 to 11 of 24 r
 | A gain of 5% throughout | Decline 269 → 111, step 220 → 242, and 18% more frozen main tiles on a steep decline |
 
 Groups of 4 to 11 viewers [now get a fair share](ordinary-situations-break-promises.md#a-small-school-line-fills-or-falls-back).
+
+## Base layers after a fall
+
+Traces of the step and of a decline with a second fall showed five causes.
+
+| Cause | Fix | By itself |
+|---|---|---|
+| After the cut, the dither granted tiles beyond the share, whose keyframes refilled the queue | Base layers have no dither for 1.5 s after a fall, and regain it within 2 s | Step: 12 → 0 of 24 runs fail |
+| A slow decline keeps a queue of 20 ms, which passed for a longer route. That loop stopped limiting, and the others suspended tiles for 5 to 9 s to make room | A short queue without loss needs 4 s for that. A loop rejoins a limited fleet when the delay grows | Rejoining: 209 → 91 violations of check 9 in 36 runs |
+| The loop that cut first adopted a share before the others had published theirs, and kept half of the right one for 4 s | It adopts the fleet's share again until the overload ends | The remaining 91 → 0 |
+| One loop's measurement at a short queue was up to a quarter too low | Below 45 ms, only the fleet's share takes base layers | Slow decline: 39 → 6 in 72 runs |
+| Reports after a silence counted that time, which halved a small group's capacity | The time is at most the measurement's | Five viewers: 34 in 24 runs before, 9 in 36 after |
+
+The second and third are the suspensions of 6 s in [ordinary-situations-break-promises](ordinary-situations-break-promises.md). Simulated on paired unused seeds from 760001, against 4cab3940:
+
+| Case | Seeds | Failed runs | Late downshifts | Check 9 |
+|---|---|---|---|---|
+| `collapse-below-base-layers` | 50 | 23 → 0 | 550 → 0 | 0 |
+| 100 viewers decline to 1,000 kbps in 12 s, recover, and fall to 950 | 50 | 7 → 0 | 145 → 0 | 155 → 0 |
+| `near-base-layers` | 100 | 10 → 4 | 10 → 0 | 21 → 9 |
+| `far-below-base-layers` | 100 | 86 → 58 | 4,028 → 2,152 | **0 → 22** |
+| Five viewers at a queue of 500 ms | 100 | 28 → 27 | 127 → 124 | 0 |
+
+**Cost.** Tiles that do not fit are suspended for up to 10% longer. The new violations of `far-below-base-layers` are freezes of 0.2 to 0.4 s about 3 s after the fall, when the dither returns.
+
+**Failed attempts.** No dither at any time left a link of five viewers 42% used instead of 74%. A base share 5 or 10% higher during the pause traded suspensions for late downshifts. Ending the base layers' cut when the queue has drained, and cutting only at a growing queue, changed nothing.
+
+**Test.** `TestBaseLayersFitAfterCollapseOfSharedLink`, and five tests in `providergroup/share_test.go`.

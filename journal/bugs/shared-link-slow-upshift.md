@@ -22,3 +22,7 @@
 **Groups of four and more.** A model tester found that the [fair share for 4 to 11 viewers](ordinary-situations-break-promises.md#a-small-school-line-fills-or-falls-back) slows their upshifts. Five Chromium viewers shared a line that returned to 20 Mbps from 300, 1,100 or 1,500 kbps, five times in two runs of each build. Most regained 360p after 4 to 6 s, against 1 to 3 s with b5090c41. At 1,100 kbps they had fewer frozen seconds than before.
 
 In the simulator, on 12 seeds, five viewers need a mean of 5.8 s instead of 4.8 s from 400 kbps each. Fifteen need 5.8 s with either minimum size, so small groups now have the delay of large ones. The probable cause, from the code, is the group's ramp and its `proofDuration`. No fix was tried. The case `five-viewers-upshift-after-recovery` is expected to fail.
+
+**Fix for groups.** A trace had 1.2 s of rest, 1.7 s of ramp, 1.5 s of proof and 1.2 s of raising the share. A group now takes its whole demand at once if most members' bursts prove twice the demand of all, and twice their rate during the congestion. A loop that has all limited members proves a ramp in 0.6 s.
+
+Figures are simulated, on 100 paired unused seeds from 760001, against 4cab3940. Five viewers regain their layers in 3.2 instead of 5.7 s, five with thumbnails in 3.0 instead of 4.5 s, and fifteen in 4.8 instead of 5.6 s. A partial recovery is unchanged. No browser was run. The limit of 2 s is still missed: a base layer has no bursts, so the evidence waits for the ramp's padding. The regression limit of `five-viewers-upshift-after-recovery` fell from 7 to 4.5 s.

@@ -68,15 +68,15 @@
 //   - On a link within about 15% of a layer's rate, the layer can change 7 times a minute. If a fall of the estimate
 //     leaves a backlog of over 270 ms, the downshift freezes the tile for up to 0.5 s.
 //   - Jitter can lower the estimate falsely. At 40 ms on a link that is 84% full, that suspends the last tile of about
-//     1 viewer in 130, soon after its join.
+//     1 viewer in 150, soon after its join.
 //   - Large keyframes cost resolution. At 12 mean pictures, a viewer needs about 810 kbps for layer 1 and 1,830 kbps
 //     for layer 2. A keyframe of about twice its source's mean that arrives too slowly to be measured, or one whose
 //     base layer alone needs 500 ms, still freezes a viewer on a nearly full link for about 0.2 s.
 //   - There is no forward error correction: at the same bytes it leaves more freezes (journal/repair-schemes.md) than
 //     copies. A link with no room for copies has only NACK, which is too late above a round trip of about 530 ms. At 3%
-//     loss on so distant an uplink, a Go client sends two copies, or gives up layers for one, and its viewers are frozen for
-//     2% of the time. A browser sends no copies. Each late repair therefore costs such a publisher one layer for a
-//     minute, if it receives media, which shows its round trip.
+//     loss on so distant an uplink, a Go client sends two copies, or gives up layers for one, and its viewers are
+//     frozen for 2% of the time. A browser sends no copies. Each late repair therefore costs such a publisher one layer
+//     for a minute, if it receives media, which shows its round trip.
 //   - Fewer than 4 viewers behind one bottleneck are usually not coordinated, and their rates can differ by a layer.
 //     After a short download on a narrow link, that backoff delays the upshift by several seconds.
 //   - In a group of a few large meetings, layers reverse up to about 10 times a minute, and the link is about 78% used.
