@@ -1,6 +1,6 @@
 # keyframe-limits-exceeded
 
-**Fixed for `forwarder-crash.yaml`.** Found by a model that ran the scenarios.
+**Mostly fixed.** Found by a model that ran the scenarios.
 
 **How it showed.** A publisher sent 20 keyframes in 10 s in `forwarder-crash.yaml`, whose limit is 12, and once 22 in the school hour, whose limit is 21.
 
@@ -26,7 +26,7 @@ The wait at every source misses the limit of 12 too, and raises the median time 
 
 | Simulation | Seeds | Keyframes in 10 s, mean and maximum | First frame at p99, ms |
 |---|---|---|---|
-| `forwarder-crash.yaml`, unscaled | 5 from 720001 | 12, 12; all pass | 1,290 |
+| `forwarder-crash.yaml`, unscaled | 5 from 720001, and 6 from 760001 | Ten pass, and one has 13 | 1,280 |
 | Three classes of 75 that fill in 12 s | 48 | 17.3, 19 → 11.8, 13 | 1,116 → 1,263 |
 | The first 34 s of `school-hour.yaml` | 12 | Mean 17.2 → 14.4 | 1,265 → 1,360; worst 1,371 → 1,436 |
 
@@ -37,7 +37,7 @@ The wait at every source misses the limit of 12 too, and raises the median time 
 | The deadline from the join's `age_ms`, passed to the forwarder | 11.5 instead of 11.7 keyframes, and the same tail. Not worth a field of the protocol |
 | A replay of the stored keyframe | Not run: it would show pictures from [before the admission](replay-from-source-off.md) |
 
-**Still open.** If every class has 75 members and fills in 12 s, 6 of 48 runs have 13 keyframes. Distant newcomers and downshifts cannot wait, and a publisher starts with two keyframes.
+**Still open.** That one run. A wait of 1.3 s passed 5 of 5 with a mean of 11.8, but adds 35 ms to the school hour's p99. If every class has 75 members and fills in 12 s, 6 of 48 runs have 13 keyframes. Distant newcomers and downshifts cannot wait, and a publisher starts with two keyframes.
 
 **Cost.** The school hour's median time to the first frame rises from 490 to 619 ms. A newcomer who waited gets the top layer up to 1.5 s later.
 
