@@ -147,7 +147,7 @@ test('each control does what its label says, once, and the page tells its effect
     await pressButton(teacher, '#leave');
     assert.deepEqual([await isVisible(teacher, '#action-dialog'), await teacher.evaluate(() => session.isLeaving)], [true, false]);
     await pressButton(teacher, 'dialog [value="leave"]');
-    await waitForText(student, '#ended-reason', 'ended the meeting');
+    await waitForText(student, '#ended-reason', 'The meeting has ended.');
   });
 
   await testClass('the owner of a second screen reads that it is a thumbnail', async ({ joinAs }) => {

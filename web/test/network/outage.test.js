@@ -63,6 +63,6 @@ test('a student continues after a full network cut and after a sleep, but enters
   });
 
   await context.test('a student whose lesson was ended during the sleep is told so', async () => {
-    await waitForText(otherStudent, '#ended-reason', 'ended the meeting');
+    await waitForText(otherStudent, '#ended-reason', 'The meeting has ended.');
   });
 });

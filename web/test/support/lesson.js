@@ -84,7 +84,7 @@ export async function runLesson(context, cluster, browser, expectedProtocol) {
     await waitForText(returning, '#ended-reason', 'excluded');
     await pressButton(teacher, '#end-meeting');
     await pressButton(teacher, 'dialog button[value="end"]');
-    for (const page of [teacher, second]) await waitForText(page, '#ended-reason', 'ended the meeting');
+    for (const page of [teacher, second]) await waitForText(page, '#ended-reason', 'The meeting has ended.');
   });
 
   await context.test('the attendance export lists everyone, and no name is a formula', async () => {
