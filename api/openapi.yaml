@@ -7,7 +7,7 @@ info:
     The scope of an operation is its tag. A token with the scope read may also call every GET.
     The scope fleet permits the operations below /v1/webhook/ only together with read or meetings.
     A token's meeting prefix that ends with one of -_.:@+= covers every ID that starts with it.
-    No prefix covers an ID if it ends within a possible school's name before a period, so school-1 and school-1- omit school-1-b.math.
+    No token's prefix covers a registered school with a longer name, so school-1 and school-1- omit school-1-b.math once school-1-b is registered.
     A body may have 64 KiB, that of a moderation 256 KiB and that of a bulk request 1 MiB. A gateway serves
     128 requests at once, and one caller gets four fifths of those that the others leave. It serves one meeting prefix one list
     beyond 1,000 items or 1 MiB of schedules at a time, and 1,000 teachers' tokens per second. A request beyond that waits for up to 5 s, and then gets 503.

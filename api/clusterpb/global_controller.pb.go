@@ -1932,10 +1932,10 @@ type ListSchedulesRequest struct {
 	// The start is at or after from_unix_ms, and before until_unix_ms unless that is zero.
 	FromUnixMs  int64 `protobuf:"varint,5,opt,name=from_unix_ms,json=fromUnixMs,proto3" json:"from_unix_ms,omitempty"`
 	UntilUnixMs int64 `protobuf:"varint,6,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
-	// The prefix of the caller's token, which must match too.
-	CallerPrefix  string `protobuf:"bytes,7,opt,name=caller_prefix,json=callerPrefix,proto3" json:"caller_prefix,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The schools whose meetings are omitted, in ascending order.
+	ExcludedSchoolNames []string `protobuf:"bytes,8,rep,name=excluded_school_names,json=excludedSchoolNames,proto3" json:"excluded_school_names,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ListSchedulesRequest) Reset() {
@@ -2010,11 +2010,11 @@ func (x *ListSchedulesRequest) GetUntilUnixMs() int64 {
 	return 0
 }
 
-func (x *ListSchedulesRequest) GetCallerPrefix() string {
+func (x *ListSchedulesRequest) GetExcludedSchoolNames() []string {
 	if x != nil {
-		return x.CallerPrefix
+		return x.ExcludedSchoolNames
 	}
-	return ""
+	return nil
 }
 
 type ListSchedulesResponse struct {
@@ -2076,8 +2076,10 @@ type ListMeetingsRequest struct {
 	// The last meeting of the previous page.
 	AfterMeetingId string `protobuf:"bytes,2,opt,name=after_meeting_id,json=afterMeetingId,proto3" json:"after_meeting_id,omitempty"`
 	Limit          uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The schools whose meetings are omitted, in ascending order.
+	ExcludedSchoolNames []string `protobuf:"bytes,4,rep,name=excluded_school_names,json=excludedSchoolNames,proto3" json:"excluded_school_names,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ListMeetingsRequest) Reset() {
@@ -2129,6 +2131,13 @@ func (x *ListMeetingsRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListMeetingsRequest) GetExcludedSchoolNames() []string {
+	if x != nil {
+		return x.ExcludedSchoolNames
+	}
+	return nil
 }
 
 type ListMeetingsResponse struct {
@@ -3136,7 +3145,7 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x11shard_unavailable\x18\x02 \x01(\bR\x10shardUnavailable\x12?\n" +
 	"\n" +
 	"assignment\x18\x03 \x01(\v2\x1f.galemeet.cluster.v1.AssignmentR\n" +
-	"assignment\"\x97\x02\n" +
+	"assignment\"\xac\x02\n" +
 	"\x14ListSchedulesRequest\x12*\n" +
 	"\x11meeting_id_prefix\x18\x01 \x01(\tR\x0fmeetingIdPrefix\x123\n" +
 	"\x05after\x18\x02 \x01(\v2\x1d.galemeet.cluster.v1.ScheduleR\x05after\x12\x14\n" +
@@ -3145,15 +3154,16 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"meeting_id\x18\x04 \x01(\tR\tmeetingId\x12 \n" +
 	"\ffrom_unix_ms\x18\x05 \x01(\x03R\n" +
 	"fromUnixMs\x12\"\n" +
-	"\runtil_unix_ms\x18\x06 \x01(\x03R\vuntilUnixMs\x12#\n" +
-	"\rcaller_prefix\x18\a \x01(\tR\fcallerPrefix\"w\n" +
+	"\runtil_unix_ms\x18\x06 \x01(\x03R\vuntilUnixMs\x122\n" +
+	"\x15excluded_school_names\x18\b \x03(\tR\x13excludedSchoolNamesJ\x04\b\a\x10\b\"w\n" +
 	"\x15ListSchedulesResponse\x12;\n" +
 	"\tschedules\x18\x01 \x03(\v2\x1d.galemeet.cluster.v1.ScheduleR\tschedules\x12!\n" +
-	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\"\x81\x01\n" +
+	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\"\xb5\x01\n" +
 	"\x13ListMeetingsRequest\x12*\n" +
 	"\x11meeting_id_prefix\x18\x01 \x01(\tR\x0fmeetingIdPrefix\x12(\n" +
 	"\x10after_meeting_id\x18\x02 \x01(\tR\x0eafterMeetingId\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"V\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x122\n" +
+	"\x15excluded_school_names\x18\x04 \x03(\tR\x13excludedSchoolNames\"V\n" +
 	"\x14ListMeetingsResponse\x12>\n" +
 	"\bmeetings\x18\x01 \x03(\v2\".galemeet.cluster.v1.MeetingStatusR\bmeetings\"=\n" +
 	"\x10GetStatusRequest\x12)\n" +

@@ -26,7 +26,7 @@ type Caller struct {
 	ID string
 	// Scopes defaults to ScopeRead.
 	Scopes []Scope
-	// MeetingIDPrefix, if set, restricts the caller to the meetings for which MatchesMeetingPrefix holds.
+	// MeetingIDPrefix, if set, restricts the caller to the meetings for which MatchesMeetingPrefix holds, except those of nested schools: see ListNestedNamePrefixes.
 	MeetingIDPrefix string
 	// TokenID and IssuedAt are set by VerifyAPIToken. IssuedAt is zero without an iat claim.
 	TokenID  string

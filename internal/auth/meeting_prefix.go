@@ -1,6 +1,9 @@
 package auth
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // IDSeparators has the characters of an ID that are neither letters nor digits.
 const IDSeparators = "-_.:@+="
@@ -18,15 +21,38 @@ func IsValidSchoolName(name string) bool {
 
 // MatchesMeetingPrefix reports whether a token with prefix covers meetingID. The empty prefix covers every ID.
 // Any other must end at a boundary of the ID, so that school-1 covers school-1 and school-1.math, but not school-12.
-// The part of an ID before a period may name a school, so a prefix that ends within such a name does not cover school-1-b.math.
 func MatchesMeetingPrefix(meetingID, prefix string) bool {
 	suffix, hasPrefix := strings.CutPrefix(meetingID, prefix)
-	if !hasPrefix || prefix == "" || suffix == "" {
-		return hasPrefix
+	return hasPrefix && (prefix == "" || suffix == "" || isIDSeparator(prefix[len(prefix)-1]) || isIDSeparator(suffix[0]))
+}
+
+// ListNestedNamePrefixes returns the starts of the school names that are longer than prefix, and that it matches.
+// A token with prefix does not cover the meetings of a registered school with such a name.
+func ListNestedNamePrefixes(prefix string) []string {
+	switch {
+	case !IsValidSchoolName(prefix):
+		return nil
+	case isIDSeparator(prefix[len(prefix)-1]):
+		return []string{prefix}
 	}
-	name, _, hasPeriod := strings.Cut(meetingID, ".")
-	endsWithinSchoolName := hasPeriod && len(prefix) < len(name) && IsValidSchoolName(name)
-	return !endsWithinSchoolName && (isIDSeparator(prefix[len(prefix)-1]) || isIDSeparator(suffix[0]))
+	return []string{prefix + "-", prefix + "_"}
+}
+
+// ParseSchoolName returns the part of meetingID before its first period, or "" unless that is a valid name.
+func ParseSchoolName(meetingID string) string {
+	if name, _, hasPeriod := strings.Cut(meetingID, "."); hasPeriod && IsValidSchoolName(name) {
+		return name
+	}
+	return ""
+}
+
+// IsSchoolMeeting reports whether meetingID belongs to one of sortedNames.
+func IsSchoolMeeting(meetingID string, sortedNames []string) bool {
+	if len(sortedNames) == 0 {
+		return false
+	}
+	_, isFound := slices.BinarySearch(sortedNames, ParseSchoolName(meetingID))
+	return isFound
 }
 
 func isIDSeparator(character byte) bool { return strings.IndexByte(IDSeparators, character) >= 0 }

@@ -6,7 +6,7 @@
 
 **Cause.** Only the prefix and the next character were compared with the syntax of a school's name, not the whole part before the period.
 
-**Fix.** Tokens and `school register` share `IsValidSchoolName`. The history's filter applies the same syntax with `ltrim`.
+**Fix.** Tokens and `school register` share `IsValidSchoolName`. The history's filter applies the same syntax with `ltrim`. [A later fix](prefix-omits-unregistered-names.md) omits only the registered names.
 
 **Cost.** Two string functions for each row whose ID continues the prefix with `-` or `_`. Not measured.
 

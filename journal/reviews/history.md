@@ -17,3 +17,29 @@ The model tester `verify-history` read each change since b5090c41 that removes a
 The check of a refused restore waited for every global controller's `/readyz` while the zone controllers were stopped. The leader then answers 503 with `failover is suspended`, which is right, and b5090c41 does the same. That wait had only succeeded in the first seconds of a term, which the wait for unread shards now outlasts. The manual's restore waits for no `/readyz`.
 
 With a fixed delay instead and the same assertions, the check fails on b5090c41 and passes now. No test required that a refused restore leaves the history unwritten, so `TestRefusedRestoreWritesNoHistory` was added.
+
+## Later changes
+
+The model tester `verify-history-2` read the changes after 4cab3940.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestMigrationDetectsCorruptKeyWithoutRecentSecondCopy` | No longer expected to fail. It requires a refusal, and the right keys after a repair | Right: two differing copies cannot show which is intact. It fails without `compareWithStaleStores`. The open case has its own expected failure |
+| `TestRestoreKeepsRevocationThatNoGatewayHas` | It also deletes the store's disks | Needed: `restore` would otherwise copy the revocation, and the audit log would not be tested |
+| `TestRestoreKeepsRevocationThatNeitherGatewayNorDatabaseHas` | No longer expected to fail | The same steps and assertions |
+| `TestRevokeMeetingTokensOnRealCluster` | A bare ID has exit status 3 | As strict: the status is exact, and the output unchanged |
+| `TestMemberStartsOnceItsPeersNamesResolve` | The member's own name fails too | Stricter. It fails without the fix of `findOwnMember`, and the earlier version still passes |
+| `TestTouchedLogDoesNotReviveSupersededRestore` | No longer expected to fail | The same steps and assertions |
+| `TestNewShardStartsWithoutItsThirdMember` | An expected failure of `decideStart` became a test of running members | The old one had no claim of a first start, without which the member must wait |
+| `TestOnlyBootstrapCommandCreatesStore` | A helper is extracted | Unchanged |
+
+These tests had not been seen to fail. Each did with its fix removed:
+
+| Test | Removed | Result |
+|---|---|---|
+| `TestWaitingOutboxesShareTransactionWithinLimit` | The grouping; the group's limit | 33 transactions instead of 1; 1 instead of 2 |
+| `TestChangedCursorFailsOnlyItsOutbox` | The repetition of each batch alone | All three outboxes fail, on both databases |
+| `TestShardIsLeftToProcessWithGlobalTerm` | The deferral | The shard is taken after 47 ms |
+| `TestRestoreKeepsRevocationsOfReplacedStore` | `writeRevocations` | The revocation is missing |
+
+For [prefix-omits-unregistered-names](../bugs/prefix-omits-unregistered-names.md), the same tester changed four tests, which need another reader. `TestPrefixOmitsSchoolWhoseNameContinuesIt` and `TestPrefixCoversIDWhosePeriodFollowsNoSchoolName` now register the schools that they expect to be omitted. `TestListOfSchedulesStaysWithinItsCallersPrefix` and `TestPrefixSelectsTheMeetingsOfItsToken` pass the omitted names. No assertion was removed.

@@ -120,7 +120,7 @@ func TestFiltersSelectSessionsAndLessons(t *testing.T) {
 		f.insertCommit(startTime, "school-1_art", eventstest.NewSession(1, "ada", startTime.Add(-day), time.Hour)...)
 		f.insertCommit(startTime, "school-12.math", eventstest.NewSession(1, "ada", startTime.Add(2*day), time.Hour)...)
 		const first, second, art, other = "school-1.math ada left", "school-1.math bo ", "school-1_art ada left", "school-12.math ada left"
-		for filter, expected := range map[Filter][]string{
+		for filter, expected := range map[*Filter][]string{
 			{}:                            {art, first, first, second, other},
 			{MeetingIDPrefix: "school-1"}: {first, first, second, art},
 			{MeetingIDPrefix: "school-1", ParticipantID: "ada"}: {art, first, first},
@@ -128,7 +128,7 @@ func TestFiltersSelectSessionsAndLessons(t *testing.T) {
 			{From: startTime, To: startTime.Add(day)}:           {first, first},
 			{ParticipantID: "bo", To: startTime}:                nil,
 		} {
-			require.Equal(t, expected, f.listSessions(filter), "%+v", filter)
+			require.Equal(t, expected, f.listSessions(*filter), "%+v", filter)
 		}
 		lessons, err := f.ListLessons(t.Context(), Filter{MeetingIDPrefix: "school-1"}, &LessonPosition{startTime.Add(-day).UnixMilli(), "school-1_art", 1}, 10)
 		require.NoError(t, err)
@@ -155,13 +155,15 @@ func TestPrefixSelectsTheMeetingsOfItsToken(t *testing.T) {
 			f.insertCommit(startTime, meetingID, eventstest.NewSession(1, "ada", startTime, time.Hour)...)
 		}
 		for _, prefix := range []string{"s", "s1", "s1_", "s1-", "s1-z", "S1"} {
-			var expected []string
-			for _, meetingID := range meetingIDs {
-				if auth.MatchesMeetingPrefix(meetingID, prefix) {
-					expected = append(expected, meetingID+" ada left")
+			for _, excludedNames := range [][]string{nil, {"s1-z", "s1_" + strings.Repeat("z", 29)}} {
+				var expected []string
+				for _, meetingID := range meetingIDs {
+					if auth.MatchesMeetingPrefix(meetingID, prefix) && !auth.IsSchoolMeeting(meetingID, excludedNames) {
+						expected = append(expected, meetingID+" ada left")
+					}
 				}
+				require.Equal(t, expected, f.listSessions(Filter{MeetingIDPrefix: prefix, ExcludedSchoolNames: excludedNames}), "%s %q", prefix, excludedNames)
 			}
-			require.Equal(t, expected, f.listSessions(Filter{MeetingIDPrefix: prefix}), prefix)
 		}
 	})
 }

@@ -12,16 +12,18 @@ import (
 // Filter selects sessions or lessons. A field with the zero value selects all.
 type Filter struct {
 	MeetingID string
-	// MeetingIDPrefix matches like that of an API token. If that is narrower than CallerPrefix, both must match.
-	MeetingIDPrefix, CallerPrefix string
-	LessonID                      int64
-	ParticipantID                 string
+	// MeetingIDPrefix matches like auth.MatchesMeetingPrefix.
+	MeetingIDPrefix string
+	// ExcludedSchoolNames has the schools whose meetings are omitted.
+	ExcludedSchoolNames []string
+	LessonID            int64
+	ParticipantID       string
 	// From is inclusive and To exclusive. They apply to a session's join, and to a lesson's first join.
 	From, To time.Time
 }
 
-// noSchoolNameCondition excludes the meeting IDs that start with a school's name and a period. It does not check the first character.
-var noSchoolNameCondition = fmt.Sprintf("ltrim(substr(meeting_id, 1, %d), '%s') NOT LIKE '.%%'", auth.MaxSchoolNameBytes+1, auth.SchoolNameCharacters)
+// schoolPrefixExpression is the meeting ID up to its first character that no school's name has, which is the period for a school's meeting.
+const schoolPrefixExpression = "substr(meeting_id, 1, length(meeting_id) - length(ltrim(meeting_id, '" + auth.SchoolNameCharacters + "')) + 1)"
 
 // queryArguments collects the values of a query's placeholders.
 type queryArguments []any
@@ -42,9 +44,12 @@ func (f *Filter) formatCondition(arguments *queryArguments, timeColumn string) s
 	if f.MeetingID != "" {
 		conditions = append(conditions, arguments.bindValues("meeting_id = %s", f.MeetingID))
 	}
-	if f.CallerPrefix != "" && f.CallerPrefix != f.MeetingIDPrefix {
-		callerFilter := Filter{MeetingIDPrefix: f.CallerPrefix}
-		conditions = append(conditions, "("+strings.Join(callerFilter.listPrefixConditions(arguments, ""), " OR ")+")")
+	if len(f.ExcludedSchoolNames) > 0 {
+		placeholders := make([]string, len(f.ExcludedSchoolNames))
+		for index, name := range f.ExcludedSchoolNames {
+			placeholders[index] = arguments.bindValues("%s", name+".")
+		}
+		conditions = append(conditions, schoolPrefixExpression+" NOT IN ("+strings.Join(placeholders, ", ")+")")
 	}
 	if f.LessonID != 0 {
 		conditions = append(conditions, arguments.bindValues("lesson_id = %s", f.LessonID))
@@ -65,26 +70,17 @@ func (f *Filter) listPrefixConditions(arguments *queryArguments, minMeetingID st
 		return []string{"true"}
 	}
 	var conditions []string
-	// rangeRestriction is empty if the range from rangeStart on does not match.
-	rangeStart, rangeRestriction := f.MeetingIDPrefix, "true"
+	rangeStart := f.MeetingIDPrefix
 	for character := '!'; character <= unicode.MaxASCII; character++ {
-		meetingID, isLast, restriction := f.MeetingIDPrefix+string(character), character == unicode.MaxASCII, ""
-		switch {
-		case isLast:
-		case auth.ValidateID("", "a"+string(character)) != nil:
-			continue
-		case auth.MatchesMeetingPrefix(meetingID+".", f.MeetingIDPrefix):
-			restriction = "true"
-		case auth.MatchesMeetingPrefix(meetingID, f.MeetingIDPrefix):
-			restriction = noSchoolNameCondition
-		}
-		if restriction == rangeRestriction {
+		meetingID, isLast := f.MeetingIDPrefix+string(character), character == unicode.MaxASCII
+		if !isLast && auth.ValidateID("", "a"+string(character)) != nil {
 			continue
 		}
-		if rangeRestriction != "" {
-			conditions = append(conditions, arguments.bindValues("meeting_id >= %s AND meeting_id < %s AND ", max(rangeStart, minMeetingID), meetingID)+rangeRestriction)
+		if isMatch := !isLast && auth.MatchesMeetingPrefix(meetingID, f.MeetingIDPrefix); isMatch && rangeStart == "" {
+			rangeStart = meetingID
+		} else if !isMatch && rangeStart != "" {
+			conditions, rangeStart = append(conditions, arguments.bindValues("meeting_id >= %s AND meeting_id < %s", max(rangeStart, minMeetingID), meetingID)), ""
 		}
-		rangeStart, rangeRestriction = meetingID, restriction
 	}
 	return conditions
 }

@@ -109,7 +109,9 @@ func (c *Client) ListMeetings(ctx context.Context, request PageRequest) (Page[Me
 				return nil, err
 			}
 		}
-		response, err := callLeader(ctx, c.leader.ListMeetings, &clusterpb.ListMeetingsRequest{MeetingIdPrefix: request.MeetingIDPrefix, AfterMeetingId: token, Limit: limit})
+		response, err := callLeader(ctx, c.leader.ListMeetings, &clusterpb.ListMeetingsRequest{
+			MeetingIdPrefix: request.MeetingIDPrefix, ExcludedSchoolNames: request.ExcludedSchoolNames, AfterMeetingId: token, Limit: limit,
+		})
 		summaries := make([]MeetingSummary, len(response.GetMeetings()))
 		for index, entry := range response.GetMeetings() {
 			assignment := entry.Assignment

@@ -21,6 +21,8 @@ type PageRequest struct {
 	Limit int
 	// MeetingIDPrefix restricts a list of meetings or schedules.
 	MeetingIDPrefix string
+	// ExcludedSchoolNames is a result of ListNestedSchoolNames. Those lists omit the meetings of these schools.
+	ExcludedSchoolNames []string
 }
 
 // Page is a part of a list.

@@ -204,9 +204,7 @@ func (c *Client) readSchedule(ctx context.Context, meetingID string, lessonID in
 
 // ScheduleFilter restricts ListSchedules. A zero field restricts nothing.
 type ScheduleFilter struct {
-	// CallerPrefix must match besides that of the PageRequest.
-	CallerPrefix string
-	MeetingID    string
+	MeetingID string
 	// From and To bound the start. They and TimeZone have the forms of AttendanceQuery.
 	From, To, TimeZone string
 	// A list with more than MaxCount schedules is refused.
@@ -227,7 +225,8 @@ func (c *Client) ListSchedules(ctx context.Context, request PageRequest, filter 
 	count := 0
 	return collectPage(request, func(token string, limit uint32) ([]Schedule, error) {
 		selection := &clusterpb.ListSchedulesRequest{
-			CallerPrefix: filter.CallerPrefix, MeetingIdPrefix: request.MeetingIDPrefix, MeetingId: filter.MeetingID, FromUnixMs: convertTime(from), UntilUnixMs: convertTime(to), Limit: limit,
+			MeetingIdPrefix: request.MeetingIDPrefix, ExcludedSchoolNames: request.ExcludedSchoolNames,
+			MeetingId: filter.MeetingID, FromUnixMs: convertTime(from), UntilUnixMs: convertTime(to), Limit: limit,
 		}
 		if token != "" {
 			start, meetingID, _ := strings.Cut(token, ".")

@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -89,6 +90,28 @@ func (c *Client) ListSchools(ctx context.Context) (schools []*School, _ error) {
 		return err
 	})
 	return schools, err
+}
+
+// ListNestedSchoolNames returns, in ascending order, the registered schools whose meetings a token with prefix matches but does not cover.
+// It reads the store, because a gateway's copy may lack a school that already has meetings.
+func (c *Client) ListNestedSchoolNames(ctx context.Context, prefix string) (names []string, _ error) {
+	for _, namePrefix := range auth.ListNestedNamePrefixes(prefix) {
+		var snapshot store.Snapshot
+		err := callStore(ctx, func(ctx context.Context) (err error) {
+			snapshot, err = c.store.Read(ctx, store.SchoolPrefix+namePrefix)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range snapshot.Entries {
+			if name := strings.TrimPrefix(entry.Key, store.SchoolPrefix); name != prefix {
+				names = append(names, name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return names, nil
 }
 
 func (c *Client) decodeSchools(ctx context.Context, entries ...store.Entry) ([]*School, error) {

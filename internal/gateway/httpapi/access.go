@@ -59,9 +59,17 @@ func (r *apiRequest) authorizePersonalData() error {
 
 func (r *apiRequest) authorizeMeeting(meetingID string) error {
 	if !auth.MatchesMeetingPrefix(meetingID, r.caller.MeetingIDPrefix) {
-		return forbid("the token permits only meeting IDs whose prefix %q ends at one of %s, and not within the name of a school before a period", r.caller.MeetingIDPrefix, auth.IDSeparators)
+		return forbid("the token permits only meeting IDs whose prefix %q ends at one of %s", r.caller.MeetingIDPrefix, auth.IDSeparators)
 	}
-	return nil
+	// Other IDs are in no nested school, so they need no read of the store.
+	if len(auth.ParseSchoolName(meetingID)) <= len(r.caller.MeetingIDPrefix) {
+		return nil
+	}
+	names, err := r.listNestedSchoolNames()
+	if auth.IsSchoolMeeting(meetingID, names) {
+		return forbid("the token with the prefix %q does not permit the meetings of the registered school %q", r.caller.MeetingIDPrefix, auth.ParseSchoolName(meetingID))
+	}
+	return err
 }
 
 func (r *apiRequest) isChange() bool {

@@ -58,7 +58,9 @@ func (r *apiRequest) parseAttendanceQuery() (filter eventdb.Filter, _ admin.Page
 			MeetingID: query.Get("meeting_id"), MeetingIDPrefix: cmp.Or(query.Get("meeting_prefix"), r.caller.MeetingIDPrefix), LessonID: lessonID,
 			ParticipantID: query.Get("participant_id"), From: query.Get("from"), To: query.Get("to"), TimeZone: query.Get("time_zone"),
 		}.ParseFilter()
-		filter.CallerPrefix = r.caller.MeetingIDPrefix
+	}
+	if err == nil {
+		filter.ExcludedSchoolNames, err = r.listNestedSchoolNames()
 	}
 	return filter, selection, err
 }

@@ -9,7 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/events/eventstest"
+	"github.com/galewood-learning/galemeet/internal/gateway/admin"
+	"github.com/galewood-learning/galemeet/internal/node"
 )
 
 func TestSchoolReadsOnlyItsOwnAttendance(t *testing.T) {
@@ -41,13 +44,23 @@ func TestSchoolReadsOnlyItsOwnAttendance(t *testing.T) {
 	require.Empty(t, lastPage.Header().Get(nextPageHeader))
 }
 
+func (s testServer) registerSchools(t *testing.T, names ...string) {
+	client := admin.NewClient(&node.Environment{Config: &config.Cluster{Directory: t.TempDir()}}, s.store)
+	defer client.Close()
+	for _, name := range names {
+		_, err := client.UpdateSchool(t.Context(), &auth.Caller{ID: "operator"}, name, (*admin.School).AddSecret)
+		require.NoError(t, err)
+	}
+}
+
 func TestPrefixCoversIDWhosePeriodFollowsNoSchoolName(t *testing.T) {
 	server := startTestServer(t)
 	token := server.issueAPIToken(t, auth.Caller{ID: "office", Scopes: []auth.Scope{auth.ScopeRead}, MeetingIDPrefix: "north"})
 	longestName := "north-" + strings.Repeat("a", 26)
+	server.registerSchools(t, "north", longestName, "north-b")
 	for meetingID, isCovered := range map[string]bool{
 		"north-2030-09-02T09:00:00.000Z": true, "north-ada@school.example": true, "north_Math.7b": true, longestName + "a.art": true,
-		longestName + ".art": false, "north-b.Art.1": false,
+		longestName + ".art": false, "north-b.Art.1": false, "north.art": true, "north-c.art": true, "north-b-c.art": true,
 	} {
 		eventstest.CommitEvents(t, server.store, meetingID, eventstest.NewSession(7, "ada", time.Now(), time.Second)...)
 		require.Equal(t, isCovered, strings.Contains(sendRequest(server, "GET /v1/attendance", token, "").Body.String(), meetingID), meetingID)
@@ -57,6 +70,7 @@ func TestPrefixCoversIDWhosePeriodFollowsNoSchoolName(t *testing.T) {
 
 func TestPrefixOmitsSchoolWhoseNameContinuesIt(t *testing.T) {
 	server := startTestServer(t)
+	server.registerSchools(t, "school-1", "school-1-b", "school-1_b", "school-1-")
 	for _, meetingID := range []string{"school-1.art", "school-1-b-art", "school-1:b.art", "school-1-b.secret", "school-1_b.secret", "school-1-.secret"} {
 		eventstest.CommitEvents(t, server.store, meetingID, eventstest.NewSession(7, "ada", time.Now(), time.Second)...)
 	}

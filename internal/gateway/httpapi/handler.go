@@ -14,6 +14,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -81,6 +82,8 @@ type apiRequest struct {
 	meetingID string
 	// target is logged for an operation that concerns no single meeting, node or zone.
 	target string
+	// listNestedSchoolNames is admin.Client.ListNestedSchoolNames for the caller's prefix. Only its first call reads the store.
+	listNestedSchoolNames func() ([]string, error)
 }
 
 type operation struct {
@@ -119,6 +122,9 @@ func NewHandler(services Services) http.Handler {
 func (h *handler) runOperation(selected operation, writer http.ResponseWriter, httpRequest *http.Request) (_ any, err error) {
 	caller, err := h.authenticate(httpRequest)
 	request := &apiRequest{Request: httpRequest, caller: caller, meetingID: httpRequest.PathValue("meeting_id")}
+	request.listNestedSchoolNames = sync.OnceValues(func() ([]string, error) {
+		return h.Admin.ListNestedSchoolNames(httpRequest.Context(), caller.MeetingIDPrefix)
+	})
 	if caller != nil && request.isChange() {
 		defer func() { h.logChange(request, err) }()
 	}

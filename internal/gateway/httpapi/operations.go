@@ -72,6 +72,9 @@ func (h *handler) listOperations() map[string]operation {
 
 func (h *handler) listMeetings(request *apiRequest) (any, error) {
 	selection, err := request.parsePageRequest()
+	if err == nil {
+		selection.ExcludedSchoolNames, err = request.listNestedSchoolNames()
+	}
 	if err != nil {
 		return nil, err
 	}

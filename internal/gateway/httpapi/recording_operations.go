@@ -24,8 +24,11 @@ func (h *handler) bindRecording(run func(*apiRequest, *eventdb.Recording) (any, 
 		if err != nil {
 			return nil, err
 		}
-		if request.target = target.ID; request.authorizeMeeting(target.MeetingID) != nil {
+		request.target = target.ID
+		if err := request.authorizeMeeting(target.MeetingID); admin.HasErrorCode(err, signaling.CodeForbidden) {
 			return nil, admin.ErrNoSuchRecording
+		} else if err != nil {
+			return nil, err
 		}
 		return run(request, target)
 	}

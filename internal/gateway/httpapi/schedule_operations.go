@@ -45,12 +45,15 @@ func (h *handler) listSchedules(request *apiRequest) (any, error) {
 		return nil, err
 	}
 	selection.MeetingIDPrefix = cmp.Or(query.Get("meeting_prefix"), selection.MeetingIDPrefix)
-	if err := request.authorizeMeeting(selection.MeetingIDPrefix); err != nil {
+	err := request.authorizeMeeting(selection.MeetingIDPrefix)
+	if err == nil && request.meetingID == "" {
+		selection.ExcludedSchoolNames, err = request.listNestedSchoolNames()
+	}
+	if err != nil {
 		return nil, err
 	}
 	page, err := h.Admin.ListSchedules(request.Context(), selection, admin.ScheduleFilter{
 		MeetingID: request.meetingID, From: query.Get("from"), To: query.Get("to"), TimeZone: query.Get("time_zone"), MaxCount: maxUnpagedScheduleCount,
-		CallerPrefix: request.caller.MeetingIDPrefix,
 	})
 	return describePage("schedules", page), err
 }

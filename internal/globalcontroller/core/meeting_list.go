@@ -29,7 +29,8 @@ func (l *Leader) ListMeetings(request *clusterpb.ListMeetingsRequest) (page []*c
 		if len(page) == int(request.Limit) || !strings.HasPrefix(key, request.MeetingIdPrefix) {
 			return false
 		}
-		if meetingID, _ := lesson.ParseKey(key); auth.MatchesMeetingPrefix(meetingID, request.MeetingIdPrefix) && target.isRunning() {
+		meetingID, _ := lesson.ParseKey(key)
+		if auth.MatchesMeetingPrefix(meetingID, request.MeetingIdPrefix) && !auth.IsSchoolMeeting(meetingID, request.ExcludedSchoolNames) && target.isRunning() {
 			page = append(page, &clusterpb.MeetingStatus{Assignment: target.committed, MemberCount: uint32(target.placement.GetMemberCount())})
 		}
 		return true

@@ -138,5 +138,5 @@ func TestScheduleOutlivesItsRemovedZone(t *testing.T) {
 
 func TestListOfSchedulesStaysWithinItsCallersPrefix(t *testing.T) {
 	leader := newScheduleLeader(t, newSchedule("school-1-b.math", monday, 10), newSchedule("school-1-b-math", monday, 20))
-	require.Equal(t, []uint32{20}, listDeclaredSizes(leader, &clusterpb.ListSchedulesRequest{MeetingIdPrefix: "school-1-b", CallerPrefix: "school-1"}))
+	require.Equal(t, []uint32{20}, listDeclaredSizes(leader, &clusterpb.ListSchedulesRequest{MeetingIdPrefix: "school-1-b", ExcludedSchoolNames: []string{"school-1-b"}}))
 }

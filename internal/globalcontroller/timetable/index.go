@@ -244,7 +244,7 @@ func (x *Index) ScanListed(request *clusterpb.ListSchedulesRequest) iter.Seq[*cl
 		}
 		count := uint32(0)
 		for schedule := range candidates {
-			if !IsListed(schedule) || !auth.MatchesMeetingPrefix(schedule.MeetingId, request.GetMeetingIdPrefix()) || !auth.MatchesMeetingPrefix(schedule.MeetingId, request.GetCallerPrefix()) {
+			if !IsListed(schedule) || !auth.MatchesMeetingPrefix(schedule.MeetingId, request.GetMeetingIdPrefix()) || auth.IsSchoolMeeting(schedule.MeetingId, request.GetExcludedSchoolNames()) {
 				continue
 			}
 			if count++; schedule.StartUnixMs >= untilUnixMs || !yield(schedule) || count == request.GetLimit() {

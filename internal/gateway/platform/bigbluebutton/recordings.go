@@ -88,8 +88,8 @@ func (r *apiRequest) buildFilters(recordIDs []string) (filters []eventdb.Filter)
 	for _, recordID := range recordIDs {
 		_, suffix, _ := strings.Cut(recordID, "-")
 		lessonID, _ := strconv.ParseInt(suffix, 10, 64)
-		if filter := (eventdb.Filter{MeetingIDPrefix: prefix, LessonID: lessonID}); lessonID > 0 && !slices.Contains(filters, filter) {
-			filters = append(filters, filter)
+		if lessonID > 0 && !slices.ContainsFunc(filters, func(filter eventdb.Filter) bool { return filter.LessonID == lessonID }) {
+			filters = append(filters, eventdb.Filter{MeetingIDPrefix: prefix, LessonID: lessonID})
 		}
 	}
 	if len(recordIDs) > 0 {
