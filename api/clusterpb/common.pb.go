@@ -759,9 +759,11 @@ type AssignedForwarder struct {
 	// as after a failure. It may still send, and stays until it stops or its lease expires.
 	Abandoned bool `protobuf:"varint,5,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// The forwarder is only for members who have completed no handshake with the others.
-	IsFallback    bool `protobuf:"varint,6,opt,name=is_fallback,json=isFallback,proto3" json:"is_fallback,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsFallback bool `protobuf:"varint,6,opt,name=is_fallback,json=isFallback,proto3" json:"is_fallback,omitempty"`
+	// Implies leaving. The forwarder neither terminates nor lacks resources, so the move may take several seconds.
+	AllowsSlowMove bool `protobuf:"varint,7,opt,name=allows_slow_move,json=allowsSlowMove,proto3" json:"allows_slow_move,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AssignedForwarder) Reset() {
@@ -825,6 +827,13 @@ func (x *AssignedForwarder) GetAbandoned() bool {
 func (x *AssignedForwarder) GetIsFallback() bool {
 	if x != nil {
 		return x.IsFallback
+	}
+	return false
+}
+
+func (x *AssignedForwarder) GetAllowsSlowMove() bool {
+	if x != nil {
+		return x.AllowsSlowMove
 	}
 	return false
 }
@@ -1351,14 +1360,15 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\x13is_single_forwarder\x18\x04 \x01(\bR\x11isSingleForwarder\x12!\n" +
 	"\fleader_epoch\x18\n" +
 	" \x01(\x04R\vleaderEpoch\x12'\n" +
-	"\x0fsequence_number\x18\v \x01(\x04R\x0esequenceNumber\"\xc6\x01\n" +
+	"\x0fsequence_number\x18\v \x01(\x04R\x0esequenceNumber\"\xf0\x01\n" +
 	"\x11AssignedForwarder\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.galemeet.cluster.v1.NodeR\x04node\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12#\n" +
 	"\rreserved_kbps\x18\x03 \x01(\x04R\freservedKbps\x12\x1c\n" +
 	"\tabandoned\x18\x05 \x01(\bR\tabandoned\x12\x1f\n" +
 	"\vis_fallback\x18\x06 \x01(\bR\n" +
-	"isFallbackJ\x04\b\x04\x10\x05\"]\n" +
+	"isFallback\x12(\n" +
+	"\x10allows_slow_move\x18\a \x01(\bR\x0eallowsSlowMoveJ\x04\b\x04\x10\x05\"]\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +

@@ -24,3 +24,19 @@ These are gaps in capture time. A moving client still receives nothing for one r
 **Test.** `TestDistantSpeakerWaitsForKeyframeUnlessItsForwarderIsLate`, and `TestPlannedMoveKeepsDistantTilesPlaying`, whose case `drain-at-satellite-round-trip` is expected to fail.
 
 **State at 3360fe69.** Above a round trip of 500 ms, a planned move freezes tiles for about one round trip. Simulated on 24 seeds from 8840001, `TestPlannedMoveKeepsDistantTilesPlaying` has 24 of 24 runs.
+
+## Moves without a deadline
+
+**Fixed** for `galemeet drain`, consolidation and balancing. A member above a round trip of 400 ms opens a new connection, which interrupts nothing. The leader permits that with `AssignedForwarder.allows_slow_move`. The simulator has no operator's drain, so it was measured with a build that sets the field at SIGTERM too, and a termination timeout of 7 s: at 560 ms, the freeze at p99 fell from 561 to 34 ms, on 24 seeds from 7600001.
+
+**Cost.** Such a move takes a handshake, and over 3 s at 560 ms.
+
+**Still open** after SIGTERM, whose deadline the forwarder does not know, and off a forwarder that lacks resources. New connections there, on 8 seeds at 560 ms:
+
+| Move | Freeze at p99 by adoption, ms | By new connections |
+|---|---|---|
+| SIGTERM, killed after 3 s | 563 | 950, although the frozen time falls from 343 to 31 s/h |
+| Killed after 4, 5 or 7 s | 563 at 7 s | 34 |
+| Throttled to 30% | 1,483 | 1,629 |
+
+**Test.** `TestDistantMemberMovesByNewConnectionIfItsForwarderCanWait`, `TestOnlyDrainWithoutTerminationAllowsSlowMove`.

@@ -9,11 +9,11 @@ import (
 )
 
 // A client can forge the source address of its authentic packets. So an address that has not carried the DTLS
-// handshake must answer a STUN request with an unpredictable transaction ID (RFC 7675). As in QUIC's
-// migration (RFC 9000 section 9.3), media does not wait for that round trip, but is limited until it ends.
+// handshake must answer a STUN request with an unpredictable transaction ID (RFC 7675). Media waits for that
+// round trip, unless the client is known to receive at the IP address. Media to another port of that one is limited until it ends.
 
 const (
-	// consentTimeout is the total time for which a session sends to addresses that do not answer.
+	// consentTimeout is the total time for which a session sends to ports that do not answer.
 	// It is available again once the session has used none of it for consentRenewalInterval.
 	consentTimeout         = time.Second
 	consentRenewalInterval = 30 * time.Second
@@ -45,10 +45,27 @@ func (s *session) followOrigin(origin netip.AddrPort) {
 	if origin != s.address {
 		s.connection.consent.resetConsent(origin)
 		s.connection.selectAddress(origin)
+		// Only the cluster's TURN servers and the ICE-TCP bridge name another client address, and they forge no source.
+		isKnownIP := origin.Addr() == s.connection.consent.getConsentedIP() || origin.Addr() != s.connection.findClientAddress()
+		s.isAwaitingConsent = s.consentDeadline != 0 && !isKnownIP
 	}
 	if s.consentDeadline != 0 {
 		s.connection.consent.sendDueConsentCheck()
 	}
+}
+
+// getConsentedIP returns the last IP address that has consented, to this session or to the one that it has adopted.
+func (c *consentState) getConsentedIP() netip.Addr {
+	s := c.session
+	if s.consentDeadline == 0 {
+		return s.address.Addr()
+	}
+	if c.address.IsValid() {
+		return c.address.Addr()
+	}
+	// An association without the field gives the zero value, which equals no origin.
+	adoptedIP, _ := netip.AddrFromSlice(s.config.Adopted.GetConsentedIp())
+	return adoptedIP
 }
 
 func (c *consentState) resetConsent(nextAddress netip.AddrPort) {
@@ -75,10 +92,10 @@ func (c *consentState) resetConsent(nextAddress netip.AddrPort) {
 
 func (c *consentState) recordConsent() {
 	s := c.session
-	if s.isConsentOverdue() {
+	if s.isAwaitingConsent || s.isConsentOverdue() {
 		s.scheduleService(s.loop.now)
 	}
-	s.consentDeadline = 0
+	s.consentDeadline, s.isAwaitingConsent = 0, false
 }
 
 func (c *consentState) sendDueConsentCheck() {

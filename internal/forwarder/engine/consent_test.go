@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
 )
@@ -92,4 +93,54 @@ func TestAlternatingAddressesShareOneConsentTimeout(t *testing.T) {
 		require.True(t, f.listener.getSession().canSend())
 	}
 	require.InDelta(t, int(time.Second/audioFrameDuration), f.packetCount, 5)
+}
+
+// moveToOtherIP keeps the port, by which the fixture delivers datagrams.
+func (f *consentFixture) moveToOtherIP() {
+	f.newAddress = netip.AddrPortFrom(netip.MustParseAddr("2001:db8::1"), f.newAddress.Port())
+}
+
+func TestOtherIPAddressGetsNoMediaBeforeItsConsent(t *testing.T) {
+	for name, response := range map[string][]stun.Setter{"no response": nil, "success": {stun.BindingSuccess, stun.NewShortTermIntegrity("password")}} {
+		t.Run(name, func(t *testing.T) {
+			f := newConsentFixture(t, response...)
+			f.moveToOtherIP()
+			f.sendReport(f.newAddress)
+			f.advanceTime(600 * time.Millisecond)
+			require.Equal(t, response != nil, f.packetCount > 0)
+			require.Equal(t, response != nil, f.listener.getSession().connection.consent.getConsentedIP() == f.newAddress.Addr())
+		})
+	}
+}
+
+func TestAdoptionSendsBeforeConsentOnlyToTheConsentedIP(t *testing.T) {
+	for name, isOtherIP := range map[string]bool{"consented IP": false, "other IP": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newConsentFixture(t)
+			if isOtherIP {
+				f.moveToOtherIP()
+			}
+			config := f.listener.getSession().config
+			config.Key.TransportID++
+			config.Credentials, config.Adopted = ice.GenerateCredentials(), f.listener.association
+			owner := f.loops[0].meetings[wireMeetingKey]
+			owner.addSession(config)
+			f.loops[0].handleDatagram(new(ice.Codec).AppendRequest(nil, ice.TransactionID{}, "offered", config.Credentials), f.newAddress, f.now)
+			successor := owner.sessions[config.Key]
+			require.True(t, successor.isConnected())
+			require.Equal(t, !isOtherIP, successor.canSend())
+		})
+	}
+}
+
+// An ICE agent of another application refuses the request as a browser does after an ICE restart.
+func TestRefusalOfAnotherICEAgentIsNoConsent(t *testing.T) {
+	knownbug.ExpectFailure(t, "rebinding-lacks-consent", "the other agent received media", func(t *testing.T) {
+		f := newConsentFixture(t, stun.BindingError, stun.CodeUnauthorized)
+		f.moveToOtherIP()
+		check := new(ice.Codec).AppendRequest(nil, ice.TransactionID{}, "restarted", f.listener.getSession().config.Credentials)
+		f.loops[0].handleDatagram(check, f.newAddress, f.now)
+		f.advanceTime(600 * time.Millisecond)
+		require.Zero(t, f.packetCount, "the other agent received media")
+	})
 }

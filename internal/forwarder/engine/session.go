@@ -41,6 +41,8 @@ type session struct {
 	address     netip.AddrPort
 	// consentDeadline is when sending stops unless address consents, or zero if it has.
 	consentDeadline time.Duration
+	// isAwaitingConsent stops sending before consentDeadline too.
+	isAwaitingConsent bool
 
 	packetFormat
 	// isCommitted means that the member's roster entry is durable.
@@ -160,7 +162,9 @@ func (s *session) setSilent(isSilent bool) {
 	s.reportTransportState()
 }
 
-func (s *session) canSend() bool { return s.isConnected() && !s.isConsentOverdue() }
+func (s *session) canSend() bool {
+	return s.isConnected() && !s.isAwaitingConsent && !s.isConsentOverdue()
+}
 
 func (s *session) reportTransportState() {
 	s.meeting.state.EmitEvent(&clusterpb.Event{Kind: &clusterpb.Event_TransportState{

@@ -12,6 +12,10 @@ import (
 // adoptionTimeout is how long a client may take to reach its successor. It is then told to open a new connection.
 const adoptionTimeout = 2 * time.Second
 
+// maxAdoptedRoundTripTime limits planned moves by adoption. Those interrupt the media for one round trip, and the missed
+// pictures must still meet their deadline of 400 ms. A new connection interrupts nothing, but takes about six round trips.
+const maxAdoptedRoundTripTime = 400 * time.Millisecond
+
 // adoptionState is what a successor needs to continue a member's newest transport. It outlives
 // that transport's forwarder, exists only in memory, and is zero if the member needs a new connection.
 type adoptionState struct {
@@ -44,6 +48,12 @@ func (m *member) isAdoptable() bool {
 	return m.adoption.association != nil && m.adoption.transportID == m.lastTransportID && m.lastTransportID < math.MaxUint16
 }
 
+// prefersNewConnection reports whether m's round trip exceeds maxAdoptedRoundTripTime, and its forwarder can wait for a handshake.
+func (m *member) prefersNewConnection() bool {
+	old := m.findNewestTransport()
+	return m.adoption.roundTripTime > maxAdoptedRoundTripTime && old != nil && old.forwarder.allowsSlowMove
+}
+
 // discardAssociation makes m's next move a new connection.
 func (m *member) discardAssociation() {
 	m.adoption.association = nil
@@ -72,6 +82,7 @@ func (c *Coordinator) startAdoption(now time.Duration, m *member) bool {
 			Keys:               association.Keys,
 			TransportSequence:  association.TransportSequence,
 			UplinkPayloadTypes: payloadTypes,
+			ConsentedIp:        association.ConsentedIp,
 		},
 	})
 	t.isAdopted, t.payloadTypes = true, payloadTypes

@@ -27,6 +27,7 @@ const (
 type forwarder struct {
 	incarnation                uint64
 	isLeaving, isFallback      bool
+	allowsSlowMove             bool
 	reservedKbps, capacityKbps int64
 	// admittedCost is the cost of transports.
 	admittedCost budget.Cost
@@ -118,7 +119,7 @@ func (c *Coordinator) SetAssignment(now time.Duration, assignment *clusterpb.Ass
 			c.sendClose(now, f)
 		}
 		f.reservedKbps, f.capacityKbps = int64(assigned.ReservedKbps), int64(assigned.Node.CapacityKbps)
-		f.isFallback = assigned.IsFallback
+		f.isFallback, f.allowsSlowMove = assigned.IsFallback, assigned.AllowsSlowMove
 		c.setLeaving(f, assigned.Leaving)
 	}
 	c.publishers.isUnsent, c.rooms.isUnsent = false, false

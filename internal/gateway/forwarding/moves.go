@@ -93,7 +93,7 @@ func (c *Coordinator) startMoveStep(now time.Duration, queue *[]*member, limit i
 		m.isMoveQueued = false
 		switch {
 		case !m.needsMove():
-		case m.isConnected && m.isAdoptable() && c.startAdoption(now, m):
+		case m.isConnected && m.isAdoptable() && !m.prefersNewConnection() && c.startAdoption(now, m):
 			// Without a handshake, a move needs no pacing.
 		default:
 			c.startMove(now, m)

@@ -142,9 +142,17 @@ func (l *Leader) buildAssignment(target *meeting) *clusterpb.Assignment {
 		assignment.Forwarders = append(assignment.Forwarders, &clusterpb.AssignedForwarder{
 			Node: l.nodes[share.Forwarder.Incarnation].registration, Leaving: share.IsLeaving, IsFallback: share.IsFallback,
 			ReservedKbps: uint64(share.AllottedKbps), Abandoned: slices.Contains(target.abandoned, share.Forwarder.Incarnation),
+			AllowsSlowMove: l.allowsSlowMove(share),
 		})
 	}
 	return assignment
+}
+
+// allowsSlowMove reports whether share leaves a forwarder that keeps serving it well for as long as the move takes.
+func (l *Leader) allowsSlowMove(share *placement.Share) bool {
+	source, reason := l.nodes[share.Forwarder.Incarnation], share.Meeting.MoveReason
+	return share.IsLeaving && !source.isTerminating && !source.isUnavailable && !source.isExcludedAsUnreachable() &&
+		slices.Contains([]placement.MoveReason{placement.MoveReasonDrain, placement.MoveReasonConsolidation, placement.MoveReasonBalance}, reason)
 }
 
 func (l *Leader) completeAssignment(target *meeting, version uint64, isOwnerChanged bool) {
