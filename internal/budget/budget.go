@@ -180,7 +180,10 @@ func (b *Budget) computeLimit(kind Kind) Cost {
 	case KindRehoming:
 		return Cost{Base: b.computeBaseLimit(rehomingCPUShare/b.computeSurgeFactor(), baseEgressShare)}
 	case KindPreemptible:
-		return Cost{Base: b.computeBaseLimit(min(baseCPUShare*slowdownFactor, 1), baseEgressShare)}
+		// Only load shows that a shortage has ended, and these members give way again if it has not.
+		current := *b
+		current.deniedShare = b.recentDeniedShare
+		return Cost{Base: current.computeBaseLimit(min(baseCPUShare*slowdownFactor, 1), baseEgressShare)}
 	}
 	computeBaseShare := func(keptShare float64) float64 {
 		return (1 - b.options.FailoverReserve) * min(joinLevel*(1-keptShare), 1)

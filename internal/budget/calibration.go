@@ -28,6 +28,8 @@ const (
 	surgeMemory = 30 * time.Second
 	// RecoveryTime is how long a starved forwarder needs to count on all its cores again. Once it is relieved, it cannot see the cause.
 	RecoveryTime = 30 * time.Second
+	// preemptibleRecoveryTime replaces RecoveryTime for members whom no other forwarder takes.
+	preemptibleRecoveryTime = 6 * time.Second
 )
 
 // Sample is one measurement interval of a forwarder.
@@ -99,7 +101,9 @@ type processor struct {
 	recentCostFactor, initialCostFactor float64
 	// coreCount is the CPU time per second that the loops may use. The host has recently withheld deniedShare of it.
 	coreCount, deniedShare float64
-	isStarved              bool
+	// recentDeniedShare is deniedShare with preemptibleRecoveryTime.
+	recentDeniedShare float64
+	isStarved         bool
 	// lacksCPUTime describes the last Sample. shortageDuration sums the consecutive such samples after the first.
 	lacksCPUTime     bool
 	shortageDuration time.Duration
@@ -142,6 +146,7 @@ func (p *processor) addSample(sample Sample, reservedCores float64) {
 	loopCount, usedCores := float64(len(sample.Loops)), sample.UsedCores
 	p.coreCount = min(sample.CoreCount, loopCount)
 	p.deniedShare = max(min(p.deniedShare-float64(sample.Duration)/float64(RecoveryTime), 1-usedCores/p.coreCount), 0)
+	p.recentDeniedShare = max(min(p.recentDeniedShare-float64(sample.Duration)/float64(preemptibleRecoveryTime), p.deniedShare), 0)
 	if p.shortageDuration += sample.Duration; !p.lacksCPUTime {
 		p.shortageDuration = 0
 	}
@@ -149,6 +154,7 @@ func (p *processor) addSample(sample Sample, reservedCores float64) {
 	p.lacksCPUTime = isSaturated && usedCores < starvedCPUShare*min(busyCores, p.coreCount)
 	if p.isStarved = p.lacksCPUTime && (isConfirmed || p.shortageDuration >= stallRecoveryTime); p.isStarved {
 		p.deniedShare = max(1-loopCount*usedCores/busyCores/p.coreCount, 0)
+		p.recentDeniedShare = p.deniedShare
 	}
 	if p.lacksCPUTime || workCores == 0 || usedCores == 0 {
 		p.recentCostFactor = p.initialCostFactor

@@ -48,6 +48,9 @@ func (f *Fleet) ExtendMeeting(now time.Duration, meeting *Meeting, memberCount i
 	return nil
 }
 
+// HasActiveForwarder reports whether any forwarder could take members, whatever its load.
+func (f *Fleet) HasActiveForwarder() bool { return SummarizeZones(f.zones...).ForwarderCount > 0 }
+
 // ExtendInOriginZone adds a forwarder for the first member of a pinned meeting, and reports whether one has memberKbps free.
 func (f *Fleet) ExtendInOriginZone(now time.Duration, meeting *Meeting, memberKbps int64) bool {
 	f.now = now

@@ -29,3 +29,22 @@ Of 500 seeds from 9200000 on `7be9ebe`, 11 break check 8, all beyond the reserve
 **Test.** `TestSurvivorCarriesMembersBeyondTheReserve`, `TestCameraSurgeBeyondTheReserveSparesUnaffectedViewers`, `TestReservedTilesPreemptTheNewestPreemptibleTransport`. 
 
 **Later.** With [the lower admission](admission-leaves-no-margin.md), none of 60 seeds of `random-overload` from 9200000 breaks check 8, which the earlier rate of 11 in 500 would also allow. Six break check 9. The 30 s after a starvation remain: a single real forwarder that was paused four times for 400 ms broke check 8 330 times.
+
+## After a stall or a throttle
+
+**Fixed.** These refusals had two causes.
+
+**The only forwarder was fenced.** In the 7 traced seeds of `TestStalledForwarderWithIdleCPUAcceptsRehoming`, the capacity was a wrong guess: the first refusals came about 0.2 s after a fence, before the forwarder had registered again. The leader answered `overloaded`, with a retry after 0.7 to 2.1 s. While no forwarder is active, it now answers `unavailable`, with 0.2 to 0.6 s. Of 24 seeds from 7100001, 10 broke check 8 before and none after, and the share of rendered pictures rose from 0.81 to 0.84.
+
+**The memory of a starvation.** A relieved forwarder cannot see that its host's shortage has ended. For members whom every other forwarder has refused, it now regains its capacity within 6 s instead of 30 s. They give way again if the shortage continues. The table has a kill 3 s after a throttle's end, on 12 seeds from 7300001:
+
+| Version | Seeds that fail | Missing audio, s/h | Main tile frozen | Thumbnails frozen |
+|---|---|---|---|---|
+| Before | 5 | 362 | 381 | 508 |
+| Only audio ignores the past shortage | 0 | 146 | 287 | 873 |
+| Recovery in 3 s | 0 | 147 | 138 | 163 |
+| **Recovery in 6 s** | 0 | 147 | 138 | 175 |
+
+On 16 unused seeds from 7700001, 9 failed before and none after. If the throttle continues, all versions freeze for about 2,300 s/h; check 9 has 4,764 violations before, 7,905 with 3 s and 3,853 with 6 s.
+
+**Test.** `TestStalledForwarderWithIdleCPUAcceptsRehoming`, `TestForwarderAcceptsRehomingSoonAfterItsThrottle`, `TestPreemptibleMembersRegainCapacitySoonAfterStarvation`.

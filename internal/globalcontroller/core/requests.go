@@ -43,6 +43,9 @@ var (
 // errPinnedZoneFull is no overload of the fleet, so it does not lengthen the retry interval of other clients.
 var errPinnedZoneFull = &signaling.Error{Code: signaling.CodeOverloaded, Message: "no forwarder of the pinned zone has capacity for a new meeting"}
 
+// errNoActiveForwarder is no overload: a fenced forwarder can register again within a second.
+var errNoActiveForwarder = &signaling.Error{Code: signaling.CodeUnavailable, Message: "no forwarder is active"}
+
 // errNoRehomingCapacity keeps the shortest retry interval, so that members without media get freed capacity first.
 var errNoRehomingCapacity = &signaling.Error{Code: signaling.CodeOverloaded, Message: "no forwarder has capacity for the member's base layers"}
 
@@ -216,6 +219,8 @@ func (l *Leader) ExtendAssignment(now time.Duration, request *clusterpb.ExtendAs
 	switch {
 	case err == nil:
 		l.commitMeeting(target, reply)
+	case isRehoming && !l.fleet.HasActiveForwarder():
+		reply(l.newRefusalResponse(now, errNoActiveForwarder), nil)
 	case isRehoming:
 		reply(l.newRefusalResponse(now, errNoRehomingCapacity), nil)
 	default:
