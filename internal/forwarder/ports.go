@@ -15,8 +15,8 @@ import (
 	"github.com/galewood-learning/galemeet/internal/transport/udp"
 )
 
-// socketBufferBytes holds a burst of keyframes from every publisher of a loop.
-const socketBufferBytes = 4 << 20
+// SocketBufferBytes holds what a loop's publishers send during a stall of its host. It is the limit in deploy/sysctl.conf.
+const SocketBufferBytes = 16 << 20
 
 // The default TCP ports. Chromium ignores a candidate with a private address and a port below firstUnprivilegedPort.
 const (
@@ -128,7 +128,7 @@ func openMediaSockets(options Options, disableSegmentation bool) (sockets []udp.
 			Address:             netip.AddrPortFrom(options.MediaAddress, port),
 			PacketInfo:          options.MediaAddress.IsUnspecified() && runtime.GOOS == "linux",
 			Timestamps:          true,
-			BufferBytes:         socketBufferBytes,
+			BufferBytes:         SocketBufferBytes,
 			DisableSegmentation: disableSegmentation,
 		})
 		if err != nil {

@@ -16,12 +16,20 @@ Real processes on 4 shared vCPUs, one run each: 80 publishers at a round trip of
 | The rule on uplinks only | 6.8% | 26.7% |
 | The rule in both directions | 7.5% | 2.6% |
 
-The pauses cover 6.7% of the time, so the rest is about what retransmitting the dropped packets takes. It still exceeds check 6's 1%, which does not count the forwarder's socket as a part of the link.
+The pauses cover 6.7% of the time, so the rest is about what retransmitting the dropped packets takes. That still exceeded check 6's 1%, which does not count the forwarder's socket as a part of the link.
 
 It also [makes fewer downshifts late](late-downshifts-regressed.md).
 
-**Failed attempts.** The simulator's stalls lose no packets, and with a round trip of 20 ms these pauses started no copies.
+**Failed attempts.** The first simulations had too few publishers to fill the socket, and with a round trip of 20 ms these pauses started no copies.
 
 **Cost.** A distant lossy link starts its copies one late repair later after a gap in its feedback.
 
 **Test.** `TestStalledForwarderStartsNoProtection`.
+
+## The socket's size
+
+**Fixed.** The forwarder asked for 4 MB per socket, although `deploy/sysctl.conf` permits 16 MB. It now asks for 16 MB. Simulated with 160 publishers on one loop and stalls of 250 ms, on seeds 7900001 and 7900002, repairs on uplinks fell from 4.4% and 3.7% to 0. Real processes were not measured.
+
+**Cost.** A full socket holds four times as much kernel memory. A host without that sysctl setting keeps its smaller buffer, and a loop that receives more than the buffer during one stall still loses packets.
+
+**Test.** `TestStallsOfForwarderCauseNoRepairsOnCleanUplinks`.

@@ -26,9 +26,8 @@ import (
 
 const (
 	// A forwarder's address is firstAddress plus its incarnation, from 10.0.0.0 on.
-	firstAddress      = 10 << 24
-	relayPort         = 7000
-	socketBufferBytes = 4 << 20
+	firstAddress = 10 << 24
+	relayPort    = 7000
 	// forwarderIdleTimeout lets a forwarder in flow mode report its last change.
 	forwarderIdleTimeout = membership.LoadReportInterval + 100*time.Millisecond
 	// usageSampleCount is the number of seconds over which a throttle measures the recent usage.
@@ -64,7 +63,7 @@ func startForwarder(n *node, incarnation uint64) {
 		options.ReadCoreCount = func() float64 { return cmp.Or(n.GetQuota(), math.Inf(1)) }
 	}
 	for range c.getLoopCount() {
-		added := &processorCore{node: n, Socket: c.network.Listen(n.Process, udp.Options{Address: netip.AddrPortFrom(address, 0), BufferBytes: socketBufferBytes})}
+		added := &processorCore{node: n, Socket: c.network.Listen(n.Process, udp.Options{Address: netip.AddrPortFrom(address, 0), BufferBytes: production.SocketBufferBytes})}
 		f.cores, options.MediaSockets = append(f.cores, added), append(options.MediaSockets, added)
 	}
 	f.Core = production.NewCore(options)
