@@ -70,6 +70,11 @@ func (c *connectivityChecker) getSilenceStartTime() time.Duration {
 	return c.unansweredSince
 }
 
+// hasMediaStopped reports whether nothing has arrived for MediaSilenceTimeout on a path that carried media until then.
+func (c *connectivityChecker) hasMediaStopped(now time.Duration) bool {
+	return c.lastArrivalTime < c.lastMediaTime+signaling.MediaSilenceTimeout && now >= c.lastArrivalTime+signaling.MediaSilenceTimeout
+}
+
 func (c *connectivityChecker) recordArrival(now time.Duration) {
 	c.lastArrivalTime, c.unansweredSince = now, never
 }

@@ -149,9 +149,10 @@ type EncoderTarget struct {
 	DemandedLayerCount int
 	// LayerCount is the number of demanded layers that the uplink can carry, and at least 1.
 	LayerCount int
-	// UplinkKbps is the estimated IP rate of the uplink, for all sources together.
+	// UplinkKbps is the estimated IP rate of the uplink, for all sources together. It is at most the forwarder's
+	// rate limit, once a source has exceeded that. The forwarder pauses a source that continues to.
 	UplinkKbps int
-	// QueueDelay is the time that the packets in the pacer need at UplinkKbps, or the age of the oldest if that is more.
+	// QueueDelay is the time that the packets in the pacer need at the estimated rate, or the age of the oldest if that is more.
 	QueueDelay time.Duration
 	// MaxKeyframeBytes is the largest payload of a keyframe that the uplink carries without a freeze of the viewers. Zero is no limit.
 	MaxKeyframeBytes int

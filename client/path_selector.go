@@ -70,8 +70,11 @@ func (p *pathSelector) recordCheck(now time.Duration, remote netip.AddrPort) {
 	if checked.allocation != nil {
 		p.sendProbe(now, nil, remote)
 	}
+	// Once media has stopped, waiting for the check's repetition would prolong the freeze by up to maxCheckInterval.
+	t := p.host.engine.media.findTransportByAddress(remote)
+	isPathSuspect := isRepetition || checked.allocation != nil && t != nil && t.checker.hasMediaStopped(now)
 	for _, allocation := range p.allocations {
-		if isRepetition && allocation.isOpen && allocation != checked.allocation {
+		if isPathSuspect && allocation.isOpen && allocation != checked.allocation {
 			p.sendProbe(now, allocation, remote)
 		}
 		if isRepetition {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/media/congestion"
+	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
 )
 
 func buildTestPicture(isKeyframe bool, frameBytes ...int) *Picture {
@@ -201,4 +202,13 @@ func TestMaxKeyframeBytesLeavesTimeForQueuedPictures(t *testing.T) {
 	require.InEpsilon(t, idleBytes/2, h.getCameraTarget().MaxKeyframeBytes, 0.15, "only the first burst has left the pacer")
 	require.NoError(t, h.publishPicture(buildTestPicture(false, idleBytes)))
 	require.InDelta(t, idleBytes/3, h.getCameraTarget().MaxKeyframeBytes, 2)
+}
+
+func TestPassRateLimitToEncoder(t *testing.T) {
+	const limitKbps = measuredUplinkKbps / 2
+	h, forwarder := startConnected(t)
+	h.raiseUplinkEstimate()
+	require.Equal(t, measuredUplinkKbps, h.getCameraTarget().UplinkKbps)
+	forwarder.sendRTCP(new(rtcp.RawPacket(rtcppacket.AppendRateLimit(nil, 1, getUplinkSSRC(signaling.SourceCamera), limitKbps))))
+	require.InEpsilon(t, limitKbps, h.getCameraTarget().UplinkKbps, 0.01)
 }

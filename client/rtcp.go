@@ -109,6 +109,8 @@ func (s *sender) handleRTCPPacket(now time.Duration, packet []byte) {
 		if stream := s.findVideoStream(feedback.MediaSSRC); stream != nil {
 			stream.isKeyframeRequested = true
 		}
+	case *rtcp.ReceiverEstimatedMaximumBitrate:
+		s.transport.media.publisher.rateLimitKbps = max(int(feedback.Bitrate/1000), 1)
 	case *rtcp.TransportLayerNack:
 		stream := s.findVideoStream(feedback.MediaSSRC)
 		for _, pair := range feedback.Nacks {

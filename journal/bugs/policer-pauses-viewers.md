@@ -13,3 +13,7 @@
 **Test.** `TestViewerOfExcessivePublisherSwitchesLayersBeforeThePolicerBlocksThem`.
 
 **Later.** Simulated cameras at 17 and 18 times the nominal rate, which is about seven times the limit, paused no viewer in 24 runs at round trips of 30 and 200 ms.
+
+**The Go client discarded the rate limit.** A source that is 250 ms ahead gets a REMB message, which the Go client did not read, so its encoder could not learn why it was paused. `EncoderTarget.UplinkKbps` is now at most that limit. `TestPassRateLimitToEncoder` shows it.
+
+**Still open** for an encoder that ignores it, as the load generator's does. No forwarder can fix that: a screen with one layer has no decodable part within the limit, except the pictures that follow each keyframe. Forwarding all of it would give up the limit that protects the loop's other classes.
