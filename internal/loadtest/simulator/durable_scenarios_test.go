@@ -7,9 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/loadtest/simulator"
 )
+
+// machineCoreCount is that of the smallest machine of the real runs (journal/separate-machines.md). The scenarios pin
+// no cores, so a real forwarder uses all of its machine's, whereas a simulated one has a single core.
+const machineCoreCount = 5
 
 // The meetings, the fleet and the speed of the control plane shrink in the same proportion, to one forwarder per zone.
 func TestDurableScenariosRefuseNoSession(t *testing.T) {
@@ -19,9 +22,10 @@ func TestDurableScenariosRefuseNoSession(t *testing.T) {
 			t.Parallel()
 			result := runFlows(t, simulator.Options{
 				Scenario: loadScenario(t, name), Seed: *seed, Scale: 1 / forwardersPerZone, FleetScale: 1 / forwardersPerZone, ControlFactor: forwardersPerZone,
+				CPUFactor: 1.0 / machineCoreCount,
 			})
 			require.Empty(t, result.Violations)
-			knownbug.ExpectExcess(t, "scenarios-fail", result.Metrics["refused_session_share"], 0, 0.75)
+			require.Zero(t, result.Metrics["refused_session_share"])
 		})
 	}
 }
