@@ -66,6 +66,8 @@ func (t *term) readRosterHeads(ctx context.Context, shardNumber int, keys []stri
 			if err := store.DecodeRecord(pair.Value, heads[key]); err != nil {
 				return status.Errorf(codes.Internal, "store key %q: %v", pair.Key, err)
 			}
+			// An owner stores Revived only after it has loaded the restored roster.
+			heads[key].Revived = heads[key].Revived || heads[key].Generation != store.GetGeneration(t.epoch)
 		}
 	}
 	return nil

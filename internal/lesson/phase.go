@@ -15,6 +15,8 @@ const (
 	PhaseTimedOut
 	// PhaseClosed follows signaling.ActionEnd.
 	PhaseClosed
+	// PhaseRevived replaces PhaseAttended while no member has connected since a restore of the store. The lesson may have ended after the backup.
+	PhaseRevived
 )
 
 // ComputePhase takes the ID of the running lesson, the number of ends, and the version of the last signaling.ActionEnd. Each may be zero.
@@ -33,7 +35,10 @@ func ComputePhase(runningID int64, hasMembers bool, endCount uint32, closeVersio
 }
 
 // IsRunning reports whether the lesson has started and has not ended.
-func (p Phase) IsRunning() bool { return p == PhaseAttended || p == PhaseEmpty }
+func (p Phase) IsRunning() bool { return p.HasMembers() || p == PhaseEmpty }
+
+// HasMembers also counts the members that a restore has revived.
+func (p Phase) HasMembers() bool { return p == PhaseAttended || p == PhaseRevived }
 
 // Status has the properties of a schedule that limit the lifetime of its lesson.
 type Status struct {
@@ -47,5 +52,5 @@ type Status struct {
 // IsOver reports whether the lesson takes no further member. The global leader, the owner gateway
 // and the platforms' APIs all use this predicate.
 func (s Status) IsOver(phase Phase) bool {
-	return s.IsOnDemand && phase == PhaseClosed || s.IsDeleted && !phase.IsRunning() || s.IsRemoved && phase != PhaseAttended
+	return s.IsOnDemand && phase == PhaseClosed || s.IsDeleted && !phase.IsRunning() || s.IsRemoved && !phase.HasMembers()
 }

@@ -77,14 +77,18 @@ func (d *draft) applyLessonChange() {
 	case isCloseRequested && d.roster.isRevived:
 		d.closeRevivedLesson()
 	case d.head.Lesson.ID != 0 && isEndRequested && d.memberCount == 0:
-		// The end of these settings must not admit those who wait.
-		d.head.IsEnded = (d.head.Settings.Lobby || d.head.Settings.Locked) && d.roster.GetWaitingCount() > 0
+		d.retainLobby()
 		d.endLesson()
 	case d.roster.schedule.isUnapplied(&d.head.Lesson):
 		d.applyPolicy()
 	case d.roster.schedule.hasObsoleteOverride(&d.head.Lesson):
 		d.head.Lesson.ActionDigests = d.roster.schedule.selectCurrentOverrides(&d.head.Lesson)
 	}
+}
+
+// retainLobby precedes the end of an empty lesson. The end of its settings must not admit those who wait.
+func (d *draft) retainLobby() {
+	d.head.IsEnded = (d.head.Settings.Lobby || d.head.Settings.Locked) && d.roster.GetWaitingCount() > 0
 }
 
 // getLessonID returns zero only between two unscheduled lessons.

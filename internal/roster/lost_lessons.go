@@ -56,9 +56,15 @@ func (r *Roster) DeferRevivedJoin(wallTime time.Time, participantID string, join
 	return true
 }
 
+// IsUnscheduledRevived reports whether the next class's first join would end the running lesson, with all of its decisions.
+func (r *Roster) IsUnscheduledRevived() bool { return r.isRevived && r.schedule.lessonID == 0 }
+
 // closeRevivedLesson keeps the lobby of an unscheduled lesson for the next one. A platform must create another lesson, as after signaling.ActionEnd.
 func (d *draft) closeRevivedLesson() {
 	if !d.roster.schedule.status.IsOnDemand {
+		if d.memberCount == 0 {
+			d.retainLobby()
+		}
 		d.closeLesson()
 		return
 	}

@@ -26,3 +26,20 @@ The generator never deletes all schedules, and its clients send no `age_ms`. So 
 | A deletion leaves a tombstone (`TestDeposedLeaderGivesNoFinalAnswer`, `TestRunningLessonOutlastsDeletionAndExpiry`) | As strict: they assert the tombstone, the refusal and the expiry |
 | A poll's option `-1` is exported unescaped | Right. A new test covers formulas that start like numbers |
 | Browser tests no longer subtract stalls | Stricter |
+
+## Later changes
+
+The model tester `verify-lessons-2` read these. None had to be restored. The model now also checks repeated imports, and neither seed is an expected failure any more.
+
+| Change | Verdict |
+|---|---|
+| The model refuses a join that rule 6 has moved and that returns after a removal or `end` (after failing seeds) | Right: rule 11, and `docs/protocol.md` on `age_ms`. The comparison is still exact, so the model now requires that refusal |
+| The policy of a deleted schedule that had adopted the lesson still counts for rule 8 (after a failing seed) | Right. It matters only if a teacher has lifted the restriction, which is a decision. An ending clears it |
+| The simulator accepts `forbidden` for `allow_to_speak` | As strict: only if the stored roster has the target as muted. The workload is unchanged |
+| `TestAllowToSpeakLiftsNoMute` replaces an expected failure | Stricter: the microphone stays off as before, and it adds the refusal, an absent target and the way back |
+| `TestTeacherCannotUnmuteTeacherBeforeFirstJoin` sends `reset_permission` first | Needed, because its student's case relied on the bug. The teacher must still be muted after both actions |
+| Two browser tests expect "The meeting has ended." | Equal: an exact comparison with the new text |
+| `TestNewcomerDuringImportEntersNoPreviousClass` | Stricter: it requires the wait and the right lesson, also for a teacher and after an unscheduled lesson |
+| `TestFallbackWithFailedRelayIsWithdrawn` expects a successor after the first failure | As strict. That exception applies once per meeting, and the old assertions now follow the second failure |
+| `accessibility.test.js` waits for the chat's rendering (4cab3940) | Right: a condition that must come true, and no assertion has changed |
+| `site.js` ends its nodes before the deletion (cd18fcd2) | Cleanup only, after the assertions |

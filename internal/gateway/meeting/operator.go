@@ -10,6 +10,10 @@ import (
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
+var errDecisionInRevivedLesson = &signaling.Error{
+	Code: signaling.CodeUnavailable, Message: "a restore of the store has revived the lesson, and no member has returned yet; retry, name it with lesson_id, or end it first",
+}
+
 // Call is an operator's request. With none of Moderate, Chat, Caption and ParticipantID it describes the meeting.
 type Call struct {
 	// CallerID is recorded in the audit log. It must not be empty.
@@ -88,6 +92,10 @@ func (m *Meeting) RunCall(call *Call) *Reply {
 		}
 		if call.AsksForAnnouncement {
 			replies <- &Reply{Announcement: m.buildAnnouncement(call.LessonID)}
+			return
+		}
+		if call.Moderate != nil && call.Moderate.Action != signaling.ActionEnd && call.LessonID == 0 && m.roster.IsUnscheduledRevived() {
+			replies <- &Reply{Error: AddRetryInterval(errDecisionInRevivedLesson)}
 			return
 		}
 		request := &roster.Request{

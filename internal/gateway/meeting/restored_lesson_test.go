@@ -111,3 +111,44 @@ func TestLostLessonContinuesInThatOfLatecomer(t *testing.T) {
 		})
 	}
 }
+
+func TestRevivedLessonTakesOnlyDecisionsThatNameIt(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		teacher, revivedID := c.startRestrictedLesson()
+		c.reviveLesson()
+		ban := &signaling.Moderate{Action: signaling.ActionBan, ParticipantID: "student"}
+		refusal := c.owner.RunCall(&Call{CallerID: "portal", Moderate: ban}).Error
+		require.NotNil(t, refusal, "the next class's first join would discard the ban")
+		require.NotZero(t, refusal.RetryAfterMs)
+		require.Nil(t, c.owner.RunCall(&Call{CallerID: "portal", Moderate: ban, LessonID: revivedID}).Error)
+		teacher.resume()
+		require.Nil(t, c.owner.RunCall(&Call{CallerID: "portal", Moderate: ban}).Error)
+	})
+}
+
+func TestDecisionAfterEndOfRevivedLessonHoldsInNextOne(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		c.startRestrictedLesson()
+		c.reviveLesson()
+		for _, moderate := range []*signaling.Moderate{{Action: signaling.ActionEnd}, {Action: signaling.ActionBan, ParticipantID: "student"}} {
+			require.Nil(t, c.owner.RunCall(&Call{CallerID: "portal", Moderate: moderate}).Error)
+		}
+		require.NotNil(t, c.newParticipant("next-teacher", signaling.RoleTeacher).sendJoin().Joined)
+		require.Equal(t, signaling.CodeBanned, c.newParticipant("student", signaling.RoleStudent).sendJoin().Error.Code)
+	})
+}
+
+func TestEndOfRevivedLessonAdmitsNobodyFromItsLobby(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		teacher, student := c.addTeacher(), c.addStudent("student")
+		teacher.moderate(signaling.ActionEnableLobby, "")
+		c.advance(11 * time.Minute)
+		c.reviveLesson()
+		c.newParticipant("stranger", signaling.RoleStudent).sendJoin()
+		c.advance(2 * roster.DefaultMemberTimeout)
+		student.rejoin()
+		c.advance(time.Second)
+		require.Zero(t, c.readStoredRoster().Settings, "the revived lesson has not ended")
+		require.Empty(t, c.readStoredRoster().Members)
+	})
+}

@@ -252,3 +252,22 @@ func TestIDOfDeletedLessonReturnsOnlyWithUnchangedImport(t *testing.T) {
 		require.Zero(t, leader.SnapshotSchedules().CountAll())
 	}
 }
+
+func TestScheduleAdoptsRevivedLessonOnlyAfterItsMembersReturn(t *testing.T) {
+	lessonID := getUnixMs(-2)
+	for expectedID, laterHead := range map[int64]*clusterpb.RosterHeadRecord{
+		lessonID:     {LessonId: lessonID},
+		getUnixMs(0): {LessonId: lessonID, Revived: true, EmptySinceUnixMs: getUnixMs(0)},
+	} {
+		leader := newTestLeader(t, 2)
+		leader.createMeeting("math", 2)
+		leader.advanceToMinute(0)
+		leader.SetRosterHeads(map[string]*clusterpb.RosterHeadRecord{"math": {LessonId: lessonID, Revived: true}}, func() {})
+		request := &clusterpb.SetScheduleRequest{Schedule: &clusterpb.Schedule{StartUnixMs: getUnixMs(0), DeclaredSize: 3, OriginZone: "north"}}
+		require.ErrorIs(t, leader.commitScheduleRequest(request), core.ErrOverloaded)
+		require.Empty(t, leader.listSchedules())
+		require.Equal(t, getUnixMs(60), leader.addLesson(60), "a schedule that adopts nothing does not wait")
+		leader.SetRosterHeads(map[string]*clusterpb.RosterHeadRecord{"math": laterHead}, func() {})
+		require.Equal(t, expectedID, leader.addLesson(0))
+	}
+}

@@ -40,6 +40,9 @@ func (l *Leader) SetRosterHeads(heads map[string]*clusterpb.RosterHeadRecord, ha
 		}
 		target.hasStarted = head.LessonId != 0 || head.Ended
 		target.phase = lesson.ComputePhase(head.LessonId, head.EmptySinceUnixMs == 0, head.LessonNumber, head.Stops.GetSession())
+		if target.phase == lesson.PhaseAttended && head.Revived {
+			target.phase = lesson.PhaseRevived
+		}
 		if stored := l.findUnrecordedEnd(target); stored != nil && l.schedules.pendingCounts[getLessonKey(stored)] == 0 && l.isWritable(key) {
 			l.writeSchedule(l.buildDeletion(stored, l.schedules.wallTime), func() {})
 		}

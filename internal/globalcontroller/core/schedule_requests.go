@@ -111,7 +111,10 @@ func (l *Leader) planScheduleWrites(wallTime time.Time, request *clusterpb.SetSc
 			return nil, fmt.Errorf("schedule of %q: %w", requested.MeetingId, err)
 		}
 		if schedule.LessonId == 0 {
-			if schedule.LessonId = l.findAdoptedID(wallTime, schedule, request.Schedules); schedule.LessonId == 0 || plannedKeys[getLessonKey(schedule)] {
+			if schedule.LessonId, err = l.findAdoptedID(wallTime, schedule, request.Schedules); err != nil {
+				return nil, err
+			}
+			if schedule.LessonId == 0 || plannedKeys[getLessonKey(schedule)] {
 				l.assignUnusedID(schedule, plannedKeys)
 			}
 			hasUnusedID, plannedKeys[getLessonKey(schedule)] = true, true

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -64,10 +65,11 @@ func (x *scheduleIndex) computeUnscheduledEnd(unscheduled *meeting) int64 {
 
 // findAdoptedID returns the ID of the unscheduled lesson with members that the new schedule adopts, or zero.
 // Among the schedules of one batch, the one that starts nearest to that lesson's beginning does.
-func (l *Leader) findAdoptedID(wallTime time.Time, schedule *clusterpb.Schedule, batch []*clusterpb.Schedule) int64 {
+// It fails while that lesson is in lesson.PhaseRevived, which lasts until a member returns or all have expired.
+func (l *Leader) findAdoptedID(wallTime time.Time, schedule *clusterpb.Schedule, batch []*clusterpb.Schedule) (int64, error) {
 	target := l.findUnscheduled(schedule.MeetingId)
-	if target == nil || target.phase != lesson.PhaseAttended || !l.schedules.keepsUnscheduled(target) {
-		return 0
+	if target == nil || !target.phase.HasMembers() || !l.schedules.keepsUnscheduled(target) {
+		return 0, nil
 	}
 	lessonID := target.unscheduledLessonID
 	canAdopt := func(candidate *clusterpb.Schedule) bool {
@@ -80,7 +82,10 @@ func (l *Leader) findAdoptedID(wallTime time.Time, schedule *clusterpb.Schedule,
 		return canAdopt(other) && getDistance(other) < getDistance(schedule)
 	}
 	if !canAdopt(schedule) || slices.ContainsFunc(batch, isNearer) {
-		return 0
+		return 0, nil
 	}
-	return lessonID
+	if target.phase == lesson.PhaseRevived {
+		return 0, fmt.Errorf("%w: a restore of the store has revived a lesson of %q, whose members must first return or expire", ErrOverloaded, target.id)
+	}
+	return lessonID, nil
 }
