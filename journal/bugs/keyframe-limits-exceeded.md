@@ -22,7 +22,9 @@ Simulation of `forwarder-crash.yaml --scale 0.1` and `school-hour.yaml --scale 0
 
 The wait at every source misses the limit of 12 too, and raises the median time to the first frame from 476 to 610 ms. It also changes when viewers start in every simulation, and three tests of shared links then failed on their fixed seeds. Without it, those fail on 1, 6 and 9 of 12 unused seeds, and with it on 0, 1 and 3.
 
-**Second fix.** Every newcomer's request is deferred, for 1.25 s less two handshakes, and becomes urgent exactly then. The rule for busy sources is gone: a deferred request leaves at once if the last keyframe is 950 ms old. A newcomer who had to wait starts at layer 1 until its link is measured. Its first keyframe then overflows no narrow link, which saves an urgent downshift and about 100 ms at p99. In a filling class, the upshift uses a keyframe that is due anyway.
+**Second fix.** Every newcomer's request is deferred, for 1.25 s less two handshakes, and becomes urgent exactly then. The rule for busy sources is gone: a deferred request leaves at once if the last keyframe is 950 ms old. A newcomer who had to wait starts at layer 1 until its link is measured. Its first keyframe then overflows no narrow link, which saves an urgent downshift and about 100 ms at p99. In a filling class, the upshift uses a keyframe that is due anyway. Recorders never wait.
+
+On real processes, two classes of 60 that fill in 12 s had 11 keyframes, against 19 with b5090c41. That is one run of each, on a shared machine.
 
 | Simulation | Seeds | Keyframes in 10 s, mean and maximum | First frame at p99, ms |
 |---|---|---|---|

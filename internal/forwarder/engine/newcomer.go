@@ -31,10 +31,11 @@ func (w *newcomerWait) observeConnection(now time.Duration) {
 	w.endTime = w.creationTime + maxNewcomerWait - joinHandshakeRatio*(now-w.creationTime)
 }
 
-// limitKeyframePriority returns the priority with which the slot requests a keyframe of requested. A screen has its own earlyKeyframeBudget.
+// limitKeyframePriority returns the priority with which the slot requests a keyframe of requested.
+// A screen has its own earlyKeyframeBudget, and a recording would lack the time of the wait.
 func (s *slot) limitKeyframePriority(requested *stream, priority keyframe.Priority) keyframe.Priority {
 	session, now, wait := s.session, s.session.loop.now, &s.session.viewing.newcomer
-	if now >= wait.endTime || !session.isFirstTransport() || s.cursor.GetSentCount() > 0 || s.source.isScreen {
+	if now >= wait.endTime || !session.isFirstTransport() || s.cursor.GetSentCount() > 0 || s.source.isScreen || session.config.IsRecorder {
 		return priority
 	}
 	wait.hasWaited = wait.hasWaited || requested.keyframes.DelaysDeferredRequest(now)

@@ -57,3 +57,17 @@ func TestRecorderGetsNoPictureFromBeforeItsSubscription(t *testing.T) {
 		requireStartAt(t, source, m.now, recorder)
 	}
 }
+
+func TestRecorderDoesNotWaitForTheKeyframeOfNewcomers(t *testing.T) {
+	m := newWireMeeting(t, 1)
+	camera := m.addPublisher(signaling.SourceCamera, 1)
+	m.advanceTime(3 * time.Second)
+	m.addViewer(0, 2, camera)
+	m.advanceTime(200 * time.Millisecond)
+	recorder := m.addClient()
+	recorder.isRecorder = true
+	recorder.connectTo(0)
+	recorder.subscribeTo(2, camera)
+	m.advanceTime(500 * time.Millisecond)
+	require.NotEmpty(t, recorder.stampsBySource[camera.id])
+}
