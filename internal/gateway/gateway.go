@@ -190,6 +190,7 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		RetryPacer:           meeting.NewRetryPacer(runtime.GOMAXPROCS(0)),
 		GetHeartbeatInterval: endpoint.hub.GetHeartbeatInterval,
 		CheckRevocation:      g.revocations.CheckSessionToken,
+		ReadAssignment:       g.cluster.readStoredAssignment,
 		ReadClock:            clock.ReadBootTime,
 		IsZonePartitioned:    func() bool { return g.cluster.membership.IsZonePartitioned() },
 		MayBePartitioned:     g.mayBePartitioned,

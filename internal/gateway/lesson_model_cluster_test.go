@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -198,6 +199,17 @@ func (c *virtualCluster) Load(key string, ownerEpoch uint64, handleResult func(r
 		}
 		state, _ := c.rosters[key].ReadState()
 		handleResult(state, nil)
+	})
+}
+
+// readAssignment fails for half of the reads during a fault of the store.
+func (c *virtualCluster) readAssignment(key string, handleResult func(*clusterpb.Assignment, error)) {
+	c.updateAfter(virtualStoreLatency, func() {
+		if time.Now().Before(c.storeFaultEndTime) && c.random.IntN(2) == 0 {
+			c.updateAfter(resolveTimeout, func() { handleResult(nil, context.DeadlineExceeded) })
+		} else {
+			handleResult(c.assignments[key], nil)
+		}
 	})
 }
 

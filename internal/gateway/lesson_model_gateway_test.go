@@ -41,6 +41,7 @@ func (c *virtualCluster) startGateway(index int) {
 		System: system.Real{}, GatewayName: name, Rosters: c, Forwarders: g, Leader: g, Cluster: g, Observer: g, ReadClock: c.readClock,
 		Logger: slog.New(slog.DiscardHandler), PromptMessages: meeting.NewPromptMessageLimiter(), ChatBudget: meeting.NewChatBudget(), InputLimiter: &meeting.InputLimiter{},
 		GetHeartbeatInterval: func() time.Duration { return signaling.HeartbeatInterval },
+		ReadAssignment:       c.readAssignment,
 		CheckRevocation:      func(*auth.Claims) *signaling.Error { return nil },
 	})}
 	g.router.registry.setIncarnation(g.incarnation)

@@ -26,19 +26,49 @@ func TestLinkWorksRightAfterItsImport(t *testing.T) {
 	})
 }
 
+// delayNotifications cuts every owner off from the global leader's notifications for 5 s.
+func (r *modelRun) delayNotifications() {
+	r.cluster.update(func() { r.cluster.notificationTime = time.Now().Add(5 * time.Second) })
+}
+
 func TestAcknowledgedBanHoldsAtOwnerThatIsCutOffFromLeader(t *testing.T) {
-	knownbug.ExpectFailure(t, "stale-owner-admits-banned-student", "the banned student has entered", func(t *testing.T) {
-		runWithModel(t, 0, func(r *modelRun) {
-			scheduled := r.addLessonAfter(0)
-			r.requireJoin("t1", "joined")
-			r.cluster.update(func() { r.cluster.notificationTime = time.Now().Add(5 * time.Second) })
-			r.storeSchedule(scheduled, modelSchedule{start: scheduled.schedule.start, bannedIDs: []string{"s1"}})
-			student := r.startSession(modelSession{participantID: "s1"}, nil, signaling.Join{})
-			time.Sleep(2 * time.Second)
-			var lessonID int64
-			r.cluster.update(func() { lessonID = student.client.lessonID })
-			require.Zero(r.t, lessonID, "the banned student has entered")
-		})
+	runWithModel(t, 0, func(r *modelRun) {
+		scheduled := r.addLessonAfter(0)
+		r.requireJoin("t1", "joined")
+		r.delayNotifications()
+		r.storeSchedule(scheduled, modelSchedule{start: scheduled.schedule.start, bannedIDs: []string{"s1"}})
+		student := r.startSession(modelSession{participantID: "s1"}, nil, signaling.Join{})
+		time.Sleep(2 * time.Second)
+		var lessonID int64
+		r.cluster.update(func() { lessonID = student.client.lessonID })
+		require.Zero(r.t, lessonID, "the banned student has entered")
+		r.advanceAndCompare(10 * time.Second)
+	})
+}
+
+func TestOwnerThatIsCutOffFromLeaderTakesNoNewcomerOfAddedLesson(t *testing.T) {
+	runWithModel(t, 0, func(r *modelRun) {
+		r.storeSchedule(nil, modelSchedule{start: time.Now().Add(-time.Hour), end: time.Now().Add(10 * time.Minute)})
+		r.requireJoin("t1", "joined")
+		r.delayNotifications()
+		r.addLessonAfter(time.Minute)
+		for index := range 6 {
+			r.startSession(modelSession{participantID: fmt.Sprint("s", index)}, nil, signaling.Join{})
+		}
+		r.advanceAndCompare(10 * time.Second)
+	})
+}
+
+func TestImportedLinkWorksAtOwnerThatIsCutOffFromLeader(t *testing.T) {
+	runWithModel(t, 0, func(r *modelRun) {
+		scheduled := r.addLessonAfter(time.Minute)
+		r.requireJoin("s1", "waiting")
+		records := r.deleteAllSchedules()
+		time.Sleep(time.Second)
+		r.delayNotifications()
+		r.importSchedule(records[0])
+		teacher := r.startSession(modelSession{participantID: "t1", isTeacher: true, hasLessonClaim: true}, scheduled, signaling.Join{})
+		r.requireStatusAfter(4*time.Second, teacher, "joined")
 	})
 }
 

@@ -3,10 +3,12 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 	"github.com/galewood-learning/galemeet/internal/gateway/proxy"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -26,13 +28,41 @@ func (v *clusterView) readStoredOwners(ctx context.Context, meetingID string) (o
 	if v.shards.GetCount() == 0 || v.getLeaderSilence() <= leaderSilenceTimeout {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
-	defer cancel()
-	entries, _ := v.shards.ReadMeeting(ctx, store.AssignmentPrefix, meetingID)
-	for _, entry := range entries {
-		if assignment := new(clusterpb.Assignment); store.DecodeRecord(entry.Value, assignment) == nil {
-			owners = append(owners, assignment.Owner)
-		}
+	assignments, _ := v.readStoredAssignments(ctx, meetingID)
+	for _, assignment := range assignments {
+		owners = append(owners, assignment.Owner)
 	}
 	return owners
+}
+
+// readStoredAssignment implements meeting.Services.ReadAssignment.
+func (v *clusterView) readStoredAssignment(lessonKey string, handleResult func(*clusterpb.Assignment, error)) {
+	go func() {
+		meetingID, _ := lesson.ParseKey(lessonKey)
+		assignments, err := v.readStoredAssignments(context.Background(), meetingID)
+		if index := slices.IndexFunc(assignments, func(stored *clusterpb.Assignment) bool { return stored.MeetingId == lessonKey }); index >= 0 {
+			handleResult(assignments[index], nil)
+		} else {
+			handleResult(nil, err)
+		}
+	}()
+}
+
+// readStoredAssignments returns the assignments of the lessons of meetingID. Their OwnerEpoch is not valid.
+func (v *clusterView) readStoredAssignments(ctx context.Context, meetingID string) ([]*clusterpb.Assignment, error) {
+	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+	defer cancel()
+	entries, err := v.shards.ReadMeeting(ctx, store.AssignmentPrefix, meetingID)
+	if err != nil {
+		return nil, err
+	}
+	assignments := make([]*clusterpb.Assignment, len(entries))
+	for index, entry := range entries {
+		assignments[index] = new(clusterpb.Assignment)
+		if err := store.DecodeRecord(entry.Value, assignments[index]); err != nil {
+			return nil, err
+		}
+		assignments[index].Epoch = entry.Version
+	}
+	return assignments, nil
 }

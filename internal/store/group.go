@@ -58,7 +58,7 @@ func (c *shardCommitter) sendTransaction(ctx context.Context, shardCount int, gu
 		return err
 	})
 	if err == nil && !response.Succeeded {
-		if records, err := parseShardRecords(response.Responses[len(failureOperations)-len(shardRecordReads):]); err != nil || len(records) > shardCount {
+		if records, err := parseEntries(response.Responses[len(failureOperations)-len(shardRecordReads):]); err != nil || len(records) > shardCount {
 			return nil, cmp.Or(err, c.router.shards.AddRecords(records), errShardAdded)
 		}
 	}

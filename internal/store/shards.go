@@ -182,23 +182,23 @@ func (s *Shards) runWhilePresent(ctx context.Context, shardNumber int, run func(
 }
 
 // ReadMeeting returns the entries of all lessons of meetingID under prefix, such as AssignmentPrefix, linearizably.
-// It needs only the meeting's shard, and retries until ctx ends. The entries have no version.
+// It needs only the meeting's shard, and retries until ctx ends.
 func (s *Shards) ReadMeeting(ctx context.Context, prefix, meetingID string) ([]Entry, error) {
 	for {
 		shardCount := s.GetCount()
 		var response *clientv3.TxnResponse
 		err := s.GetClient(sharding.SelectShard(meetingID, shardCount)).Retry(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {
 			response, err = member.Txn(ctx).If(GuardShardCount(shardCount)...).
-				Then(clientv3.OpGet(prefix+meetingID), clientv3.OpGet(prefix+meetingID+lesson.KeySeparator, clientv3.WithPrefix())).Else(shardRecordReads...).Commit()
+				Then(clientv3.OpGet(GenerationKey), clientv3.OpGet(prefix+meetingID), clientv3.OpGet(prefix+meetingID+lesson.KeySeparator, clientv3.WithPrefix())).Else(shardRecordReads...).Commit()
 			return err
 		})
 		if err != nil {
 			return nil, err
 		}
 		if response.Succeeded {
-			return collectEntries(response.Responses), nil
+			return parseEntries(response.Responses)
 		}
-		records, err := parseShardRecords(response.Responses)
+		records, err := parseEntries(response.Responses)
 		if err = cmp.Or(err, s.AddRecords(records)); err != nil {
 			return nil, err
 		}
@@ -207,24 +207,16 @@ func (s *Shards) ReadMeeting(ctx context.Context, prefix, meetingID string) ([]E
 
 var shardRecordReads = []clientv3.Op{clientv3.OpGet(GenerationKey), clientv3.OpGet(ShardPrefix, clientv3.WithPrefix())}
 
-// parseShardRecords returns the entries in the responses to shardRecordReads.
-func parseShardRecords(reads []*etcdserverpb.ResponseOp) (entries []Entry, _ error) {
+// parseEntries returns the entries in the responses to reads, of which the first is one of GenerationKey.
+func parseEntries(reads []*etcdserverpb.ResponseOp) (entries []Entry, _ error) {
 	generation, err := parseGeneration(reads[0].GetResponseRange().Kvs)
 	if err != nil {
 		return nil, err
 	}
-	for _, pair := range reads[1].GetResponseRange().Kvs {
-		entries = append(entries, newEntry(generation, pair))
-	}
-	return entries, nil
-}
-
-// collectEntries returns the keys and values in the responses to reads.
-func collectEntries(responses []*etcdserverpb.ResponseOp) (entries []Entry) {
-	for _, response := range responses {
-		for _, pair := range response.GetResponseRange().Kvs {
-			entries = append(entries, Entry{Key: string(pair.Key), Value: pair.Value})
+	for _, read := range reads[1:] {
+		for _, pair := range read.GetResponseRange().Kvs {
+			entries = append(entries, newEntry(generation, pair))
 		}
 	}
-	return entries
+	return entries, nil
 }

@@ -72,6 +72,8 @@ type Client struct {
 	hasWaited bool
 	// isRoutedToOpenLesson is set while the routing has decided that this lesson is open: until the first answer to a new join that names none.
 	isRoutedToOpenLesson bool
+	// routingEpoch is assignedLessons.epoch at that decision.
+	routingEpoch uint64
 	// acknowledgementTime is zero unless the connection's join, which was no resume, has been acknowledged.
 	acknowledgementTime time.Duration
 	// wasRefusedForCapacity is set once the global leader has refused a join.
@@ -107,6 +109,8 @@ func (m *Meeting) Attach(connection Connection, source Source, claims auth.Claim
 		source:     source,
 		claims:     claims,
 		origin:     roster.Origin{ParticipantID: claims.ParticipantID, SessionID: join.Join.SessionID, ConnectionSequence: join.Join.ConnectionSequence},
+
+		routingEpoch: m.lessons.Load().epoch,
 	}
 	m.tasks.Push(func() {
 		if m.isRejecting.Load() {
@@ -287,6 +291,7 @@ func (m *Meeting) removeClient(client *Client) {
 	client.isClosed = true
 	delete(m.clients, client)
 	delete(m.unjoined, client)
+	delete(m.reads.readNumbers, client)
 	client.pacedJoin.EndWait()
 	participantID := client.origin.ParticipantID
 	m.participantClients[participantID] = slices.DeleteFunc(m.participantClients[participantID], func(other *Client) bool { return other == client })
@@ -309,6 +314,8 @@ func (m *Meeting) expireUnjoinedClients() {
 			m.closeClient(client, errNotJoined)
 		case client.join != nil && m.roster == nil && (isOverdue || age > roster.DefaultRequestTimeout):
 			m.refuseJoin(client, errRosterMissing)
+		case isOverdue && m.reads.readNumbers[client] != 0 && m.findSession(client) == nil:
+			m.refuseJoin(client, errTimetableUnknown)
 		case isOverdue && client.session != nil && client.session.isSubmitted:
 			m.refuseJoin(client, errStoreSlow)
 		}

@@ -34,8 +34,21 @@ func (m *Meeting) handleJoin(client *Client, message *Message) {
 	}
 }
 
-// startJoin binds client to the session of its join.
+// findSession returns the session that client names, or nil.
+func (m *Meeting) findSession(client *Client) *session {
+	return m.sessions.byKey[sessionKey{client.origin.ParticipantID, client.origin.SessionID}]
+}
+
 func (m *Meeting) startJoin(client *Client) {
+	if m.services.ReadAssignment != nil && !client.join.Join.Resume && m.findSession(client) == nil {
+		m.holdJoin(client)
+	} else {
+		m.bindJoin(client)
+	}
+}
+
+// bindJoin binds client to the session of its join.
+func (m *Meeting) bindJoin(client *Client) {
 	join := client.join.Join
 	key := sessionKey{client.origin.ParticipantID, client.origin.SessionID}
 	s := m.sessions.byKey[key]
@@ -307,6 +320,7 @@ func (m *Meeting) refuseJoin(client *Client, err *signaling.Error) {
 	if retryIntervalsMs[err.Code] == 0 && err.Code != signaling.CodeSessionReplaced {
 		m.submitDeparture(client)
 	}
+	delete(m.reads.readNumbers, client)
 	client.join, client.joinTime, client.firstJoinDeadline, client.isRoutedToOpenLesson = nil, m.now, 0, false
 	err = client.pacedJoin.PaceRefusal(m.services.RetryPacer, m.services.System, client.claims.Role, request.Join, err)
 	if m.services.IsZonePartitioned == nil || !m.services.IsZonePartitioned() {

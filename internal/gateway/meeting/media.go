@@ -38,7 +38,9 @@ func (m *Meeting) applyAssignment(assignment *clusterpb.Assignment) {
 
 // setAssignment separates the lessons, whose titles and participant IDs the forwarders do not need.
 func (m *Meeting) setAssignment(assignment *clusterpb.Assignment) {
-	m.lessons.Store(decodeLessons(assignment))
+	if known := m.lessons.Load(); known == nil || known.epoch < assignment.Epoch {
+		m.lessons.Store(decodeLessons(assignment))
+	}
 	if m.assignment = assignment; len(assignment.Lessons) > 0 {
 		m.assignment = proto.CloneOf(assignment)
 		m.assignment.Lessons = nil

@@ -72,6 +72,7 @@ type Meeting struct {
 	sessions           sessionTable
 	lobby              lobbyState
 	timetable          timetableState
+	reads              timetableReads
 	ending             endingState
 	limiter            identityLimiter
 	recorder           recorderState

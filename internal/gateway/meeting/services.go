@@ -47,6 +47,8 @@ type Services struct {
 	RetryPacer *RetryPacer
 	// CheckRevocation, unless nil, is admin.Revocations.CheckSessionToken.
 	CheckRevocation func(*auth.Claims) *signaling.Error
+	// ReadAssignment, unless nil, reads an assignment linearizably, and passes it with its Epoch, or nil if it is absent.
+	ReadAssignment func(lessonKey string, handleResult func(*clusterpb.Assignment, error))
 	// IsZonePartitioned, unless nil, is membership.Membership.IsZonePartitioned.
 	IsZonePartitioned func() bool
 	// MayBePartitioned, unless nil, is also true without a global leader, which half of the zones cannot tell from a partition.

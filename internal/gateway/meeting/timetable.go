@@ -32,7 +32,9 @@ type timetableState struct {
 
 // assignedLessons has the scheduled lessons of an assignment. It is immutable.
 type assignedLessons struct {
-	all []lesson.Lesson
+	// epoch is the assignment's. After a read of the store, it can exceed that of Meeting.assignment.
+	epoch uint64
+	all   []lesson.Lesson
 	// ownID is zero for the unscheduled use of the meeting ID. all lacks that lesson after its deletion.
 	ownID int64
 	// hasUnscheduledMembers describes another assignment.
@@ -44,7 +46,7 @@ type assignedLessons struct {
 }
 
 func decodeLessons(assignment *clusterpb.Assignment) *assignedLessons {
-	lessons := &assignedLessons{all: lesson.DecodeAll(assignment.Lessons), ownID: assignment.UnscheduledLessonId, hasUnscheduledMembers: assignment.HasUnscheduledMembers}
+	lessons := &assignedLessons{epoch: assignment.Epoch, all: lesson.DecodeAll(assignment.Lessons), ownID: assignment.UnscheduledLessonId, hasUnscheduledMembers: assignment.HasUnscheduledMembers}
 	lessons.unscheduledUntilUnixMs, lessons.awaitsImport = assignment.UnscheduledUntilUnixMs, assignment.AwaitsImport
 	lessons.openLessonAwaitsImport = assignment.OpenLessonAwaitsImport
 	if lesson.Find(lessons.all, lessons.ownID) == nil && (lessons.ownID == 0 || !lessons.awaitsImport) {

@@ -1,0 +1,67 @@
+package meeting
+
+import (
+	"maps"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
+)
+
+var errTimetableUnknown = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the store is unavailable, so the lesson's schedule cannot be read"}
+
+// timetableReads holds each new session until a read of the stored assignment has finished that started after its join.
+// The global leader stores the assignment before it acknowledges a schedule, but its notification can be late or lost.
+// One read is in flight at a time.
+type timetableReads struct {
+	// readNumbers has the number of the read that each held client needs.
+	readNumbers  map[*Client]uint64
+	startedCount uint64
+	isInFlight   bool
+}
+
+// holdJoin calls bindJoin once the lessons have every schedule that has been acknowledged by now.
+func (m *Meeting) holdJoin(client *Client) {
+	if m.reads.readNumbers == nil {
+		m.reads.readNumbers = map[*Client]uint64{}
+	}
+	if m.reads.readNumbers[client] == 0 {
+		m.reads.readNumbers[client] = m.reads.startedCount + 1
+	}
+	m.startTimetableRead()
+}
+
+func (m *Meeting) startTimetableRead() {
+	if m.reads.isInFlight || len(m.reads.readNumbers) == 0 {
+		return
+	}
+	m.reads.isInFlight = true
+	m.reads.startedCount++
+	m.services.ReadAssignment(m.id, func(stored *clusterpb.Assignment, err error) {
+		m.queueTask(func() { m.finishTimetableRead(stored, err) })
+	})
+}
+
+// finishTimetableRead takes only the lessons from stored, which is nil if the meeting was deleted.
+func (m *Meeting) finishTimetableRead(stored *clusterpb.Assignment, err error) {
+	if stored.GetEpoch() > m.lessons.Load().epoch {
+		m.lessons.Store(decodeLessons(stored))
+		m.applySchedule()
+		m.reviewLobby()
+	}
+	released := maps.Clone(m.reads.readNumbers)
+	maps.DeleteFunc(released, func(_ *Client, readNumber uint64) bool { return readNumber > m.reads.startedCount })
+	for client := range sortClients(released) {
+		delete(m.reads.readNumbers, client)
+		switch isNew := m.findSession(client) == nil; {
+		case client.isClosed || client.join == nil:
+		case isNew && err != nil:
+			m.refuseJoin(client, errTimetableUnknown)
+		case isNew && client.isRoutedToOpenLesson && client.routingEpoch != m.lessons.Load().epoch && !m.isOpen():
+			m.redirectClient(client)
+		default:
+			m.bindJoin(client)
+		}
+	}
+	m.reads.isInFlight = false
+	m.startTimetableRead()
+}
