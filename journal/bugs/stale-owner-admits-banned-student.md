@@ -1,13 +1,21 @@
 # stale-owner-admits-banned-student
 
-**Open. Found by** the model tester `core-7`.
+**Found by** the model tester `core-7`.
 
-**How it shows.** A lesson's owner is cut off from the global leader, but reaches its shard. Until its replacement 5 to 6 s later, it admits a student whom an acknowledged edit bans, takes the newcomers of an added lesson, and refuses the links of an imported one.
+**How it showed.** A lesson's owner was cut off from the global leader, but reached its shard. Until its replacement 5 to 6 s later, it admitted a student whom an acknowledged edit banned, took the newcomers of an added lesson, and refused the links of an imported one.
 
-**Cause.** The owner decides on its copy of the assignment, and a join's commit is guarded only by the owner epoch and the roster version.
+**Cause.** The owner decided on its copy of the assignment, and a join's commit is guarded only by the owner epoch and the roster version.
 
-**Attempt.** The leader now [stores the assignments before it answers](stale-owner-refuses-imported-lesson.md). That helps only an owner that gets the notification.
+**Fix.** The leader [stores the assignments before it answers](stale-owner-refuses-imported-lesson.md). The owner holds each new session until a linearizable read of its assignment has finished that started after the join, and takes newer lessons from it. A newcomer who was routed by the older lessons is redirected. A meeting has one read in flight, which its joins share. Resumes need none.
 
-**Next idea, not tried.** The stored assignment is now current at the answer, so a commit with a join could also compare its version, and the owner could read it from its shard if that fails. Refusals would need the same check.
+**Other designs, not built.**
 
-**Test.** `TestAcknowledgedBanHoldsAtOwnerThatIsCutOffFromLeader` is an expected failure.
+- A guard on the assignment's version in the join's commit: every change of forwarders would fail that guard, and the store skips guards unless a write raises its barrier.
+- An acknowledgement by the owner before the API answers: it costs joins nothing and would cover members too, but an import would wait for each failed owner, and each new leader would need every acknowledgement again.
+- A read in the router: a join that is repeated on its connection does not pass it.
+
+**Limit.** A member who is already in the lesson, or waits in its lobby, gets an edit with the notification or the next newcomer's read. At a cut-off owner, that can take until its replacement.
+
+**Cost.** Each new session waits for one or two reads of its shard. The simulator omits that read.
+
+**Tests.** `TestAcknowledgedBanHoldsAtOwnerThatIsCutOffFromLeader`, `TestOwnerThatIsCutOffFromLeaderTakesNoNewcomerOfAddedLesson` and `TestImportedLinkWorksAtOwnerThatIsCutOffFromLeader` fail without the read. The finder's scripts pass on real processes, in all four cases.

@@ -6,7 +6,7 @@
 
 **Cause.** The leader answered at the schedule's commit, before it had stored the assignment that tells the owner.
 
-**Fix.** It answers after the meeting's assignments are stored, together with their notifications. An owner that does not get the notification [remains wrong](stale-owner-admits-banned-student.md).
+**Fix.** It answers after the meeting's assignments are stored, together with their notifications. An owner that does not get the notification [reads them](stale-owner-admits-banned-student.md).
 
 **Cost.** One more commit's latency for a schedule whose meeting has an assignment.
 
