@@ -22,6 +22,8 @@
 
 `unstable-links.yaml`, with 0.5 changes per minute, went from 35.9 to 36.5 s/h on 4 seeds. A switch to an external TURN server also takes that round trip.
 
-**Still open.** A browser restarts ICE without signaling, and the forwarder then lacks its password. Chromium and Firefox answer with error 401 and the transaction ID, which counts if the client's username fragment has changed. A TURN server's 401 has `REALM`, and does not count. Another ICE agent at the forged address can still be taken for the client. Closing that needs the new password at the forwarder, also while no gateway is reachable. Untried: the page appends it, encrypted, to the forwarder's username fragment in the reused answer, so that each check carries it.
+**Still open.** A browser restarts ICE without signaling, and the forwarder then lacks its password. Chromium and Firefox answer with error 401 and the transaction ID, which counts if the client's username fragment has changed. A TURN server's 401 has `REALM`, and does not count. Another ICE agent at the forged address can still be taken for the client. Closing that needs the new password at the forwarder, also while no gateway is reachable.
+
+**Prototype, not merged.** The page appended its new password to the forwarder's username fragment and password in the reused answer, so each check carried it, and the forwarder accepted no 401. `address_change.test.js` passed in one run, with gaps of 950 ms in Chromium and 560 ms in Firefox. Three things remain: the password travelled in clear and needs encryption; TURN and adoptions were not run; and earlier pages and custom browser clients would need a new connection after each ICE restart.
 
 **Test.** `consent_test.go`. `TestRefusalOfAnotherICEAgentIsNoConsent` is expected to fail.
