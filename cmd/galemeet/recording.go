@@ -28,30 +28,34 @@ func newRecordingCommand() *cobra.Command {
 		newRecordingShareCommand(flags),
 		newRetentionCommand(flags, eventdb.RecordingRetention, "recording", "recordings"),
 		completeRecordingCommand(flags, &cobra.Command{Use: "export RECORDING FILE", Short: "Write a recording as one MP4 file, with ffmpeg", Args: cobra.ExactArgs(2)}, "Exported",
-			func(ctx context.Context, client *admin.Client, target *eventdb.Recording, arguments []string) error {
+			func(ctx context.Context, client *admin.Client, arguments []string) (*eventdb.Recording, error) {
+				target, err := client.GetRecording(ctx, arguments[0])
+				if err != nil {
+					return nil, err
+				}
 				media, err := client.OpenRecording(ctx, target)
 				if err != nil {
-					return err
+					return nil, err
 				}
-				return media.ExportMP4(ctx, arguments[1])
+				return target, media.ExportMP4(ctx, arguments[1])
 			}),
 		completeRecordingCommand(flags, &cobra.Command{Use: "delete RECORDING", Short: "Delete a recording permanently", Args: cobra.ExactArgs(1)}, "Deleted",
-			func(ctx context.Context, client *admin.Client, target *eventdb.Recording, _ []string) error {
-				return client.DeleteRecording(ctx, operatorCaller, target)
+			func(ctx context.Context, client *admin.Client, arguments []string) (*eventdb.Recording, error) {
+				// SQLite needs disk space even for a read, unless another process has the database open.
+				defer client.ReleaseDiskReserve()()
+				target, err := client.GetRecording(ctx, arguments[0])
+				if err != nil {
+					return nil, err
+				}
+				return target, client.DeleteRecording(ctx, operatorCaller, target)
 			}),
 	)
 	return command
 }
 
-// completeRecordingCommand makes command apply run to the recording that its first argument names.
-func completeRecordingCommand(flags *adminFlags, command *cobra.Command, resultVerb string, run func(context.Context, *admin.Client, *eventdb.Recording, []string) error) *cobra.Command {
-	return completeAdminCommand(flags, command, func(ctx context.Context, client *admin.Client, arguments []string) (*eventdb.Recording, error) {
-		target, err := client.GetRecording(ctx, arguments[0])
-		if err != nil {
-			return nil, err
-		}
-		return target, run(ctx, client, target, arguments)
-	}, func(output io.Writer, target *eventdb.Recording) error {
+// completeRecordingCommand makes command print resultVerb and the recording that run returns.
+func completeRecordingCommand(flags *adminFlags, command *cobra.Command, resultVerb string, run func(context.Context, *admin.Client, []string) (*eventdb.Recording, error)) *cobra.Command {
+	return completeAdminCommand(flags, command, run, func(output io.Writer, target *eventdb.Recording) error {
 		_, err := fmt.Fprintf(output, "%s recording %s of %s\n", resultVerb, target.ID, target.MeetingID)
 		return err
 	})

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -194,6 +196,28 @@ func TestAPIControlsSharesAndDeletesRecording(t *testing.T) {
 	token, err := c.keyring.IssueToken(auth.Claims{ParticipantID: "student", MeetingID: "north.music", Role: signaling.RoleStudent, ExpiresAt: time.Now().Add(time.Hour)})
 	require.NoError(t, err)
 	c.waitForResponse("POST", "/check-token", token, `"record":"teachers"`)
+}
+
+func (c *testCluster) recordLesson(meetingID string) (recordingID string) {
+	c.startTeacher(meetingID)
+	c.applyAction(meetingID, signaling.ActionStartRecording, "roster_version")
+	c.waitForNewStoredFrame(signaling.SourceMicrophone)
+	c.applyAction(meetingID, signaling.ActionStopRecording, "roster_version")
+	return c.waitForRecordings(1, eventdb.RecordingReady)[0].ID
+}
+
+func TestCachedIndexOfADeletedRecordingIsNotServed(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, 1)
+	recordingID := c.recordLesson("north.math")
+	token, err := c.keyring.IssuePlaybackToken(recordingID, "north.math", "", time.Now().Add(time.Hour))
+	require.NoError(t, err)
+	c.waitForResponse("GET", "/playback/"+token+"/captions.vtt", "", "WEBVTT")
+	// A database from before the deletion still lists the recording.
+	require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(c.ConfigPath), "recordings", recordingID)))
+	for _, name := range []string{"captions.vtt", "manifest.json"} {
+		require.Contains(t, c.sendRequest("north", "GET", "/playback/"+token+"/"+name, ""), "cannot be loaded")
+	}
 }
 
 func TestStallOfTheRecorderProcessBecomesAGap(t *testing.T) {

@@ -13,18 +13,13 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/config"
-	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
 func TestDeletionOfARecordingFreesTheFullDiskOfTheEmbeddedDatabase(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1, 1)
-	c.startTeacher("north.math")
-	c.applyAction("north.math", signaling.ActionStartRecording, "roster_version")
-	c.waitForNewStoredFrame(signaling.SourceMicrophone)
-	c.applyAction("north.math", signaling.ActionStopRecording, "roster_version")
-	recordingID := c.waitForRecordings(1, eventdb.RecordingReady)[0].ID
+	recordingID := c.recordLesson("north.math")
 	// Until the media is deleted, every write of the gateway to a file fails, as on a disk that the media has filled.
 	gatewayPID := c.SelectRole(pki.RoleGateway)[0].GetPID()
 	var previousLimit unix.Rlimit
@@ -67,11 +62,20 @@ func TestErasureAndPruneWorkRepeatedlyOnAFullDisk(t *testing.T) {
 		output, err := exec.CommandContext(t.Context(), c.binary, append(strings.Fields(arguments), "--config", c.ConfigPath)...).CombinedOutput()
 		require.NoError(t, err, "%s: %s", arguments, output)
 	}
-	c.waitForRecordings(0, "")
+	recordingID := c.recordLesson("north.math")
 	for _, arguments := range []string{"prune --keep 24h", "history erase student --delete-recordings"} {
 		// An erasure truncates the write-ahead log, whose space the next command could reuse.
 		runCommand("history erase nobody")
 		require.ErrorIs(t, os.WriteFile(filepath.Join(directory, arguments), make([]byte, 48<<20), 0o600), unix.ENOSPC)
 		runCommand(arguments)
 	}
+
+	// The last connection deletes the file of the shared memory, without which SQLite cannot even read.
+	runCommand("history erase nobody")
+	for _, role := range []pki.Role{pki.RoleGateway, pki.RoleRecorder} {
+		c.SelectRole(role)[0].Kill()
+	}
+	require.NoError(t, os.Remove(filepath.Join(directory, "history.db-shm")))
+	require.ErrorIs(t, os.WriteFile(filepath.Join(directory, "filler"), make([]byte, 48<<20), 0o600), unix.ENOSPC)
+	runCommand("recording delete " + recordingID)
 }

@@ -175,6 +175,8 @@ func (s *spool) waitForDatabase(ctx context.Context) {
 // runMaintenance renews the leases of all uploads, and probes a failed disk, until ctx ends.
 func (s *spool) runMaintenance(ctx context.Context) {
 	for clock.Sleep(ctx, renewalInterval) {
+		// A recording that begins in an outage of the database needs the cached result. upload.makeAdoptable reports a failure.
+		_, _ = s.readOwnerIDs(ctx)
 		if s.uploadCount.Load() > 0 {
 			s.logFailure(s.registrar.renewUploads(ctx, s.processID))
 		}

@@ -129,6 +129,33 @@ func TestRecordingThatWasNeverFinishedIsListedAfterARestore(t *testing.T) {
 	})
 }
 
+func TestRecordingThatBeginsInADatabaseOutageIsAdoptable(t *testing.T) {
+	cluster, objects, recordingID := &config.Cluster{Directory: t.TempDir()}, storage.Directory(t.TempDir()), recording.MakeID("north.math", 1, 1)
+	opened := databasetest.Open(t, cluster)
+	databaseID, err := eventdb.New(opened).ReadDatabaseID(t.Context())
+	require.NoError(t, err)
+	s := newSpool(t.TempDir(), objects, eventdb.New(opened), slog.New(slog.DiscardHandler))
+	ctx, stopProcess := context.WithCancel(t.Context())
+	defer s.uploaders.Wait()
+	defer stopProcess()
+	s.uploaders.Go(func() { s.runMaintenance(ctx) })
+	require.Eventually(t, func() bool {
+		s.ownerMutex.Lock()
+		defer s.ownerMutex.Unlock()
+		return s.ownerIDs != nil
+	}, 30*time.Second, 10*time.Millisecond, "an idle recorder does not read the owner IDs")
+	require.NoError(t, opened.Close())
+
+	output := s.startUpload(ctx, eventdb.Upload{RecordingID: recordingID, MeetingID: "north.math", LessonID: 1, StartUnixMs: 1, Session: 1})
+	c := startCapture(signaling.ScopeTeachers, 1, signaling.Member{Role: signaling.RoleTeacher})
+	c.addAudio(time.Second, makeAudio(0))
+	require.NoError(t, output.addSegment(ctx, capturedSegment{c.takeDueSegment(4 * time.Second), c.participantIDs}))
+	require.Eventually(t, func() bool {
+		description, _ := recording.FindDescription(ctx, objects, recordingID, []string{databaseID})
+		return description != nil
+	}, 30*time.Second, 10*time.Millisecond)
+}
+
 type unresponsiveStorage struct {
 	storage.Storage
 	requests chan struct{}

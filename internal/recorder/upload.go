@@ -155,10 +155,10 @@ func (u *upload) runUntilComplete(ctx context.Context) {
 		if err == nil && !isCapturing {
 			u.incompleteUploads.Delete(u)
 		}
-		if err = errors.Join(err, registration.Wait()); err == nil {
+		if err == nil {
 			err = u.makeAdoptable(phaseContext)
 		}
-		if err == nil && !isCapturing {
+		if err = errors.Join(err, registration.Wait()); err == nil && !isCapturing {
 			if err = u.registerLease(ctx, eventdb.UploadLease{Duration: finalLeaseDuration}); err == nil {
 				u.logFailure(u.directory.DeleteObjects(ctx, u.directoryName))
 				return

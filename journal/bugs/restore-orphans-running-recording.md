@@ -8,6 +8,6 @@
 
 **Fix.** A recorder writes a description when it has registered its session. It takes the IDs of the database and the store from the database.
 
-**Cost.** One small write per session, and one read per recording. A recording that began and was lost within one outage of the database still has no description.
+**Cost.** One small write per session, and one read per recording. A recording that begins in an outage of the database needed [a further fix](database-outage-orphans-recording.md).
 
 **Test.** `TestRecordingThatWasNeverFinishedIsListedAfterARestore`.

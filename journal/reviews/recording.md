@@ -13,3 +13,17 @@ The model tester `verify-recording` read each change of an existing test. It wro
 | The playback benchmark | Its student is spotlighted | Accepted. This keeps the workload, because a silent student's camera is no longer stored |
 
 The other changes follow signatures or add cases. `internal/promisecheck` is unchanged.
+
+## Since 4cab3940
+
+The model tester `verify-recording-2` read these changes. It wrote none of them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestRecordingDisabledRefusesAWiderScopeAndOutlastsAnEdit` | Replaced by `TestRecordingDisabledStopsTheRecordingAndOutlastsAnEdit` | Accepted. The old test required that the recording continues. The new one keeps both refusals and the edit, for a running and a paused recording and every scope, and requires that no recorder remains |
+| The script `recording-disabled-permits-wider-scope` | Its control pauses a recording that has now ended | Covered as strictly by that test and `TestRecordingDisabledStopsARunningRecording`, which checks each stored frame's role and time. On real processes, every start was refused and nothing after the edit's response was stored, also with a cut-off or stalled recorder and a stalled store |
+| `TestDeletionOfARecordingFreesTheFullDiskOfTheEmbeddedDatabase` | Writes work again once the media is gone | Accepted. The old test required a commit of a database that could never write. The new one requires the media's deletion while writes fail, and then the success and `not_found`. A full file system gave the same result, except [after a restart](../bugs/restart-on-full-disk-blocks-deletion.md) |
+| The period checker | 2 ms after a period instead of 1 s; the injected violations are 10 ms late | Accepted. It is stricter, and a pause's duration keeps its limit |
+| `TestFailoverOfOnlyThePublishersForwarderIsAGap`, `TestMediaAfterABrieflyDelayedPauseIsNotStored` | No longer expected to fail | Accepted. They keep their assertions |
+| `TestOlderDatabaseListsNoRecordingThatWasDeletedSince` | Replaced by `TestOlderDatabaseGetsTheLaterDeletionsAndPublications` | Accepted. It also covers publications |
+| `TestRecordingGetsTheCaptionsThatItsRecorderLacks` | Also waits before the lesson's first caption | Accepted. It only adds an assertion |

@@ -14,6 +14,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/recording"
 	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 // KindRecordingCommand belongs to neither log. Its Detail is a RecordingCommand as JSON.
@@ -35,8 +36,10 @@ type RecordingCommand struct {
 	// CoversLesson applies Update to all recordings of the lesson, including later ones.
 	CoversLesson bool `json:"covers_lesson,omitempty"`
 	// IsDefault orders Update before all commands of the lesson that lack it.
-	IsDefault  bool `json:"is_default,omitempty"`
-	IsDeletion bool `json:"is_deletion,omitempty"`
+	IsDefault bool `json:"is_default,omitempty"`
+	// MinGeneration raises the generation in the version that orders Update.
+	MinGeneration uint64 `json:"min_generation,omitempty"`
+	IsDeletion    bool   `json:"is_deletion,omitempty"`
 	// ErasedParticipantID deletes each recording that has started by the event's time, once it is finished with that participant's media.
 	ErasedParticipantID string `json:"erased_participant_id,omitempty"`
 }
@@ -50,6 +53,11 @@ func (c RecordingCommand) BuildEvent(target *Recording, now time.Time) events.St
 	detail, _ := json.Marshal(c) // It has only strings, integers and booleans.
 	event.Detail = string(detail)
 	return event
+}
+
+// GetUpdateVersion returns the version that orders Update, for a command that the outbox has with storeVersion.
+func (c RecordingCommand) GetUpdateVersion(storeVersion uint64) uint64 {
+	return store.NewVersion(max(store.GetGeneration(storeVersion), c.MinGeneration), store.GetRevision(storeVersion))
 }
 
 // titleUpdateVersion orders a schedule's title before every command. A RecordingCommand with IsDefault adds its own version to it, and so precedes the others.
@@ -107,7 +115,7 @@ func (b *recordingBatch) addCommand(event *events.StoredEvent) error {
 	if command.IsDefault {
 		return b.addUpdate(event, titleUpdateVersion+int64(event.RosterVersion), recordingID, command.Update)
 	}
-	return b.addUpdate(event, int64(event.RosterVersion), recordingID, command.Update)
+	return b.addUpdate(event, int64(command.GetUpdateVersion(event.RosterVersion)), recordingID, command.Update)
 }
 
 // addUpdate takes an empty recordingID for all recordings of the lesson of event.

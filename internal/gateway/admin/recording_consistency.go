@@ -9,6 +9,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/recording"
+	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 // maxCurrentScopeCount bounds Client.currentScopes. An evicted scope costs another barrier.
@@ -68,7 +69,8 @@ func (c *Client) GetPlayableRecording(ctx context.Context, recordingID string) (
 }
 
 // applyCommandToStorage follows the commit of command with storeVersion to the outbox, and precedes the wait for the database.
-func (c *Client) applyCommandToStorage(ctx context.Context, command eventdb.RecordingCommand, target *eventdb.Recording, storeVersion uint64) error {
+// For a change of published, it returns the highest generation in the lesson's access log.
+func (c *Client) applyCommandToStorage(ctx context.Context, command eventdb.RecordingCommand, target *eventdb.Recording, storeVersion uint64) (loggedGeneration uint64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	switch {
@@ -86,9 +88,16 @@ func (c *Client) applyCommandToStorage(ctx context.Context, command eventdb.Reco
 		if err == nil {
 			err = recording.WritePublication(ctx, objects, publication)
 		}
+		var log recording.AccessLog
+		if err == nil {
+			log, err = recording.ReadAccessLog(ctx, objects, recording.GetPublicationLogName(target.MeetingID, target.LessonID))
+		}
 		if err != nil && !errors.Is(err, config.ErrRecordingDisabled) {
-			return &signaling.Error{Code: signaling.CodeUnavailable, Message: fmt.Sprintf("the change of published applies, but the storage lacks it; repeat it: %v", err)}
+			return 0, &signaling.Error{Code: signaling.CodeUnavailable, Message: fmt.Sprintf("the change of published applies, but the storage lacks it; repeat it: %v", err)}
+		}
+		for _, logged := range log.Publications {
+			loggedGeneration = max(loggedGeneration, store.GetGeneration(logged.StoreVersion))
 		}
 	}
-	return nil
+	return loggedGeneration, nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/recording"
 	"github.com/galewood-learning/galemeet/internal/recording/storage"
+	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 func (c *Client) executeTestStatement(t *testing.T, statement string, arguments ...any) {
@@ -62,18 +63,24 @@ func TestRecordingReadsAfterAFailoverHaveTheAcknowledgedCommands(t *testing.T) {
 	require.Equal(t, []eventdb.Recording{*found}, page.Items)
 }
 
-func TestRestoredDatabasePlaysNoUnpublishedRecording(t *testing.T) {
-	t.Parallel()
-	client, caller := startTestClient(t), &auth.Caller{ID: "operator"}
+func startRecordingClient(t *testing.T) (*Client, storage.Storage) {
+	client := startTestClient(t)
 	client.environment.Config.Recording.Directory = t.TempDir()
 	objects, err := client.openRecordingStorage()
 	require.NoError(t, err)
 	tables, err := client.openTables()
 	require.NoError(t, err)
 	require.NoError(t, storage.Prepare(t.Context(), objects, tables))
+	return client, objects
+}
+
+func TestRestoredDatabasePlaysNoUnpublishedRecording(t *testing.T) {
+	t.Parallel()
+	client, _ := startRecordingClient(t)
+	caller := &auth.Caller{ID: "operator"}
 	first, second, republished := client.addReadyRecording(t, time.UnixMilli(1)), client.addReadyRecording(t, time.UnixMilli(2)), client.addReadyRecording(t, time.UnixMilli(3))
 	require.NoError(t, client.UpdateLessonRecordings(t.Context(), caller, first, eventdb.RecordingUpdate{IsPublished: new(false)}))
-	_, err = client.UpdateRecording(t.Context(), caller, republished, eventdb.RecordingUpdate{IsPublished: new(true)})
+	_, err := client.UpdateRecording(t.Context(), caller, republished, eventdb.RecordingUpdate{IsPublished: new(true)})
 	require.NoError(t, err)
 	for _, target := range []*eventdb.Recording{first, second, republished} {
 		// The cursor stays, so that the outbox refills nothing.
@@ -83,4 +90,30 @@ func TestRestoredDatabasePlaysNoUnpublishedRecording(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, target == republished, found.IsPublished)
 	}
+}
+
+func TestPublicationSupersedesThoseOfAHigherGeneration(t *testing.T) {
+	t.Parallel()
+	client, objects := startRecordingClient(t)
+	target, caller := client.addReadyRecording(t, time.UnixMilli(1)), &auth.Caller{ID: "operator"}
+	// A restore on an empty host has returned from generation 3 to a lower one, with higher revisions.
+	require.NoError(t, recording.WritePublication(t.Context(), objects,
+		recording.Publication{MeetingID: target.MeetingID, LessonID: target.LessonID, StoreVersion: store.NewVersion(3, 1), IsPublished: true}))
+	for _, isPublished := range []bool{false, true, false} {
+		updated, err := client.UpdateRecording(t.Context(), caller, target, eventdb.RecordingUpdate{IsPublished: &isPublished, Metadata: map[string]string{"title": "first"}})
+		require.NoError(t, err)
+		require.Equal(t, isPublished, updated.IsPublished)
+		found, err := client.GetPlayableRecording(t.Context(), target.ID)
+		require.NoError(t, err)
+		require.Equal(t, isPublished, found.IsPublished)
+	}
+	updated, err := client.UpdateRecording(t.Context(), caller, target, eventdb.RecordingUpdate{Metadata: map[string]string{"title": "second"}})
+	require.NoError(t, err)
+	require.Equal(t, "second", updated.Metadata["title"])
+
+	client.executeTestStatement(t, "DELETE FROM recording_updates")
+	client.executeTestStatement(t, "UPDATE recordings SET is_published = 1")
+	found, err := client.GetPlayableRecording(t.Context(), target.ID)
+	require.NoError(t, err)
+	require.False(t, found.IsPublished, "the access log has another order than the database")
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/recording"
+	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/web"
 )
 
@@ -79,8 +80,15 @@ func (c *Client) commitRecordingCommand(ctx context.Context, command eventdb.Rec
 	if err := callStore(ctx, func(ctx context.Context) error { return c.outbox.AddChanges(ctx, changes) }); err != nil {
 		return err
 	}
-	if err := c.applyCommandToStorage(ctx, command, target, changes[0].RosterVersion); err != nil {
+	version := command.GetUpdateVersion(changes[0].RosterVersion)
+	loggedGeneration, err := c.applyCommandToStorage(ctx, command, target, version)
+	if err != nil {
 		return err
+	}
+	// A restore on an empty host can lower the generation, and the publications of a higher one would override this one. Its revision is above theirs.
+	if loggedGeneration > store.GetGeneration(version) {
+		command.MinGeneration, command.Update = loggedGeneration, &eventdb.RecordingUpdate{IsPublished: command.Update.IsPublished}
+		return c.commitRecordingCommand(ctx, command, target, readResult)
 	}
 	return c.callMeetingHistory(ctx, changes[0].RosterKey, readResult)
 }

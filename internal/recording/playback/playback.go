@@ -118,7 +118,9 @@ func (h *Handler) findRecording(request *http.Request) (*eventdb.Recording, erro
 func (h *Handler) openMedia(ctx context.Context, found *eventdb.Recording) (*recording.Media, error) {
 	key := [2]string{found.ID, found.IndexName}
 	if media, isCached := h.mediaByIndex.Get(key); isCached {
-		return media, nil
+		// A restored database can list a deleted recording, whose captions are in the cached index.
+		_, err := media.Objects.ReadRange(ctx, found.ID, found.IndexName, 0, 1)
+		return media, err
 	}
 	media, err := h.client.OpenRecording(ctx, found)
 	if err == nil {
