@@ -33,8 +33,10 @@ type capture struct {
 	videoTracks []*videoTrack
 	audioTracks []*audioTrack
 	freezes     []recording.Span
-	captions    []captions.Cue
-	lastMediaMs int64
+	// recentSilences has those that have ended after the last confirmed check.
+	recentSilences []memberSilence
+	captions       []captions.Cue
+	lastMediaMs    int64
 	// isFailingOver lasts from the loss of a transport until the next one is connected.
 	isFailingOver bool
 }
@@ -57,6 +59,7 @@ func (c *capture) acceptFrame(now time.Duration, source signaling.SourceID, time
 	}
 	c.addParticipant(participantID)
 	c.lastMediaMs = now.Milliseconds()
+	c.endSilence(now, source.GetMemberIndex())
 	return c.clocks.computeTimeMs(now, source, timestamp), true
 }
 
@@ -112,22 +115,6 @@ func (c *capture) observeConnection(now time.Duration) {
 		c.freezes = append(c.freezes, recording.Span{StartMs: max(c.lastMediaMs, (now - transportTimeout).Milliseconds()), EndMs: now.Milliseconds()})
 	}
 	c.isFailingOver = false
-}
-
-// observePublisherFailovers marks the time since the last frame of each member within the scope.
-func (c *capture) observePublisherFailovers(now time.Duration, memberIndexes []uint32) {
-	for _, index := range memberIndexes {
-		if _, isPermitted := c.permittedIDs[index]; !isPermitted {
-			continue
-		}
-		startTime := max(now-transportTimeout, 0)
-		for kind := signaling.SourceMicrophone; kind <= signaling.SourceScreen; kind++ {
-			if clock := c.clocks.bySource[signaling.MakeSourceID(index, kind)]; clock != nil {
-				startTime = max(startTime, clock.getSessionTime(clock.lastTimestamp))
-			}
-		}
-		c.freezes = append(c.freezes, recording.Span{StartMs: startTime.Milliseconds(), EndMs: now.Milliseconds()})
-	}
 }
 
 // getMediaTime returns how far the media has advanced. After a stall, frames still wait in the socket, and their segment must wait too.

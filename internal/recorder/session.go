@@ -154,6 +154,7 @@ func (s *session) handleEvent(now time.Duration, event client.Event) error {
 		s.capture.observeNotices(now, event.NoticeProgress, event.IsComplete)
 	case client.SessionCheckEvent:
 		s.confirmedTime, s.isEndConfirmed = max(s.confirmedTime, time.Duration(event.TimeMs)*time.Millisecond), event.IsLast
+		s.capture.discardConfirmedSilences(s.confirmedTime)
 	case client.PublisherFailoverEvent:
 		s.capture.observePublisherFailovers(now, event.MemberIndexes)
 	case client.SilenceEvent:

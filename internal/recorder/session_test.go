@@ -216,3 +216,20 @@ func TestSpeechBeforeSilenceIsInASegmentWithinFourSeconds(t *testing.T) {
 }
 
 func (*sessionTest) Subscribe([]client.Subscription) error { return nil }
+
+func TestFailoverThatIsReportedAfterTheMediaHasReturnedHasItsDuration(t *testing.T) {
+	runSessionTest(t, func(s *sessionTest) {
+		// This silence precedes an answered check.
+		s.advanceTime(time.Second, true)
+		s.advanceTime(time.Second, false)
+		s.advanceTime(2*time.Second, true)
+		s.isGatewayUnreachable = true
+		s.advanceTime(2*time.Second, false)
+		s.advanceTime(time.Second, true)
+		s.isGatewayUnreachable = false
+		s.events <- client.PublisherFailoverEvent{PublisherFailover: signaling.PublisherFailover{MemberIndexes: []uint32{makeAudio(0).SourceID.GetMemberIndex()}}}
+		s.advanceTime(2*time.Second, true)
+		require.NoError(s.t, s.endSession(errRemoved))
+		require.Equal(s.t, []recording.Gap{{Cause: recording.GapFreeze, TimeMs: 3980, DurationMs: 2020}}, s.buildIndex().Gaps)
+	})
+}

@@ -30,6 +30,8 @@ func (m *Meeting) findRecorderClient() *Client {
 // answerSessionCheck is silent during the commit of a pause or a stop, whose time in the roster is that commit's start.
 func (m *Meeting) answerSessionCheck(client *Client, clientTimeMs int64) {
 	if client == m.findRecorderClient() && !m.roster.IsEndingRecorderSession() {
+		// The answer implies that the recorder has every earlier failover.
+		m.flushPublisherFailovers()
 		m.recorder.lastCheck = answeredCheck{client.origin.SessionID, clientTimeMs, m.now}
 		client.send(&signaling.ServerMessage{SessionCheck: &signaling.SessionCheck{TimeMs: clientTimeMs}})
 	}
@@ -43,7 +45,10 @@ func (m *Meeting) sendLastSessionCheck() {
 	}
 	check := &signaling.SessionCheck{IsLast: true}
 	if last := m.recorder.lastCheck; last.sessionID == client.origin.SessionID {
-		check.TimeMs = last.clientTimeMs + min(m.now-last.answerTime, maxCheckExtension).Milliseconds()
+		// An extension into a stall would count as stored, and so shorten or hide its gap.
+		if check.TimeMs = last.clientTimeMs; m.now-last.answerTime <= maxCheckExtension {
+			check.TimeMs += (m.now - last.answerTime).Milliseconds()
+		}
 	}
 	client.send(&signaling.ServerMessage{SessionCheck: check})
 }

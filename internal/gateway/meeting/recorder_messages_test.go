@@ -19,7 +19,7 @@ func (p *participant) listSessionChecks() (checks []signaling.SessionCheck) {
 }
 
 func TestLastSessionCheckEndsAtTheStartOfASlowCommit(t *testing.T) {
-	for delay, expectedTimeMs := range map[time.Duration]int64{200 * time.Millisecond: 7200, 2 * time.Second: 7000 + maxCheckExtension.Milliseconds()} {
+	for delay, expectedTimeMs := range map[time.Duration]int64{200 * time.Millisecond: 7200, maxCheckExtension + time.Millisecond: 7000, 2 * time.Second: 7000} {
 		runScheduledLesson(t, func(t *testing.T, c *fakeCluster) {
 			c.scheduleRecordedLesson()
 			teacher := c.addTeacher()
