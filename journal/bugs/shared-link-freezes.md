@@ -27,3 +27,7 @@
 **State at 3360fe69.** About 1 decline in 24 breaks check 12. Some declines of a provider's link briefly suspend a few tiles that fit. A school line that fills freezes some: `school-line.yaml` has 1.7 violations of check 9 per run, and 86% smooth sessions. Simulated on 24 seeds from 8840001, `TestShareFollowsDeclineWithFewViewersPerForwarder` has 2 of 24 runs.
 
 **Later.** The group now [enters before a short queue overflows](../smoothness-targets.md#a-schools-line).
+
+**After the [fixes of base layers after a fall](shared-link-late-downshift.md#base-layers-after-a-fall),** `near-base-layers` fails 4 of 100 unused seeds, and `school-line.yaml` breaks check 9 in none of 12.
+
+If the line of five viewers with five tiles each falls to 1,100 kbps each, 12 of 100 runs still suspend a tile that fits for 3.5 s. The overflow's one measurement is up to a fifth too low, and only the next ramp corrects it. Dividing it by the congested members alone halved those violations, but on a line of 400 kbps each, failed runs rose from 5 to 11 of 100. That case has no test of its own.
