@@ -23,6 +23,7 @@ const (
 	StoreRecovery_ExportState_FullMethodName         = "/galemeet.cluster.v1.StoreRecovery/ExportState"
 	StoreRecovery_AllowBootstrap_FullMethodName      = "/galemeet.cluster.v1.StoreRecovery/AllowBootstrap"
 	StoreRecovery_HashUnmigratedStore_FullMethodName = "/galemeet.cluster.v1.StoreRecovery/HashUnmigratedStore"
+	StoreRecovery_CheckShardAddition_FullMethodName  = "/galemeet.cluster.v1.StoreRecovery/CheckShardAddition"
 )
 
 // StoreRecoveryClient is the client API for StoreRecovery service.
@@ -39,6 +40,8 @@ type StoreRecoveryClient interface {
 	AllowBootstrap(ctx context.Context, in *AllowBootstrapRequest, opts ...grpc.CallOption) (*AllowBootstrapResponse, error)
 	// Hashes the keys of a store that needs a migration, and therefore has no checkpoint.
 	HashUnmigratedStore(ctx context.Context, in *HashUnmigratedStoreRequest, opts ...grpc.CallOption) (*HashUnmigratedStoreResponse, error)
+	// Checks, before any meeting waits, what the addition of a shard will need from this member.
+	CheckShardAddition(ctx context.Context, in *CheckShardAdditionRequest, opts ...grpc.CallOption) (*CheckShardAdditionResponse, error)
 }
 
 type storeRecoveryClient struct {
@@ -98,6 +101,16 @@ func (c *storeRecoveryClient) HashUnmigratedStore(ctx context.Context, in *HashU
 	return out, nil
 }
 
+func (c *storeRecoveryClient) CheckShardAddition(ctx context.Context, in *CheckShardAdditionRequest, opts ...grpc.CallOption) (*CheckShardAdditionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckShardAdditionResponse)
+	err := c.cc.Invoke(ctx, StoreRecovery_CheckShardAddition_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // StoreRecoveryServer is the server API for StoreRecovery service.
 // All implementations must embed UnimplementedStoreRecoveryServer
 // for forward compatibility.
@@ -112,6 +125,8 @@ type StoreRecoveryServer interface {
 	AllowBootstrap(context.Context, *AllowBootstrapRequest) (*AllowBootstrapResponse, error)
 	// Hashes the keys of a store that needs a migration, and therefore has no checkpoint.
 	HashUnmigratedStore(context.Context, *HashUnmigratedStoreRequest) (*HashUnmigratedStoreResponse, error)
+	// Checks, before any meeting waits, what the addition of a shard will need from this member.
+	CheckShardAddition(context.Context, *CheckShardAdditionRequest) (*CheckShardAdditionResponse, error)
 	mustEmbedUnimplementedStoreRecoveryServer()
 }
 
@@ -133,6 +148,9 @@ func (UnimplementedStoreRecoveryServer) AllowBootstrap(context.Context, *AllowBo
 }
 func (UnimplementedStoreRecoveryServer) HashUnmigratedStore(context.Context, *HashUnmigratedStoreRequest) (*HashUnmigratedStoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method HashUnmigratedStore not implemented")
+}
+func (UnimplementedStoreRecoveryServer) CheckShardAddition(context.Context, *CheckShardAdditionRequest) (*CheckShardAdditionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckShardAddition not implemented")
 }
 func (UnimplementedStoreRecoveryServer) mustEmbedUnimplementedStoreRecoveryServer() {}
 func (UnimplementedStoreRecoveryServer) testEmbeddedByValue()                       {}
@@ -220,6 +238,24 @@ func _StoreRecovery_HashUnmigratedStore_Handler(srv interface{}, ctx context.Con
 	return interceptor(ctx, in, info, handler)
 }
 
+func _StoreRecovery_CheckShardAddition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckShardAdditionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreRecoveryServer).CheckShardAddition(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreRecovery_CheckShardAddition_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreRecoveryServer).CheckShardAddition(ctx, req.(*CheckShardAdditionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // StoreRecovery_ServiceDesc is the grpc.ServiceDesc for StoreRecovery service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -238,6 +274,10 @@ var StoreRecovery_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "HashUnmigratedStore",
 			Handler:    _StoreRecovery_HashUnmigratedStore_Handler,
+		},
+		{
+			MethodName: "CheckShardAddition",
+			Handler:    _StoreRecovery_CheckShardAddition_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -24,8 +24,10 @@ func TestRevocationOfAPITokenCoversItsMeetingTokens(t *testing.T) {
 	require.NoError(t, c.joinWithToken(t, 0, c.signAsPortal(t, "other")))
 
 	c.runCommand(t, "token", "revoke", c.apiToken)
+	revoked := *c
 	c.apiToken = strings.TrimSpace(c.runCommand(t, "token", "--api", "portal", "--scope", "meetings"))
 	require.Eventually(t, func() bool { return len(c.describeMeeting(t, "art").Roster.Members) == 1 }, stepTimeout, pollInterval)
+	revoked.callAPI(t, http.StatusUnauthorized, http.MethodPost, "/v1/tokens", tokenRequest)
 	require.ErrorContains(t, c.joinWithToken(t, 0, issued.Token), "revoked with the API token", "the meeting token outlives its issuer")
 	c.addMember(t, 0, tokenRequest)
 }

@@ -22,3 +22,17 @@ The script that showed `timetable-memory` treats a refused import as a failure o
 | 4cab3940 | 21,490, then refused | 1,687 MB | Passes |
 
 `TestScheduleQuotaCountsBytes` checks that accounting, including replacements. It does not measure memory.
+
+## Revocation, shard additions and leader changes
+
+A second reading, by the model tester `verify-control-2`, of the tests that changed since 4cab3940.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestNewShardStartsWithoutItsThirdMember` | Starts two real members instead of calling `decideStart` | Stricter. The old call gave no proof that the members had never voted, so no safe fix could pass it. The new test also requires a member that lost its disk to wait. It does not cover an addition that cannot proceed, which has [its own tests](../bugs/blocked-addition-freezes-meetings.md) now |
+| `TestRevocationOfAPITokenCoversItsMeetingTokens` | No expected failure; waits for the session's end instead of a marker token | Stricter: it names the error, and keeps another member. Its check of the revoked API token's 401 was dropped, and is restored |
+| `TestRevokeMeetingTokensOnRealCluster` | A bare ID has the exit status 3 | As strict: the same output, and an exact status. The changelog has the upgrade step |
+| `TestIssueTokenValidatesItsBody` | Expects `IssuerTokenID` | As strict: it still compares all claims |
+| `TestScheduleOutlivesItsRemovedZone` | Reads the reserved members of a new leader | Stricter: the old test called a function that the leader had stopped calling |
+| `TestRevocationEndsSessionThatResumedWithAnotherToken`, `SeparateDeployments`, `TestMemberStartsOnceItsPeersNamesResolve` | Further cases | Stricter |
+| `TestTermStartDoesNotProcessEverySchedule`, `TestOnlyBootstrapCommandCreatesStore` | Their setup is a function | The same assertions |

@@ -98,6 +98,8 @@ type Manager struct {
 	// member is nil until it has started.
 	member   *store.Member
 	isClosed bool
+	// portListeners hold the member's ports from reservePorts until its start.
+	portListeners []net.Listener
 }
 
 // New returns the manager of the store member that environment names. It takes
@@ -213,6 +215,7 @@ func (m *Manager) launchMember(mode store.StartMode) (*store.Member, error) {
 		options.PeerListenAddress = netip.AddrPortFrom(m.environment.Address, 0).String()
 	}
 	m.stoppedLog.releaseLog()
+	m.releasePortsLocked()
 	member, err := store.LaunchMember(options)
 	if err != nil {
 		return nil, err
@@ -259,5 +262,6 @@ func (m *Manager) Close() {
 	if m.stopEmulation != nil {
 		m.stopEmulation()
 	}
+	m.releasePortsLocked()
 	m.member, m.stopEmulation, m.isClosed = nil, nil, true
 }

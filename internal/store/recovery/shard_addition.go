@@ -45,7 +45,7 @@ func AddShards(ctx context.Context, environment *node.Environment, reportAdded f
 			return nil
 		default:
 			pendingNumber = shardCount + 1
-			if err := beginAddition(ctx, environment, global, pendingNumber); err != nil {
+			if err := beginAddition(ctx, environment, global, records.Entries); err != nil {
 				return fmt.Errorf("add shard %d: %w", pendingNumber, err)
 			}
 		}
@@ -92,8 +92,9 @@ func readStoredTopology(ctx context.Context, global *store.Client) (*config.Stor
 	return topology, cmp.Or(readErr, recordErr, err)
 }
 
-// beginAddition first checks every group that the copy needs, because meetings wait from this write until its end.
-func beginAddition(ctx context.Context, environment *node.Environment, global *store.Client, shardNumber int) error {
+// beginAddition adds the shard after those of records. It first checks all that the copy needs, because meetings wait from this write until its end.
+func beginAddition(ctx context.Context, environment *node.Environment, global *store.Client, records []store.Entry) error {
+	shardNumber := len(records) + 1
 	group := environment.SelectShardGroup(shardNumber)
 	if err := (&config.Topology{GlobalControllers: group.Config.GlobalControllers}).CheckResolved(); err != nil {
 		return err
@@ -109,6 +110,13 @@ func beginAddition(ctx context.Context, environment *node.Environment, global *s
 	record, err := encodeShardRecord(environment.Config.Shards[shardNumber-1])
 	if err != nil {
 		return err
+	}
+	sources, err := listSeedSources(ctx, environment, global, append(records, store.Entry{Key: store.GetShardKey(shardNumber), Value: []byte(record)}))
+	if err != nil {
+		return err
+	}
+	if err := waitForAdditionCheck(ctx, environment, global, shardNumber, sources); err != nil {
+		return fmt.Errorf("nothing was changed, because %w", err)
 	}
 	return global.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
 		// The write of LeaderKey ends the leader's term, which routes by the previous shard count.

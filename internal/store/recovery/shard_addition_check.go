@@ -1,0 +1,191 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/node"
+	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/sharding"
+	"github.com/galewood-learning/galemeet/internal/store"
+)
+
+// An addition cannot be canceled, and the moving meetings wait until the new shard serves. Its members first use their
+// ports, their disks and most of their paths during that wait, so the operator's command has them checked before it.
+
+// pathCheckTimeout lets TCP repeat one lost SYN.
+const pathCheckTimeout = 2 * time.Second
+
+// CheckShardAddition implements clusterpb.StoreRecoveryServer.
+func (m *Manager) CheckShardAddition(ctx context.Context, request *clusterpb.CheckShardAdditionRequest) (*clusterpb.CheckShardAdditionResponse, error) {
+	if err := m.authorizeCaller(ctx, pki.RoleOperator); err != nil {
+		return nil, err
+	}
+	if m.firstStart != nil {
+		if err := m.checkNewShardMember(ctx, request.GetDatabaseBytes()); err != nil {
+			return nil, status.Error(codes.FailedPrecondition, err.Error())
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, pathCheckTimeout)
+	defer cancel()
+	reachedAddresses := make([]string, len(request.GetAddresses()))
+	var dials sync.WaitGroup
+	for index, address := range request.GetAddresses() {
+		dials.Go(func() {
+			if connection, err := m.environment.Network.DialTCP(ctx, address); err == nil {
+				reachedAddresses[index] = address
+				_ = connection.Close() // It has carried no data.
+			}
+		})
+	}
+	dials.Wait()
+	return &clusterpb.CheckShardAdditionResponse{ReachedAddresses: slices.DeleteFunc(reachedAddresses, func(address string) bool { return address == "" })}, nil
+}
+
+func (m *Manager) checkNewShardMember(ctx context.Context, databaseBytes int64) error {
+	if err := m.reservePorts(); err != nil {
+		return err
+	}
+	if !store.HasRoomForCopy(string(m.directory), databaseBytes) {
+		return fmt.Errorf("its disk has no room for a log and a database of %d bytes", databaseBytes)
+	}
+	global, err := store.NewClusterClient(m.firstStart.environment)
+	if err != nil {
+		return err
+	}
+	defer global.Close()
+	ctx, cancel := context.WithTimeout(ctx, pathCheckTimeout)
+	defer cancel()
+	if _, err := global.ReadEntry(ctx, store.ShardAdditionKey); err != nil {
+		return fmt.Errorf("it cannot read from the global controllers of its cluster file: %w", err)
+	}
+	return nil
+}
+
+// reservePorts listens on the store addresses of a member that has not started, and closes each connection to them.
+func (m *Manager) reservePorts() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.member != nil || m.isClosed || len(m.portListeners) > 0 {
+		return nil
+	}
+	// The start would wait for these names too.
+	if err := m.configured.CheckResolved(); err != nil {
+		return err
+	}
+	own := m.configured.FindGlobalController(m.options.Name)
+	for _, address := range []string{own.StoreClientAddress, own.StorePeerAddress} {
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			m.releasePortsLocked()
+			return err
+		}
+		m.portListeners = append(m.portListeners, listener)
+		go func() {
+			for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+				_ = connection.Close() // It has carried no data.
+			}
+		}()
+	}
+	return nil
+}
+
+func (m *Manager) releasePortsLocked() {
+	for _, listener := range m.portListeners {
+		_ = listener.Close() // It fails only if it is already closed.
+	}
+	m.portListeners = nil
+}
+
+// waitForAdditionCheck repeats checkAddition until it passes. Once ctx has ended, it returns the error of the last complete one.
+func waitForAdditionCheck(ctx context.Context, environment *node.Environment, global *store.Client, shardNumber int, sources []seedSource) (lastErr error) {
+	for isActive := true; isActive; isActive = clock.Sleep(ctx, retryInterval) {
+		err := checkAddition(ctx, environment, global, shardNumber, sources)
+		if err == nil {
+			return nil
+		}
+		if deadline, hasDeadline := ctx.Deadline(); lastErr == nil || ctx.Err() == nil && (!hasDeadline || time.Now().Before(deadline)) {
+			lastErr = err
+		}
+	}
+	return lastErr
+}
+
+// checkAddition needs every new member, but only one member of each source and a majority of the global controllers.
+func checkAddition(ctx context.Context, environment *node.Environment, global *store.Client, shardNumber int, sources []seedSource) error {
+	var databaseBytes int64
+	var memberTargets, globalTargets [][]string
+	for _, source := range sources {
+		sourceBytes, err := readDatabaseBytes(ctx, global.GetShards().GetClient(source.shardNumber))
+		if err != nil {
+			return fmt.Errorf("shard %d reports no size: %w", source.shardNumber, err)
+		}
+		var addresses, clientAddresses []string
+		for _, member := range source.members {
+			addresses, clientAddresses = append(addresses, member.Address), append(clientAddresses, member.StoreClientAddress)
+		}
+		databaseBytes, memberTargets = max(databaseBytes, sourceBytes), append(memberTargets, addresses, clientAddresses)
+	}
+	members := environment.Config.Shards[shardNumber-1].Members
+	for _, member := range members {
+		memberTargets = append(memberTargets, []string{member.Address}, []string{member.StorePeerAddress})
+		globalTargets = append(globalTargets, []string{member.StoreClientAddress})
+	}
+	if errs := checkMembers(ctx, environment, shardNumber, members, memberTargets, databaseBytes); len(errs) > 0 {
+		return errs[0]
+	}
+	controllers := environment.ListGlobalControllers()
+	if errs := checkMembers(ctx, environment, sharding.GlobalGroup, controllers, globalTargets, 0); len(controllers)-len(errs) <= len(controllers)/2 {
+		return errs[0]
+	}
+	return nil
+}
+
+func readDatabaseBytes(ctx context.Context, client *store.Client) (databaseBytes int64, _ error) {
+	err := client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
+		response, err := etcdserverpb.NewMaintenanceClient(member.ActiveConnection()).Status(ctx, &etcdserverpb.StatusRequest{})
+		databaseBytes = response.GetDbSizeInUse()
+		return err
+	})
+	return databaseBytes, err
+}
+
+// checkMembers returns an error for each of members that fails CheckShardAddition, or reaches no address of one of targets.
+// A member's own failure precedes the failed paths, which it can have caused.
+func checkMembers(ctx context.Context, environment *node.Environment, shardNumber int, members []config.GlobalController, targets [][]string, databaseBytes int64) []error {
+	peers, closePeers, err := dialMembers(environment.Network, shardNumber, members)
+	if err != nil {
+		return slices.Repeat([]error{err}, len(members))
+	}
+	defer closePeers()
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	memberErrs, pathErrs := make([]error, len(peers)), make([]error, len(peers))
+	var checks sync.WaitGroup
+	for index, member := range peers {
+		checks.Go(func() {
+			response, err := member.client.CheckShardAddition(ctx, &clusterpb.CheckShardAdditionRequest{Addresses: slices.Concat(targets...), DatabaseBytes: databaseBytes})
+			isReached := func(address string) bool { return slices.Contains(response.GetReachedAddresses(), address) }
+			if err != nil {
+				memberErrs[index] = fmt.Errorf("member %q is not ready: %s", member.name, status.Convert(err).Message())
+			} else if missed := slices.IndexFunc(targets, func(addresses []string) bool { return !slices.ContainsFunc(addresses, isReached) }); missed >= 0 {
+				pathErrs[index] = fmt.Errorf("member %q cannot connect to %s; check the firewalls", member.name, strings.Join(targets[missed], " or "))
+			}
+		})
+	}
+	checks.Wait()
+	return slices.DeleteFunc(append(memberErrs, pathErrs...), func(err error) bool { return err == nil })
+}
