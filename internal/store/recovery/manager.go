@@ -176,6 +176,7 @@ func (m *Manager) StartMember(ctx context.Context) (*store.Member, error) {
 			if err := os.RemoveAll(m.directory.getPath(previousDirectory)); err != nil {
 				m.environment.Logger.Error("replaced store data cannot be deleted", "error", err)
 			}
+			m.recordStartedPeers(member)
 			m.restoreDiskReserve(member, mode)
 			return member, nil
 		}

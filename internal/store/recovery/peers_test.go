@@ -4,16 +4,20 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/node"
+	"github.com/galewood-learning/galemeet/internal/node/nodetest"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
@@ -88,4 +92,22 @@ func TestMemberStartsOnceItsPeersNamesResolve(t *testing.T) {
 	}
 	cancel()
 	require.ErrorContains(t, <-startErrs, "wait for a store quorum")
+}
+
+func TestMembersFindPeerWhoseNameNowResolvesToAnotherHost(t *testing.T) {
+	s := startTestStore(t, 3)
+	require.Eventually(t, func() bool {
+		return !slices.ContainsFunc(s.listMembers(), func(member int) bool {
+			return !fileutil.Exist(filepath.Join(s.getDirectory(member), startedPeersFileName))
+		})
+	}, testTimeout, pollInterval, "a member has recorded no peers")
+	s.killMembers(1, 2)
+	// The restarted members read the addresses that a changed DNS record would give them.
+	moved := *s.cluster
+	moved.Topology = *s.cluster.Clone()
+	moved.GlobalControllers[0] = nodetest.NewCluster(t, 3, "north").GlobalControllers[0]
+	require.NoError(t, moved.Write(filepath.Join(s.cluster.Directory, config.FileName)))
+	s.startMembers(startWithRecovery, 1, 2)
+	s.writeKeys(1)
+	s.requireKeysOn(0, 1, 2)
 }
