@@ -64,8 +64,6 @@ type growthModel struct {
 	// The present period of growth began at growthStartedAt, with a peak of growthStartCount members.
 	growthStartedAt  time.Duration
 	growthStartCount int
-	// slowShare is the highest arrival share that only a slow arrival has explained.
-	slowShare float64
 	// isRecorded is set once the history has the meeting's size.
 	isRecorded bool
 	// censoredSample stands for the meeting in growthHistory.allSizes until then.
@@ -129,7 +127,7 @@ func (g *growthModel) computeSustainedShare(horizonTime time.Duration, history *
 func (g *growthModel) predictSustainedShare(history *growthHistory) float64 {
 	sustainedShare, isMeasured := g.computeSustainedShare(sustainedGrowthHorizon, history)
 	if !isMeasured && g.declaredSize <= largeMeetingMemberCount {
-		sustainedShare = max(history.meanSustainedShare, history.recentSlowShare)
+		sustainedShare = history.meanSustainedShare
 	}
 	return sustainedShare
 }

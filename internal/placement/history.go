@@ -22,9 +22,6 @@ type growthHistory struct {
 	// meanSustainedShare is the mean of computeSustainedShare over the growing meetings, and stands for those in which it
 	// is not measured. They count as zero, so a burst of them gets no more credit in total than the measured ones have.
 	meanSustainedShare float64
-	// recentSlowShare is the mean growthModel.slowShare of the undeclared meetings that have stopped growing.
-	// It stands for new meetings when a period begins, and none is measured yet.
-	recentSlowShare float64
 
 	// Each meeting counts as young with the weight computeDecay(age). youngCount sums those weights, youngSeconds
 	// is its integral, and youngJoinCount sums the weighted joins. All three decay, and are as of updatedAt.
@@ -40,7 +37,6 @@ func (h *growthHistory) recordSize(growth *growthModel) {
 	case growth.declaredSize > 0:
 		h.declaredCount, h.attendedShares = historyRetention*h.declaredCount+1, historyRetention*h.attendedShares+min(size/float64(growth.declaredSize), 1)
 	default:
-		h.recentSlowShare = historyRetention*h.recentSlowShare + (1-historyRetention)*growth.slowShare
 		h.completedSizes.addSample(growth.PeakMemberCount, size)
 		h.allSizes.removeSample(growth.censoredSample)
 		h.allSizes.addSample(growth.PeakMemberCount, size)
@@ -63,7 +59,6 @@ func (h *growthHistory) recordSustainedGrowth(meetings []*Meeting) {
 		// A class that completes within imminentTime is no evidence of slow arrivals.
 		imminentShare, _ := meeting.growth.computeSustainedShare(imminentTime, h)
 		shareSum += share - imminentShare
-		meeting.growth.slowShare = max(meeting.growth.slowShare, share-imminentShare)
 	}
 	h.meanSustainedShare = shareSum / float64(max(len(meetings), 1))
 }

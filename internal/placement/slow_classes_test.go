@@ -59,10 +59,18 @@ func newFleetAfterPeriods(t *testing.T, memberInterval time.Duration) *Fleet {
 }
 
 func TestEarlierSlowClassesKeepCapacityForLastMembersOfTheNext(t *testing.T) {
-	const meetingCount = 20
-	admittedCount := meetingCount - openMeetings(newFleetAfterPeriods(t, 3*time.Second), meetingCount, initialMemberCount, 500*time.Millisecond, 3*time.Second)
-	require.InDelta(t, forwarderKbps/memberKbps/initialMemberCount-1, admittedCount, 1, "admitted classes")
-	require.Zero(t, openMeetings(newFleetAfterPeriods(t, 300*time.Millisecond), meetingCount, 2, 500*time.Millisecond, 3*time.Second), "pairs that are refused after fast classes")
+	knownbug.ExpectFailure(t, "running-classes-refused", "admitted classes", func(t *testing.T) {
+		const meetingCount = 20
+		admittedCount := meetingCount - openMeetings(newFleetAfterPeriods(t, 3*time.Second), meetingCount, initialMemberCount, 500*time.Millisecond, 3*time.Second)
+		require.InDelta(t, forwarderKbps/memberKbps/initialMemberCount-1, admittedCount, 1, "admitted classes")
+	})
+}
+
+// The pairs fill a fifth of the forwarder. Until the ninth opens, they cause the same events as the classes of the preceding test.
+func TestPairsAreAdmittedAfterFastAndSlowClasses(t *testing.T) {
+	for _, memberInterval := range []time.Duration{300 * time.Millisecond, 3 * time.Second} {
+		require.Zero(t, openMeetings(newFleetAfterPeriods(t, memberInterval), 20, 2, 500*time.Millisecond, 3*time.Second), "pairs that are refused after classes with a member per %v", memberInterval)
+	}
 }
 
 func TestSmallMeetingsWithLateMembersReserveNoClass(t *testing.T) {

@@ -5,7 +5,7 @@
 - **Cause:** imminent growth came from a join rate with a memory of 1.5 s, so a slow class looked like a small meeting however long it grew.
 - **Fix:** a rate that has lasted for 12 s is extrapolated over a minute. Younger meetings borrow the mean gain of all growing meetings. This growth only refuses new meetings.
 - **Failed attempts:** lending the whole arrival share, also that of fast classes, made tutoring sessions count as classes. `herding.yaml` refused a join on 3 of 3 seeds. Adding the growth to the imminent load also changed the ranking of forwarders, and `TestDistributeJoinsWithStaleReports` reached 1.253 times the mean load, against 1.25.
-- **Still open:** unless the leader has seen slow classes before, those that open within about 15 s of the first give no evidence yet. Their first joins equal those of a burst of small meetings, which must be admitted.
+- **Still open:** classes that open within about 15 s of the first give no evidence yet. Their first joins equal those of a burst of small meetings, which must be admitted.
 - **Cost:** none showed in the pass counts or admissions of ten scenarios on ten seeds each (simulator, flow mode).
 - **Tests:** `TestSlowlyFillingClassesKeepCapacityForTheirLastMembers`. `TestSlowClassesThatOpenTogetherKeepCapacityForTheirLastMembers` is an expected failure.
 
@@ -37,9 +37,9 @@ None was kept. The only rule that reaches 95% in both columns refuses 36% of the
 
 The order of refusals does hold: in all 20 runs of the present rule, the leader placed its last new meeting at least 14 s before it first refused a member.
 
-## Third attempt, kept
+## Third attempt, undone
 
-Schools repeat their periods, but the leader forgot a slow arrival as soon as its class was complete. It now remembers the mean slow share of the last 200 undeclared meetings, and credits each new one with it. `TestEarlierSlowClassesKeepCapacityForLastMembersOfTheNext` admitted all 20 classes before, where 8 fit.
+Schools repeat their periods, but the leader forgot a slow arrival as soon as its class was complete. This attempt remembered the mean slow share of the last 200 undeclared meetings, and credited each new one with it. Without it, `TestEarlierSlowClassesKeepCapacityForLastMembersOfTheNext` admits all 20 classes, where 8 fit, and is an expected failure.
 
 Simulator in flow mode, mean of seeds 8101 to 8105. Each workload follows 30 periods of 10 classes that fill over 60 s:
 
@@ -49,7 +49,7 @@ Simulator in flow mode, mean of seeds 8101 to 8105. Each workload follows 30 per
 | Within 150 s | The same | 91 | 37 |
 | `small-meeting-burst.yaml` | Refused sessions | 0 | 299 |
 
-**Cost.** The last row: after slow classes, a burst of small meetings that would not fit as classes is refused until the leader has learned their size, for up to 27 s in one run. The next section shows that no rule avoids both. A new meeting can retry, while a running class stays incomplete. Without such a history, `small-meeting-burst`, `herding`, `overload`, `period-change` and `overflow` admit the same number of sessions as before. A new leader starts without the history.
+The last row is [a regression](slow-classes-refuse-burst.md): it refused meetings that fit. The next section shows that no rule avoids both.
 
 ## A workload that no admission rule can serve
 
