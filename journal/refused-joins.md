@@ -46,12 +46,12 @@ The simulator's members without packets open a new connection for each retry, so
 
 **Found by** a model developer (refused-joins-saturate-control-plane). The changes above make a retry cheaper, but the leader's interval ends at 14 s, so the rate still grew with the number of waiting students.
 
-Each gateway now counts the connections of students whose last join it has refused for capacity, as the owner or for a new meeting. `RetryPacer` extends their mean interval to that count divided by 100 per second and processor, and the timeout of the unjoined connection with it. It has no effect below about 300 waiting students per processor, or 50 in an overload's first seconds.
+Each gateway now counts the connections of students whose joins it has refused for capacity for a minute, as the owner or for a new meeting. [Pacing them from their first refusal](bugs/pacing-delays-overflow.md) delayed their entry into an overflow zone. `RetryPacer` extends their mean interval to that count divided by 100 per second and processor, and the timeout of the unjoined connection with it. It has no effect below about 300 waiting students per processor.
 
 - **The leader cannot do this.** It does not see the retries that an owner answers from its memory. The earlier expected failure measured the leader's intervals, so it was replaced.
 - **A queue of retry times** would be fairer, but a client that retries early would lengthen it for all others. A connection counts once.
 
-`BenchmarkRefusedJoins` with 9,000 clients, of which 7,000 wait, made 689 retries per second before and 541 after, and no connection was closed. Its three gateways had two processors each, so the bound was 600. These are real processes on two shared vCPUs, one run each.
+`BenchmarkRefusedJoins` with 9,000 clients, of which 7,000 wait, made 689 retries per second before and 541 after, and no connection was closed. Its three gateways had two processors each, so the bound was 600. These are real processes on two shared vCPUs, one run each, when pacing began at the first refusal.
 
 **Cost.** Returned capacity reaches the last student up to 15 ms later per waiting student and processor: 37 s with 10,000 on four processors. Teachers, recorders and resumes are not paced. The simulator has no pacer.
 
@@ -64,6 +64,7 @@ Each gateway now counts the connections of students whose last join it has refus
 
 ## Open
 
+- **Early in an overload, the rate of retries still grows with the waiting students**, since none is paced before it has waited for a minute. `TestRetriesHaveBoundedRateEarlyInOverload` is an expected failure.
 - **Scale 13 has not run with these changes.** By the figures above they save about 0.45 of the two control cores at 750 retries per second.
 - **The arrivals may saturate those cores without any retry.** About 600 joins per second arrive between 8 and 18 s, and a join costs the gateways and the store 3.8 ms ([gateway.md](../docs/gateway.md#measurements)).
 - A queue at the owner, which admits waiting students when capacity returns, would need no retries. It changes the protocol.

@@ -11,8 +11,12 @@ import (
 // retriesPerProcessorSecond keeps the retries of refused students, which cost up to 1 ms each, within a tenth of the gateway's processors.
 const retriesPerProcessorSecond = 100
 
-// RetryPacer bounds the rate at which the students that a gateway has refused for lack of capacity retry. It lengthens
-// their retry intervals in proportion to their number (journal/refused-joins.md). It is safe for concurrent use.
+// overflowStartTime is the time within which an overflow zone takes meetings. A student is paced only after waiting for that long,
+// because a retry interval cannot be shortened when the zone arrives.
+const overflowStartTime = time.Minute
+
+// RetryPacer bounds the rate of retries of the students that a gateway has refused for lack of capacity for overflowStartTime.
+// It lengthens their retry intervals in proportion to their number (journal/refused-joins.md). It is safe for concurrent use.
 type RetryPacer struct {
 	retrySpacing time.Duration
 	waitingCount atomic.Int64
@@ -26,6 +30,8 @@ func NewRetryPacer(processorCount int) *RetryPacer {
 // PacedJoin is the state of one connection in a RetryPacer. It counts once, however often it retries. The zero value does not count.
 type PacedJoin struct {
 	pacer *RetryPacer
+	// unpacedTime sums the connection's retry intervals until they reach overflowStartTime.
+	unpacedTime time.Duration
 	// extension is what the pacer has added to the last retry interval.
 	extension time.Duration
 }
@@ -37,8 +43,13 @@ func (j *PacedJoin) PaceRefusal(pacer *RetryPacer, random rand.Source, role sign
 	if pacer == nil || refusal.Code != signaling.CodeOverloaded || refusal.RetryAfterMs == 0 || role != signaling.RoleStudent || join.Resume {
 		return refusal
 	}
+	interval := time.Duration(refusal.RetryAfterMs) * time.Millisecond
+	if j.unpacedTime < overflowStartTime {
+		j.unpacedTime += interval
+		return refusal
+	}
 	j.pacer = pacer
-	mean, interval := time.Duration(pacer.waitingCount.Add(1))*pacer.retrySpacing, time.Duration(refusal.RetryAfterMs)*time.Millisecond
+	mean := time.Duration(pacer.waitingCount.Add(1)) * pacer.retrySpacing
 	if mean*3/2 <= interval {
 		return refusal
 	}
@@ -53,7 +64,7 @@ func (j *PacedJoin) EndWait() {
 	if j.pacer != nil {
 		j.pacer.waitingCount.Add(-1)
 	}
-	*j = PacedJoin{}
+	j.pacer, j.extension = nil, 0
 }
 
 // GetUnjoinedTimeout returns UnjoinedTimeout, extended like the last retry interval.
