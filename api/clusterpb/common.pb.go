@@ -444,16 +444,14 @@ func (x *Assignment) GetOpenLessonAwaitsImport() bool {
 
 // Lesson is lesson.Lesson.
 type Lesson struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Id          int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Title       string                 `protobuf:"bytes,2,opt,name=title,proto3" json:"title,omitempty"`
-	StartUnixMs int64                  `protobuf:"varint,3,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
-	EndUnixMs   int64                  `protobuf:"varint,4,opt,name=end_unix_ms,json=endUnixMs,proto3" json:"end_unix_ms,omitempty"`
-	Policy      *LessonPolicy          `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
-	IsOnDemand  bool                   `protobuf:"varint,6,opt,name=is_on_demand,json=isOnDemand,proto3" json:"is_on_demand,omitempty"`
-	IsDeleted   bool                   `protobuf:"varint,7,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
-	// Set for the lesson that rule 3 of docs/lessons.md selected by the global leader's clock.
-	IsCurrent     bool `protobuf:"varint,8,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Title         string                 `protobuf:"bytes,2,opt,name=title,proto3" json:"title,omitempty"`
+	StartUnixMs   int64                  `protobuf:"varint,3,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
+	EndUnixMs     int64                  `protobuf:"varint,4,opt,name=end_unix_ms,json=endUnixMs,proto3" json:"end_unix_ms,omitempty"`
+	Policy        *LessonPolicy          `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
+	IsOnDemand    bool                   `protobuf:"varint,6,opt,name=is_on_demand,json=isOnDemand,proto3" json:"is_on_demand,omitempty"`
+	IsDeleted     bool                   `protobuf:"varint,7,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,13 +531,6 @@ func (x *Lesson) GetIsOnDemand() bool {
 func (x *Lesson) GetIsDeleted() bool {
 	if x != nil {
 		return x.IsDeleted
-	}
-	return false
-}
-
-func (x *Lesson) GetIsCurrent() bool {
-	if x != nil {
-		return x.IsCurrent
 	}
 	return false
 }
@@ -1336,7 +1327,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\x17has_unscheduled_members\x18\x15 \x01(\bR\x15hasUnscheduledMembers\x129\n" +
 	"\x19unscheduled_until_unix_ms\x18\x16 \x01(\x03R\x16unscheduledUntilUnixMs\x12#\n" +
 	"\rawaits_import\x18\x17 \x01(\bR\fawaitsImport\x129\n" +
-	"\x19open_lesson_awaits_import\x18\x18 \x01(\bR\x16openLessonAwaitsImportJ\x04\b\x10\x10\x11\"\x8d\x02\n" +
+	"\x19open_lesson_awaits_import\x18\x18 \x01(\bR\x16openLessonAwaitsImportJ\x04\b\x10\x10\x11\"\xee\x01\n" +
 	"\x06Lesson\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12\"\n" +
@@ -1346,9 +1337,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\fis_on_demand\x18\x06 \x01(\bR\n" +
 	"isOnDemand\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\a \x01(\bR\tisDeleted\x12\x1d\n" +
-	"\n" +
-	"is_current\x18\b \x01(\bR\tisCurrent\"\xc2\x03\n" +
+	"is_deleted\x18\a \x01(\bR\tisDeleted\"\xc2\x03\n" +
 	"\fLessonPolicy\x12\x19\n" +
 	"\bmute_all\x18\x01 \x01(\bR\amuteAll\x12\x16\n" +
 	"\x06locked\x18\x02 \x01(\bR\x06locked\x12\x14\n" +

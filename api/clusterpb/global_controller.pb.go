@@ -899,8 +899,10 @@ type AssignmentUpdate struct {
 	ShardAvailability []bool `protobuf:"varint,30,rep,packed,name=shard_availability,json=shardAvailability,proto3" json:"shard_availability,omitempty"`
 	// Whether a recent GatewayLoad of any gateway has is_refusing_connections.
 	HasRefusingGateway bool `protobuf:"varint,40,opt,name=has_refusing_gateway,json=hasRefusingGateway,proto3" json:"has_refusing_gateway,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The leader's wall clock, by which it routes joins to lessons.
+	LeaderUnixMs  int64 `protobuf:"varint,41,opt,name=leader_unix_ms,json=leaderUnixMs,proto3" json:"leader_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AssignmentUpdate) Reset() {
@@ -973,6 +975,13 @@ func (x *AssignmentUpdate) GetHasRefusingGateway() bool {
 		return x.HasRefusingGateway
 	}
 	return false
+}
+
+func (x *AssignmentUpdate) GetLeaderUnixMs() int64 {
+	if x != nil {
+		return x.LeaderUnixMs
+	}
+	return 0
 }
 
 type DrainIncarnationRequest struct {
@@ -3073,7 +3082,7 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x14\n" +
 	"\x12EndMeetingResponse\"J\n" +
 	"\x17WatchAssignmentsRequest\x12/\n" +
-	"\x13gateway_incarnation\x18\x01 \x01(\x04R\x12gatewayIncarnation\"\xc9\x02\n" +
+	"\x13gateway_incarnation\x18\x01 \x01(\x04R\x12gatewayIncarnation\"\xef\x02\n" +
 	"\x10AssignmentUpdate\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\bR\bsnapshot\x12A\n" +
 	"\vassignments\x18\x02 \x03(\v2\x1f.galemeet.cluster.v1.AssignmentR\vassignments\x125\n" +
@@ -3081,7 +3090,8 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\rprobe_targets\x18\n" +
 	" \x03(\v2\x19.galemeet.cluster.v1.NodeR\fprobeTargets\x12-\n" +
 	"\x12shard_availability\x18\x1e \x03(\bR\x11shardAvailability\x120\n" +
-	"\x14has_refusing_gateway\x18( \x01(\bR\x12hasRefusingGateway\";\n" +
+	"\x14has_refusing_gateway\x18( \x01(\bR\x12hasRefusingGateway\x12$\n" +
+	"\x0eleader_unix_ms\x18) \x01(\x03R\fleaderUnixMs\";\n" +
 	"\x17DrainIncarnationRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\x1a\n" +
 	"\x18DrainIncarnationResponse\"N\n" +

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
@@ -36,6 +37,8 @@ type clusterView struct {
 	// fleetRefusals has those of all gateways, because a client can spend its whole member timeout at others than its owner.
 	// It is separate, so that another gateway's lasting overload does not use up the maxExpiryDeferral of refusals.
 	fleetRefusals refusalPeriod
+	// leaderClockOffsetMs is the last AssignmentUpdate.leader_unix_ms minus the boot time of its arrival, or zero before the first.
+	leaderClockOffsetMs atomic.Int64
 
 	mutex sync.Mutex
 	// lastContactTime is that of the leader's last message. availableSince starts the
@@ -87,6 +90,18 @@ func (v *clusterView) noteLeaderContact(shardAvailability []bool) {
 	defer v.mutex.Unlock()
 	v.recordOutages(now)
 	v.lastContactTime, v.shardAvailability = now, shardAvailability
+}
+
+func (v *clusterView) recordLeaderTime(unixMs int64) {
+	v.leaderClockOffsetMs.Store(unixMs - clock.ReadBootTime().Milliseconds())
+}
+
+// readLeaderUnixMs implements meeting.Services.ReadLeaderUnixMs.
+func (v *clusterView) readLeaderUnixMs() int64 {
+	if offsetMs := v.leaderClockOffsetMs.Load(); offsetMs != 0 {
+		return offsetMs + clock.ReadBootTime().Milliseconds()
+	}
+	return 0
 }
 
 // listFailingShards returns the shards that have served the leader, and have failed this gateway's requests, for storeSilenceTimeout.

@@ -191,6 +191,7 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 		GetHeartbeatInterval: endpoint.hub.GetHeartbeatInterval,
 		CheckRevocation:      g.revocations.CheckSessionToken,
 		ReadAssignment:       g.cluster.readStoredAssignment,
+		ReadLeaderUnixMs:     g.cluster.readLeaderUnixMs,
 		ReadClock:            clock.ReadBootTime,
 		IsZonePartitioned:    func() bool { return g.cluster.membership.IsZonePartitioned() },
 		MayBePartitioned:     g.mayBePartitioned,

@@ -42,6 +42,7 @@ func (c *virtualCluster) startGateway(index int) {
 		Logger: slog.New(slog.DiscardHandler), PromptMessages: meeting.NewPromptMessageLimiter(), ChatBudget: meeting.NewChatBudget(), InputLimiter: &meeting.InputLimiter{},
 		GetHeartbeatInterval: func() time.Duration { return signaling.HeartbeatInterval },
 		ReadAssignment:       c.readAssignment,
+		ReadLeaderUnixMs:     func() int64 { return time.Now().UnixMilli() },
 		CheckRevocation:      func(*auth.Claims) *signaling.Error { return nil },
 	})}
 	g.router.registry.setIncarnation(g.incarnation)

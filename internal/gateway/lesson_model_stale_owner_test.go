@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/system"
 )
 
@@ -78,22 +77,41 @@ type slowSystem struct{ system.Real }
 func (slowSystem) ReadWallClock() time.Time { return time.Now().Add(-12 * time.Second) }
 
 func TestOwnerWithSlowClockTakesNoNewcomerAfterBoundary(t *testing.T) {
-	knownbug.ExpectFailure(t, "skewed-boundary", "the student is in the previous lesson", func(t *testing.T) {
-		runWithModel(t, 0, func(r *modelRun) {
-			for _, g := range r.cluster.gateways {
-				g.router.registry.services.System = slowSystem{}
-			}
-			previous := r.storeSchedule(nil, modelSchedule{start: time.Now().Add(-time.Hour), end: time.Now().Add(10 * time.Minute)})
-			r.addLessonAfter(6 * time.Minute)
-			r.requireJoin("t1", "joined")
-			time.Sleep(58 * time.Second)
-			for index := range 6 {
-				student := r.startSession(modelSession{participantID: fmt.Sprint("s", index)}, nil, signaling.Join{})
-				time.Sleep(time.Second)
-				var lessonID int64
-				r.cluster.update(func() { lessonID = student.client.lessonID })
-				require.NotEqual(r.t, r.lessonIDs[previous], lessonID, "the student is in the previous lesson")
-			}
-		})
+	runWithModel(t, 0, func(r *modelRun) {
+		for _, g := range r.cluster.gateways {
+			g.router.registry.services.System = slowSystem{}
+		}
+		previous := r.storeSchedule(nil, modelSchedule{start: time.Now().Add(-time.Hour), end: time.Now().Add(10 * time.Minute)})
+		r.addLessonAfter(6 * time.Minute)
+		r.requireJoin("t1", "joined")
+		time.Sleep(58 * time.Second)
+		for index := range 6 {
+			student := r.startSession(modelSession{participantID: fmt.Sprint("s", index)}, nil, signaling.Join{})
+			time.Sleep(time.Second)
+			var lessonID int64
+			r.cluster.update(func() { lessonID = student.client.lessonID })
+			require.NotEqual(r.t, r.lessonIDs[previous], lessonID, "the student is in the previous lesson")
+		}
+	})
+}
+
+// fastSystem has a wall clock that is 12 s ahead.
+type fastSystem struct{ system.Real }
+
+func (fastSystem) ReadWallClock() time.Time { return time.Now().Add(12 * time.Second) }
+
+func TestOwnerWithFastClockTakesNoNewcomerBeforeBoundary(t *testing.T) {
+	runWithModel(t, 0, func(r *modelRun) {
+		for _, g := range r.cluster.gateways {
+			g.router.registry.services.System = fastSystem{}
+		}
+		previous := r.storeSchedule(nil, modelSchedule{start: time.Now().Add(-time.Hour), end: time.Now().Add(10 * time.Minute)})
+		next := r.addLessonAfter(6 * time.Minute)
+		r.startSession(modelSession{participantID: "t2", isTeacher: true, hasLessonClaim: true}, next, signaling.Join{})
+		time.Sleep(48 * time.Second)
+		for index := range 6 {
+			student := r.startSession(modelSession{participantID: fmt.Sprint("s", index)}, nil, signaling.Join{})
+			require.Equal(r.t, r.lessonIDs[previous], r.requireStatusAfter(time.Second, student, "waiting").Lesson.ID)
+		}
 	})
 }

@@ -85,6 +85,7 @@ func (g *gateway) receiveAssignments(ctx context.Context, incarnation uint64) er
 
 func (g *gateway) applyUpdate(update *clusterpb.AssignmentUpdate) {
 	g.cluster.noteLeaderContact(update.ShardAvailability)
+	g.cluster.recordLeaderTime(update.LeaderUnixMs)
 	g.forwarders.SetProbeTargets(update.ProbeTargets)
 	if update.HasRefusingGateway {
 		g.cluster.fleetRefusals.recordRefusal(clock.ReadBootTime())

@@ -86,7 +86,7 @@ func (t *term) streamAssignments(gatewayIncarnation uint64, stream grpc.ServerSt
 				current.needsSnapshot = false
 			}
 			message.ProbeTargets, message.ShardAvailability = t.probeTargets, t.leader.ListShardAvailability()
-			message.HasRefusingGateway = t.leader.HasRefusingGateway(now)
+			message.HasRefusingGateway, message.LeaderUnixMs = t.leader.HasRefusingGateway(now), time.Now().UnixMilli()
 		})
 		if message == nil {
 			return errNotLeader

@@ -216,7 +216,8 @@ func (m *Meeting) describeJoin(s *session) *roster.Join {
 		Token:           describeToken(claims),
 	}
 	if lessons := m.lessons.Load().all; GetNamedLessonID(claims, join) == 0 && signaling.IsRenewed(join.SessionID) {
-		if earlierID := lesson.Resolve(lessons, description.RequestUnixMs); description.HasAge && earlierID != lesson.Resolve(lessons, unixMs) {
+		skewMs := m.readTimetableUnixMs() - unixMs
+		if earlierID := lesson.Resolve(lessons, description.RequestUnixMs+skewMs); description.HasAge && earlierID != lesson.Resolve(lessons, unixMs+skewMs) {
 			// An unanswered attempt may have entered the lesson that was open then.
 			description.LessonID = earlierID
 		}

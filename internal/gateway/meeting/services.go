@@ -49,6 +49,8 @@ type Services struct {
 	CheckRevocation func(*auth.Claims) *signaling.Error
 	// ReadAssignment, unless nil, reads an assignment linearizably, and passes it with its Epoch, or nil if it is absent.
 	ReadAssignment func(lessonKey string, handleResult func(*clusterpb.Assignment, error))
+	// ReadLeaderUnixMs, unless nil, returns a lower bound of the global leader's wall clock, or zero before its first message.
+	ReadLeaderUnixMs func() int64
 	// IsZonePartitioned, unless nil, is membership.Membership.IsZonePartitioned.
 	IsZonePartitioned func() bool
 	// MayBePartitioned, unless nil, is also true without a global leader, which half of the zones cannot tell from a partition.

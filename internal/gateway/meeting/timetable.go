@@ -1,6 +1,7 @@
 package meeting
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 const (
 	// minRedirectAge paces the redirects of a client that names no lesson, while the clocks of this gateway and of the global leader disagree.
 	minRedirectAge = 2 * time.Second
+	// maxLeaderTimeLag is how far the own clock may be ahead of Services.ReadLeaderUnixMs, which lags by a message's delay.
+	maxLeaderTimeLag = time.Second
 )
 
 var (
@@ -66,10 +69,20 @@ func (l *assignedLessons) findOwnLesson() lesson.Lesson {
 // getScheduledID returns assignedLessons.ownID. It is safe for concurrent use.
 func (m *Meeting) getScheduledID() int64 { return m.lessons.Load().ownID }
 
+// readTimetableUnixMs returns the time that selects the open lesson. It follows the global leader's clock, which routes the other joins.
+func (m *Meeting) readTimetableUnixMs() int64 {
+	unixMs := m.services.System.ReadWallClock().UnixMilli()
+	if m.services.ReadLeaderUnixMs == nil {
+		return unixMs
+	}
+	leaderUnixMs := cmp.Or(m.services.ReadLeaderUnixMs(), unixMs)
+	return min(max(unixMs, leaderUnixMs), leaderUnixMs+maxLeaderTimeLag.Milliseconds())
+}
+
 // findOpenLesson returns the lesson to which a token without one leads now, or nil for the unscheduled one.
 // It is safe for concurrent use.
 func (m *Meeting) findOpenLesson() *lesson.Lesson {
-	lessons, unixMs := m.lessons.Load(), m.services.System.ReadWallClock().UnixMilli()
+	lessons, unixMs := m.lessons.Load(), m.readTimetableUnixMs()
 	if (lessons.hasUnscheduledMembers || lessons.ownID == 0 && m.hasMembers.Load()) && unixMs < lessons.unscheduledUntilUnixMs {
 		return nil
 	}
