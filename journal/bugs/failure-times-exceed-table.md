@@ -18,7 +18,7 @@
 | Zone cut off or paused | 5 each | 0.5 to 4.5 | 4.5 to 5 |
 | Every process killed | 5 | 1.1 to 1.6 | 2 to 10 |
 
-The leader's rows give the join to a running lesson; a new meeting took at most 0.78 s too. Three further runs fell into one minute with a load average above 100: one took 6 s, and two started no meeting for 20 s. One of those had [a stopped member](checkpoint-deadlocks-member.md); the other two runs are unexplained. The 7.4 s of re-homing on VMs with steal time were not repeated, because they need those VMs.
+The leader's rows give the join to a running lesson; a new meeting took at most 0.78 s too. Three further runs fell into one minute with a load average above 100: one took 6 s, and two started no meeting for 20 s. One of those had [a stopped member](checkpoint-deadlocks-member.md); the other two runs are unexplained. The model tester `verify-control-2` did not reproduce them in 111 further failures of the leader, 75 of them at a load average near 115: the slowest join took 2.0 s. The 7.4 s of re-homing on VMs with steal time were not repeated, because they need those VMs.
 
 **Cause.** The election took 0.45 to 0.74 s, but each client noticed it only through a timeout of 1 s.
 
