@@ -8,7 +8,7 @@
 
 **Fix.** A restore needs all members stopped, so any later write follows a start without the restored one. A member that starts so records the absent name before it votes, and then counts as having written after that member's restore. It deletes the name once that member answers without a pending restore. The ages still cover members that were only unreachable during the restore.
 
-**Rejected.** On paper: a time inside the log, which survives `touch` but no clock step; and a confirmation by the operator, which changes the steps. The record was first rejected too, because it also holds if the member was down before the restore. That error is safe, and a second restore succeeds.
+**Rejected.** On paper: a time inside the log, which survives `touch` but no clock step; and a confirmation by the operator, which changes the steps. The record was first rejected too, because it also holds if the member was down before the restore. That error is safe, and [a second restore succeeds](absent-member-blocks-restore.md).
 
 **Cost.** If four members have started without the fifth, and it has not run since, the first restore on it is refused. One field in the recovery protocol, and the file `absent-members.json`.
 

@@ -46,6 +46,9 @@ func (m *Manager) prepareDirectory(ctx context.Context, peers []peer) (store.Sta
 		if others, err = omitOtherFormats(collectSourceStatuses(ctx, candidates, request, corruptName)); err != nil {
 			return decision{}, err
 		}
+		if err := m.directory.removeAnsweredNames(others); err != nil {
+			return decision{}, err
+		}
 		// Only a member without a leader may start on its own database, so only then is that verified.
 		own = m.readStoppedStatus(!slices.ContainsFunc(others, func(status memberStatus) bool { return status.hasLeader }))
 		if own.name == corruptName {

@@ -72,6 +72,19 @@ func isRestoreSuperseded(holder memberStatus, statuses []memberStatus, memberCou
 	return writerCount > 0 && writerCount+unknownCount > memberCount/2
 }
 
+// removeAnsweredNames removes from absentMembersFileName each member whose status has no pending restore. A member
+// that cannot start must do that too, or it would supersede every later restore on the absent one.
+func (d dataDirectory) removeAnsweredNames(statuses []memberStatus) error {
+	names := d.readAbsentNames()
+	remainingNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return slices.ContainsFunc(statuses, func(status memberStatus) bool { return status.name == name && !status.last.isRestored() })
+	})
+	if len(remainingNames) == len(names) {
+		return nil
+	}
+	return writeList(d, absentMembersFileName, remainingNames)
+}
+
 // checkRestoreOrder returns an error if a pending restore was made after that of highest, which would supersede it.
 func checkRestoreOrder(highest memberStatus, statuses []memberStatus) error {
 	index := slices.IndexFunc(statuses, func(status memberStatus) bool {

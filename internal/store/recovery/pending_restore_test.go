@@ -127,3 +127,25 @@ func TestRestoreAppliesOnMemberThatHasReturnedSinceStartWithoutIt(t *testing.T) 
 	s.startMembers(startWithRecovery, 0, 1, 2, 3)
 	require.Equal(t, s.acknowledgedCount-5, s.countAcknowledgedKeys(1))
 }
+
+func TestRepeatedRestoreAppliesOnAbsentMemberAfterLossOfMajority(t *testing.T) {
+	s := startTestStore(t, 5)
+	path := s.writeBackup()
+	s.killMembers(s.listMembers()...)
+	s.startMembers(startWithRecovery, 1, 2, 3, 4)
+	s.writeKeys(5)
+	s.killMembers(s.listMembers()...)
+	s.eraseDisk(1)
+	s.eraseDisk(2)
+	s.restoreBackup(0, path)
+	s.startMembers(startWithRecovery, s.listMembers()...)
+	s.requireMembersWaiting(s.listMembers()...)
+	require.Eventually(t, func() bool {
+		return len(dataDirectory(s.getDirectory(3)).readAbsentNames())+len(dataDirectory(s.getDirectory(4)).readAbsentNames()) == 0
+	}, testTimeout, pollInterval)
+
+	s.killMembers(s.listMembers()...)
+	s.restoreBackup(0, path)
+	s.startMembers(startWithRecovery, s.listMembers()...)
+	require.Equal(t, s.acknowledgedCount-5, s.countAcknowledgedKeys(3))
+}
