@@ -68,25 +68,36 @@ func (s testSchool) testRedirectFailedJoin(t *testing.T) {
 	require.Equal(t, "notFound", s.callAPI(t, 0, "join", query+"&redirect=false").MessageKey)
 }
 
-func (s testSchool) testHoldOnlyGuestsInLobby(t *testing.T) {
-	s.requireSuccess(t, "create", "meetingID=guests&guestPolicy=ASK_MODERATOR")
-	s.joinAsTeacher(t, "guests")
+// requireCountsAfterJoin starts a student's join with query, and waits for the counts of the lesson of externalID.
+func (s testSchool) requireCountsAfterJoin(t *testing.T, externalID, query string, memberCount, waitingCount int) {
+	token := extractPageToken(t, s.fetchJoinPage(t, "meetingID="+externalID+"&role=VIEWER&fullName=B&"+query))
 	var joins sync.WaitGroup
 	t.Cleanup(joins.Wait)
-	requireCounts := func(query string, memberCount, waitingCount int) {
-		token := extractPageToken(t, s.fetchJoinPage(t, "meetingID=guests&role=VIEWER&fullName=B&"+query))
-		// A join in the lobby ends with the test's context.
-		joins.Go(func() { _ = s.cluster.joinWithToken(t, 0, token) })
-		require.Eventually(t, func() bool {
-			description := s.cluster.describeMeeting(t, "school-1.guests")
-			return len(description.Roster.Members) == memberCount && description.Lobby.Count == waitingCount
-		}, stepTimeout, pollInterval, query)
-	}
-	requireCounts("guest=true", 1, 1)
-	requireCounts("userID=2", 1, 2)
-	requireCounts("userID=3&guest=false", 2, 2)
-	s.cluster.callAPI(t, http.StatusOK, http.MethodPost, "/v1/meetings/school-1.guests/moderation", `{"action": "remove", "participant_id": "school-1.3"}`)
-	requireCounts("userID=3&guest=false", 1, 3)
+	// A join in the lobby ends with the test's context.
+	joins.Go(func() { _ = s.cluster.joinWithToken(t, 0, token) })
+	require.Eventually(t, func() bool {
+		description := s.cluster.describeMeeting(t, s.Name+"."+externalID)
+		return len(description.Roster.Members) == memberCount && description.Lobby.Count == waitingCount
+	}, stepTimeout, pollInterval, query)
+}
+
+func (s testSchool) testHoldOnlyGuestsInLobby(t *testing.T) {
+	t.Run("WithTeacher", func(t *testing.T) {
+		s.requireSuccess(t, "create", "meetingID=guests&guestPolicy=ASK_MODERATOR")
+		s.joinAsTeacher(t, "guests")
+		s.requireCountsAfterJoin(t, "guests", "guest=true", 1, 1)
+		s.requireCountsAfterJoin(t, "guests", "userID=2", 1, 2)
+		s.requireCountsAfterJoin(t, "guests", "userID=3&guest=false", 2, 2)
+		s.cluster.callAPI(t, http.StatusOK, http.MethodPost, "/v1/meetings/school-1.guests/moderation", `{"action": "remove", "participant_id": "school-1.3"}`)
+		s.requireCountsAfterJoin(t, "guests", "userID=3&guest=false", 1, 3)
+		s.requireCountsAfterJoin(t, "guests", "guest=false", 1, 4)
+	})
+	t.Run("WithoutTeacherAfterRepeatedCreate", func(t *testing.T) {
+		s.requireSuccess(t, "create", "meetingID=restricted")
+		require.NoError(t, s.cluster.joinWithToken(t, 0, extractPageToken(t, s.fetchJoinPage(t, "meetingID=restricted&role=VIEWER&fullName=A&userID=2"))))
+		s.requireSuccess(t, "create", "meetingID=restricted&guestPolicy=ASK_MODERATOR")
+		s.requireCountsAfterJoin(t, "restricted", "userID=3&guest=false", 1, 1)
+	})
 }
 
 func (s testSchool) testSelectRecordings(t *testing.T) {

@@ -56,10 +56,13 @@ func (h *handler) launchParticipant(request *apiRequest) (any, error) {
 		return newValueResponse("url", platform.FormatURL(request.school, Pattern)+"api/join?"+query+"&checksum="+computeChecksum(sha256.New(), "join", query, request.secret)), nil
 	}
 	participant := admin.Participant{ID: platform.MapID(request.school.GetIDPrefix(), parameters.Get("userID")), Role: role, Name: parameters.Get("fullName")}
+	options := admin.TokenOptions{LessonID: schedule.LessonID}
 	if parameters.Get("userID") == "" {
+		// Each request has a new ID, so only the lobby keeps out a removed participant.
 		participant.ID += "guest:" + rand.Text()
+	} else {
+		options.SkipsLobby = schedule.Policy.Lobby && strings.EqualFold(parameters.Get("guest"), "false")
 	}
-	options := admin.TokenOptions{LessonID: schedule.LessonID, SkipsLobby: schedule.Policy.Lobby && strings.EqualFold(parameters.Get("guest"), "false")}
 	return nil, h.LaunchMeeting(request.Context(), request.writer, request.caller, schedule.MeetingID, options, participant)
 }
 

@@ -108,15 +108,16 @@ func (h *handler) createMeeting(request *apiRequest) (any, error) {
 // listAddedRestrictions returns the fields of a schedule that a repeated create must change. Canvas repeats it with the current settings.
 func listAddedRestrictions(stored, requested signaling.LessonPolicy) (fields []string) {
 	for field, isAdded := range map[string]bool{
-		"policy.lobby":              requested.Lobby && !stored.Lobby,
-		"policy.locked":             requested.Locked && !stored.Locked,
-		"policy.mute_all":           requested.MuteAll && !stored.MuteAll,
-		"policy.chat_disabled":      requested.ChatDisabled && !stored.ChatDisabled,
-		"policy.cameras_disabled":   requested.CamerasDisabled && !stored.CamerasDisabled,
-		"policy.screens_disabled":   requested.ScreensDisabled && !stored.ScreensDisabled,
-		"policy.teacher_absence":    requested.TeacherAbsence != "" && requested.TeacherAbsence != stored.TeacherAbsence,
-		"policy.recording_disabled": requested.RecordingDisabled && !stored.RecordingDisabled,
-		"policy.record":             requested.RecordingDisabled && stored.Record != "",
+		"policy.lobby":                requested.Lobby && !stored.Lobby,
+		"policy.open_without_teacher": !requested.OpenWithoutTeacher && stored.OpenWithoutTeacher,
+		"policy.locked":               requested.Locked && !stored.Locked,
+		"policy.mute_all":             requested.MuteAll && !stored.MuteAll,
+		"policy.chat_disabled":        requested.ChatDisabled && !stored.ChatDisabled,
+		"policy.cameras_disabled":     requested.CamerasDisabled && !stored.CamerasDisabled,
+		"policy.screens_disabled":     requested.ScreensDisabled && !stored.ScreensDisabled,
+		"policy.teacher_absence":      requested.TeacherAbsence != "" && requested.TeacherAbsence != stored.TeacherAbsence,
+		"policy.recording_disabled":   requested.RecordingDisabled && !stored.RecordingDisabled,
+		"policy.record":               requested.RecordingDisabled && stored.Record != "",
 	} {
 		if isAdded {
 			fields = append(fields, field)
