@@ -16,4 +16,4 @@
 
 **Cost.** The rate of retries is unbounded [early in an overload](../refused-joins.md#open), as it was without pacing. That broke no promise in the recorded runs.
 
-**Still open.** A zone that starts later, such as a second one, takes new meetings at once. But students who have already waited for a minute enter it up to 15 ms later per such student and gateway processor, and newcomers can overtake them. `TestCapacityThatReturnsLateReachesStudentsWithinMinute` is an expected failure. A fix needs a message that ends a client's wait. Having the leader forbid pacing while a zone can start was not built: a zone counts as running from its first forwarder, before most of its capacity has registered.
+**Still open.** A zone that starts later, such as a second one, takes new meetings at once. But students who have already waited for a minute enter it up to 15 ms later per such student and gateway processor, and newcomers can overtake them. With a boot of 80 s in the run above, the last entered after 127 s, and no connection was closed. `TestCapacityThatReturnsLateReachesStudentsWithinMinute` is an expected failure. A fix needs a message that ends a client's wait. Having the leader forbid pacing while a zone can start was not built: a zone counts as running from its first forwarder, before most of its capacity has registered.
