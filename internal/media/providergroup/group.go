@@ -81,6 +81,8 @@ type group struct {
 	baseCutEnd time.Duration
 	// fallTime is when a measurement last showed a fall of the capacity.
 	fallTime time.Duration
+	// withholdingTime is when a member last lacked a base layer while getMinBaseDither exceeded its dither.
+	withholdingTime time.Duration
 	// The delay has been about constantDelay since constantDelayStart.
 	constantDelay, constantDelayStart time.Duration
 	foreignDelayEnd                   time.Duration
@@ -162,6 +164,8 @@ func (g *group) tick(now time.Duration, fleet Summary) {
 		if now >= g.measurementEnd+holdDuration {
 			g.stopLimiting()
 		}
+	case g.withholdingTime > g.fallTime && g.getMinBaseDither(now) > 0:
+		// The returning dither adds tiles. Their keyframes need the room that a ramp's padding would fill.
 	case g.agreementTime == 0 && now >= g.restEnd:
 		g.phase, g.rampStart, g.maxDemandKbps, g.hasCut = phaseRamping, now, 0, false
 	}

@@ -106,6 +106,9 @@ func (m *Member) Allocate(
 	if m.ditherKbps = 0; control.HasFairShare && isDithered {
 		m.ditherKbps = m.allocatedKbps - m.demand.getMeanKbps(float32(limits.FairShareKbps), float32(limits.BaseShareKbps))
 	}
+	if control.HasFairShare && !isDithered {
+		m.group.withholdingTime = now
+	}
 	controller.SetRates(result.AllocatedKbps, result.DemandKbps)
 	controller.SetSharedControl(now, control)
 	return result

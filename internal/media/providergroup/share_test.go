@@ -119,6 +119,18 @@ func TestSilenceBeforeAMeasurementDoesNotLowerTheCapacity(t *testing.T) {
 	require.InDelta(t, deliveredKbps*targetLoad, g.baseShareKbps, 10)
 }
 
+func TestRampWaitsForTheDitherOfBaseLayers(t *testing.T) {
+	const fallTime = time.Minute
+	for withholdingTime, expectedStart := range map[time.Duration]time.Duration{fallTime + 1: fallTime + ditherPauseDuration + ditherReturnDuration, 0: fallTime} {
+		g := newMeasuredGroup(400, 400, 0, gallery)
+		g.phase, g.fallTime, g.withholdingTime, g.congested = phaseResting, fallTime, withholdingTime, signals{}
+		for now := fallTime; now < 2*fallTime && g.phase == phaseResting; now += tickInterval {
+			g.tick(now, Summary{})
+		}
+		require.InDelta(t, expectedStart, g.rampStart, float64(tickInterval), "withholdingTime %v", withholdingTime)
+	}
+}
+
 func TestFewFollowersDoNotPayForAllMembers(t *testing.T) {
 	g := newMeasuredGroup(1200, 700, congestedQueueDelay, speaker, phone, phone, phone, phone, phone, phone, phone)
 	g.applyMeasurement(0)
