@@ -100,12 +100,12 @@ func TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers(t *testing.T) {
 			knownBug: "shared-link-late-downshift", failurePattern: lateDownshiftPattern, seedCount: 24, maxFailedCount: 12,
 		},
 		{
-			name: "short-queue", scenario: buildSharedLink(5, 100, collapse),
-			knownBug: "shared-link-late-downshift", failurePattern: lateDownshiftPattern, seedCount: 32, maxFailedCount: 3,
+			name: "short-queue-rate", scenario: buildSharedLink(5, 100, collapse),
+			knownBug: "shared-link-late-downshift", failurePattern: lateDownshiftPattern, seedCount: 24, maxFailedCount: 2,
 		},
 		{
-			name: "fifteen-viewers-fit-in-time", scenario: buildSharedLink(15, 250, collapse),
-			knownBug: "shared-link-late-downshift", failurePattern: lateDownshiftPattern, seedCount: 32, maxFailedCount: 3,
+			name: "fifteen-viewers-fit-in-time-rate", scenario: buildSharedLink(15, 250, collapse),
+			knownBug: "shared-link-late-downshift", failurePattern: lateDownshiftPattern, seedCount: 24, maxFailedCount: 2,
 		},
 	})
 	runRegressionCases(t, []regressionCase{
@@ -121,6 +121,8 @@ func TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers(t *testing.T) {
 			name: "five-viewers-upshift-after-recovery", seedCount: knownBugSeedCount, knownBug: "shared-link-slow-upshift", failurePattern: `recovery_to_reference_s .* FAIL`,
 			scenario: buildRecovery(5),
 		},
+		{name: "short-queue", scenario: buildSharedLink(5, 100, collapse), seedCount: 8},
+		{name: "fifteen-viewers-fit-in-time", scenario: buildSharedLink(15, 250, collapse), seedCount: 8},
 	})
 }
 
@@ -131,6 +133,14 @@ func TestFewViewersKeepMainTilesOnLinkBelowTheirBaseLayers(t *testing.T) {
 			buildBackoffScenario(1, size, "downlink_kbps: 50000, rtt_ms: 20, queue_ms: 100",
 				"{type: shared_capacity_curve, target: 'provider:home', kbps_per_active_member: [[10, 20000], [10.1, 400]]}", "max_main_freeze_share: 0.02")) +
 			fmt.Sprintf("provider_groups: [{name: home, share: 1, shared_queue_ms: %d}]\n", queueMs)
+	}
+	for _, size := range []int{4, 6} {
+		for offset := range uint64(4) {
+			options := simulator.Options{Seed: *seed + offset, Scenario: parseScenario(t, "name: few-viewers\n"+buildScenario(size, 200))}
+			result := runPackets(t, options, t.TempDir())
+			requireCorrectDelivery(t, result)
+			require.Less(t, result.Metrics["main_freeze_share"], 0.02, "%d members, seed %d", size, options.Seed)
+		}
 	}
 	const frozenOrLatePattern = `main_freeze_share .* FAIL|PROMISE 1[02] BROKEN`
 	runRareFailures(t, []rareFailure{
@@ -148,5 +158,8 @@ func TestFewViewersKeepMainTilesOnLinkBelowTheirBaseLayers(t *testing.T) {
 	runRegressionCases(t, []regressionCase{{
 		name: "shallow-queue", scenario: buildScenario(5, 30),
 		seedCount: knownBugSeedCount, knownBug: "few-viewers-stay-frozen", failurePattern: frozenOrLatePattern,
+	}, {
+		name: "just-above-base-layers", scenario: strings.Replace(buildScenario(6, 200), "[10.1, 400]", "[10.1, 1100]", 1),
+		seedCount: 4 * knownBugSeedCount, knownBug: "shared-link-freezes", failurePattern: wrongSharePattern,
 	}})
 }

@@ -30,6 +30,7 @@ var regressionLimits = map[string]float64{
 	"five-viewers-fit-in-time":                  5.53,  // 2.42
 	"five-viewers-upshift-after-recovery":       4.5,   // 3.41
 	"household-link-halves-beside-download":     2.5,   // 1.15
+	"just-above-base-layers":                    2.7,   // 0.625
 	"large-keyframe-at-650-kbps":                1.2,   // 0.333
 	"moves-off-throttled-forwarder":             440,   // 356
 	"narrow-links-on-stalling-host":             15.7,  // 4.75

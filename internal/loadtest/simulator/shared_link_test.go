@@ -8,6 +8,9 @@ import (
 	"testing"
 )
 
+// A wrong share of the base layers causes both: a suspended reference tile also delays a downshift.
+const wrongSharePattern = "PROMISE 10 BROKEN|reference tile .* was suspended"
+
 func TestFewViewersShareLinkWithoutFreezes(t *testing.T) {
 	t.Parallel()
 	const criteria = "max_main_freeze_share: 0.02, min_aggregate_enhancement_ratio: 0.7"
@@ -72,8 +75,6 @@ cluster: {zones: [{name: north, role: home, forwarder_count: 3, origin_share: 1}
 link_changes: [{type: shared_capacity_curve, target: 'provider:degraded', kbps_per_active_member: %s}]
 `, durationS, curve) + strings.Replace(mixedProviderWorkload, "meeting_count: 16", "meeting_count: 6", 1)
 	}
-	// A wrong share of the base layers causes both: a suspended reference tile also delays a downshift.
-	const wrongSharePattern = "PROMISE 10 BROKEN|reference tile .* was suspended"
 	runRegressionCases(t, []regressionCase{
 		{
 			name: "far-below-base-layers", scenario: buildDecline(16, "[[5, 1800], [11, 400]]"),
