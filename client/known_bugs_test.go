@@ -40,9 +40,9 @@ func (c *delayedConn) Write(content []byte) (int, error) {
 }
 
 func TestSilentTURNServerFreezesDistantViewerForUnderTwoSeconds(t *testing.T) {
-	const roundTripTime = 600 * time.Millisecond
-	// The freeze is 1.8 to 2.0 s.
-	knownbug.AllowFailure(t, "turn-freeze-exceeds-2s", `the video froze for \S+`, func(t *testing.T) {
+	// The detection takes 625 ms and two round trips follow, so the freeze exceeds 2 s on a machine of any speed.
+	const roundTripTime = 800 * time.Millisecond
+	knownbug.ExpectFailure(t, "turn-freeze-exceeds-2s", `the video froze for \S+`, func(t *testing.T) {
 		c := startTURNCluster(t, 2, func(*config.Cluster) {})
 		sources := signaling.MemberState{Camera: true, Microphone: true}
 		directTransport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: c.RootCAs}}

@@ -10,4 +10,4 @@
 
 **Still open.** At full size with that factor, one modelled store is the limit. `durable-joins` keeps it 105% busy and admits everybody, at 340 ms at p99 against a bound of 100 ms. `durable-changes` asks for 129%, refuses 1.1%, and acknowledges changes after 15 s at p99. Real machines missed the bound of `durable-joins` too, with 147 ms.
 
-**Test.** `TestDurableScenariosRefuseNoSession`.
+**Test.** `TestDurableScenariosRefuseNoSession`. The store's saturation shows at its scale too, and is its expected failure.

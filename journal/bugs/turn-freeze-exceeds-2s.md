@@ -14,4 +14,4 @@
 
 **Still open.** The detection takes 625 ms, and two round trips follow. Browsers need six, and [a pool of allocations](../turn.md#freezes) was withdrawn.
 
-**Test.** `TestFirstCheckAfterMediaStopsProbesOtherTURNServer`. `TestSilentTURNServerFreezesDistantViewerForUnderTwoSeconds` may fail.
+**Test.** `TestFirstCheckAfterMediaStopsProbesOtherTURNServer`. `TestSilentTURNServerFreezesDistantViewerForUnderTwoSeconds` is expected to fail, at a round trip of 800 ms.
