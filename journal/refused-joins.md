@@ -65,6 +65,7 @@ Each gateway now counts the connections of students whose joins it has refused f
 ## Open
 
 - **Early in an overload, the rate of retries still grows with the waiting students**, since none is paced before it has waited for a minute. `TestRetriesHaveBoundedRateEarlyInOverload` is an expected failure.
+- **Each retry at an owner now reads the stored schedule**, also one that the repeated refusal answers. In `BenchmarkRefusedJoins`, one run each on two shared vCPUs, a refusal cost the gateways 357 µs before that read and 611 µs with it, and the global controllers 2 and 606 µs. Answering before the read would also skip the checks of the token's expiry, bans and the lobby. The runs at twice the capacity predate the read.
 - **Scale 13 has not run with these changes.** By the figures above they save about 0.45 of the two control cores at 750 retries per second.
 - **The arrivals may saturate those cores without any retry.** About 600 joins per second arrive between 8 and 18 s, and a join costs the gateways and the store 3.8 ms ([gateway.md](../docs/gateway.md#measurements)).
 - A queue at the owner, which admits waiting students when capacity returns, would need no retries. It changes the protocol.
