@@ -74,4 +74,4 @@ Figures are simulated, on 100 paired unused seeds from 760001, against 4cab3940.
 
 **Failed attempts.** Limiting base layers at the first such loss emptied the link before a group of five had measured it: 59 instead of 0 late downshifts in 48 runs. Counting delay that jitter explains froze 1.4% of the time at 30 ms, but delayed the recovery of lossy links from 3.8 to 6.7 s.
 
-**Test.** `TestFewViewersKeepMainTilesOnLinkBelowTheirBaseLayers`. It had passed on four fixed seeds, while a quarter of all seeds failed. It now bounds the failed runs of 32 seeds, as `short-queue`, `fifteen-viewers-fit-in-time` and `freezes-are-brief` do for theirs. Outside those seeds, the first two also break check 12 in 1 of 96 runs each.
+**Test.** `TestFewViewersKeepMainTilesOnLinkBelowTheirBaseLayers`. Its four fixed seeds judge only freezes, while a fifth of all seeds had late downshifts. It now also bounds the failed runs of 32 seeds, as `short-queue`, `fifteen-viewers-fit-in-time` and `freezes-are-brief` do for theirs. Outside those seeds, the first two also break check 12 in 1 of 96 runs each.

@@ -30,4 +30,4 @@
 
 **After the [fixes of base layers after a fall](shared-link-late-downshift.md#base-layers-after-a-fall),** `near-base-layers` fails 4 of 100 unused seeds, and `school-line.yaml` breaks check 9 in none of 12.
 
-If the line of five viewers with five tiles each falls to 1,100 kbps each, 12 of 100 runs still suspend a tile that fits for 3.5 s. The overflow's one measurement is up to a fifth too low, and only the next ramp corrects it. Dividing it by the congested members alone halved those violations, but on a line of 400 kbps each, failed runs rose from 5 to 11 of 100. That case has no test of its own.
+If the line of five viewers with five tiles each falls to 1,100 kbps each, 12 of 100 runs still suspend a tile that fits for 3.5 s. The overflow's one measurement is up to a fifth too low, and only the next ramp corrects it. Dividing it by the congested members alone halved those violations, but on a line of 400 kbps each, failed runs rose from 5 to 11 of 100. `TestFewViewersKeepMainTilesOnLinkBelowTheirBaseLayers/just-above-base-layers` is expected to fail.

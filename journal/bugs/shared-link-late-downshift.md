@@ -61,7 +61,7 @@ The second and third are the suspensions of 6 s in [ordinary-situations-break-pr
 | `far-below-base-layers` | 100 | 86 → 58 | 4,028 → 2,152 | **0 → 22** |
 | Five viewers at a queue of 500 ms | 100 | 28 → 27 | 127 → 124 | 0 |
 
-**Cost.** Tiles that do not fit are suspended for up to 10% longer. The new violations of `far-below-base-layers` are freezes of 0.2 to 0.4 s about 3 s after the fall, when the dither returns.
+**Cost.** Tiles that do not fit are suspended for up to 10% longer. The new violations of `far-below-base-layers` are freezes of 0.2 to 0.4 s about 3 s after the fall, when the dither returns. They are [mostly fixed](ramp-freezes-returning-tiles.md).
 
 **Failed attempts.** No dither at any time left a link of five viewers 42% used instead of 74%. A base share 5 or 10% higher during the pause traded suspensions for late downshifts. Ending the base layers' cut when the queue has drained, and cutting only at a growing queue, changed nothing.
 

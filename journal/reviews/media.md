@@ -22,3 +22,21 @@ A model that had written none of them read the changes to existing tests since b
 | The link emulator (459959cd) | The old test asserted a drop that Linux does not make. The limit of 74 slow downshifts is unchanged, and 187 are an expected failure |
 | The browser tests (510c999e) | Each change removes an allowance or adds a bound |
 | The checker and the scorer (39902772) | They only add a check and criteria |
+
+## Changes since 4cab3940
+
+Another model read these. Figures are simulated on both builds, on seeds from 8840001 unless noted.
+
+| Test | Change | 4cab3940 → now | Verdict |
+|---|---|---|---|
+| `short-queue`, `fifteen-viewers-fit-in-time` | No failure on 8 seeds and 2 of 24 became 3 of 32 | 1 → 1 and 1 → 0 of 32 fail | Looser. **Restored** |
+| `TestFewViewersKeepMainTiles…` | No freeze on 4 seeds became 2 and 8 failures of 32 | Three viewers 7 → 0. Five viewers 5 → 3, of which 1 → 2 by freezes | Stricter for three, but looser for the freezes of five. The 4 seeds are **restored** beside the bounds, and rejected one [attempted fix](../bugs/ramp-freezes-returning-tiles.md) |
+| `freezes-are-brief` | One seed became 12 failures of 24, by check 10 only | 14 → 9 of 24 | Confirmed. The one seed passed by chance, 4cab3940 fails the bound, and freezes are now judged on 24 seeds |
+| `TestNewcomersShareKeyframes` | Up to 18 keyframes on one seed became 13 in 5 of 12 runs | 17 or 18 in all → 13 in 3 | Stricter. The first frame keeps its limit in every run |
+| `TestCollapseOfSeparateLinks…` | An expected failure without a limit became at most 300 freezes | 1,154 → 95, on seeds 1 to 24 | Stricter |
+| `regressionLimits` | Five limits fell, and none rose | | Stricter |
+| `TestStalledForwarderWithIdleCPU…` | Its expected failure must now pass | | Stricter |
+| `TestDurableScenariosRefuseNoSession` | Five cores instead of one, and no refusal instead of 75% | Not measured | Accepted by reading: the scenarios pin no cores. The README lists the store's saturation |
+| `TestSilentTURNServerFreezesDistant…` | An expected failure may now pass | Not measured | Accepted by reading: the freeze is close to its unchanged limit, and the README lists the bug |
+
+Each of these bugs has a row in the README's known issues.
