@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -112,7 +113,9 @@ func (c *testCluster) padPictures() {
 func (c *testCluster) joinMember(meetingID, participantID string, role signaling.Role) *client.Client {
 	token, err := c.keyring.IssueToken(auth.Claims{ParticipantID: participantID, MeetingID: meetingID, Role: role, ExpiresAt: time.Now().Add(time.Hour)})
 	require.NoError(c.t, err)
-	member, err := client.Join(c.t.Context(), client.Config{GatewayURLs: c.GetGatewayURLs(""), Token: token, SlotLayers: []uint32{2, 2, 2}}, nil)
+	ctx, cancel := context.WithTimeout(c.t.Context(), 2*time.Minute)
+	defer cancel()
+	member, err := client.Join(ctx, client.Config{GatewayURLs: c.GetGatewayURLs(""), Token: token, SlotLayers: []uint32{2, 2, 2}}, nil)
 	require.NoError(c.t, err)
 	c.t.Cleanup(member.Close)
 	return member

@@ -23,7 +23,8 @@ func (c *testCluster) getForwarderName(meetingID, participantID string) string {
 
 func TestFailoverOfOnlyThePublishersForwarderIsAGap(t *testing.T) {
 	t.Parallel()
-	c := startTestCluster(t, 4, 1, func(cluster *config.Cluster) { cluster.Forwarder.EgressLimitMbps = 8 })
+	// A viewer reserves 4 Mbps. Placement needs a forwarder that has capacity for many.
+	c := startTestCluster(t, 4, 1, func(cluster *config.Cluster) { cluster.Forwarder.EgressLimitMbps = 60 })
 	c.startPublisher("north.math", signaling.RoleTeacher, signaling.SourceScreen)
 	failedName := c.getForwarderName("north.math", "teacher")
 	// Viewers fill the teacher's forwarder, so that the recorder gets another.

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
@@ -188,12 +189,15 @@ func TestRestoreNeedsRoomForOnlyOneFurtherCopy(t *testing.T) {
 
 // limitFreeSpace fills the small disk of member with another file until freeBytes remain.
 func (s *testStore) limitFreeSpace(member int, freeBytes int64) {
-	var fileSystem unix.Statfs_t
-	require.NoError(s.t, unix.Statfs(s.getDirectory(member), &fileSystem))
 	file, err := os.Create(filepath.Join(s.getDirectory(member), "other-data"))
 	require.NoError(s.t, err)
 	defer file.Close()
-	require.NoError(s.t, unix.Fallocate(int(file.Fd()), 0, 0, int64(fileSystem.Bavail)*fileSystem.Bsize-freeBytes))
+	// A running member can take more than freeBytes between the two calls.
+	require.EventuallyWithT(s.t, func(t *assert.CollectT) {
+		var fileSystem unix.Statfs_t
+		require.NoError(t, unix.Statfs(s.getDirectory(member), &fileSystem))
+		require.NoError(t, unix.Fallocate(int(file.Fd()), 0, 0, int64(fileSystem.Bavail)*fileSystem.Bsize-freeBytes))
+	}, 20*time.Second, pollInterval)
 }
 
 func TestRestartedMemberRecreatesReserveThatFitsLessThanTwice(t *testing.T) {
