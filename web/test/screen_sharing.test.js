@@ -58,6 +58,7 @@ test('a shared screen has its sound, its width and a mode for video', async (con
 
   await teacher.evaluate(() => session.moderate('mute', { participantID: 'student' }));
   await waitForTones(teacher, []);
+  await teacher.evaluate(() => session.moderate('reset_permission', { participantID: 'student' }));
   await teacher.evaluate(() => session.moderate('allow_to_speak', { participantID: 'student' }));
   await pressButton(student, '#microphone');
   await waitForTones(teacher, [MICROPHONE_HZ]);
