@@ -40,10 +40,14 @@ func (m *Meeting) findSession(client *Client) *session {
 }
 
 func (m *Meeting) startJoin(client *Client) {
-	if m.services.ReadAssignment != nil && !client.join.Join.Resume && m.findSession(client) == nil {
-		m.holdJoin(client)
-	} else {
+	switch refusal := m.findCapacityRefusal(client); {
+	case m.services.ReadAssignment == nil || client.join.Join.Resume || m.findSession(client) != nil:
 		m.bindJoin(client)
+	case refusal != nil:
+		// A retryable refusal needs no current schedule, and a read would triple its cost.
+		m.refuseJoin(client, refusal)
+	default:
+		m.holdJoin(client)
 	}
 }
 
