@@ -33,3 +33,25 @@ A fleet of two cannot both meet `camera-surge.yaml` and survive a kill with ever
 **Test.** `TestThumbnailStartsAtAKeyframeThatHasWaitedForALateLoop`, `TestOtherOfTwoForwardersUsesItsBaseReserveForAStarvedOne`. The open part: `TestKnownBugsOfOverloadAndFailover/only-survivor-is-throttled`.
 
 **State at 3360fe69.** When faults exceed the failover reserve, the viewers of a throttled survivor lose their base layers. Check 9 accepts only the announced [degradation](../../docs/media.md#admission) of re-homed members, and does not compare its order among members.
+
+## School hours on real processes
+
+`school-hour.yaml` on a 32-vCPU AMD EPYC VM that ran nothing else. The last column is the time for which the vCPUs waited for the host.
+
+| Build | Scale | Seed | Viewers per core | Refused | Safety violations | Wait, s |
+|---|---|---|---|---|---|---|
+| d005b8f9 | 5 | 9540001 | 428 | 1.9% | 3,177 | 67 |
+| d005b8f9 | 5 | 9540003, 9540005 | 590, 574 | 0 | 0 | 2, 1 |
+| c50d8829 | 5 | 9540002, 9540004, 9540006 | 569, 579, 584 | 0 | 0 | 3, 11, 1 |
+| 64ce5cda | 6.5 | 9550001, 9550003, 9550005 | 525, 554, 585 | 32%, 25%, 26% | 0, 1, 0 | 2, 18, 28 |
+| 23f2ad34 | 13 | 9550002, 9550004, 9550006 | 635, 755, 576 | 58%, 51%, 61% | 17, 0, 2 | 14, 1, 1 |
+| 4cab3940 | 13 | 9560001 | 574 | 62% | 22 | 268 |
+| e00a4337 | 13 | 9560001 | 448 | 61% | 2,795 | 317 |
+| 4cab3940 | 6.5 | 9560002 | 617 | 21% | 0 | 73 |
+| e00a4337 | 6.5 | 9560002 | 723 | 9% | 2 | 6 |
+| 4cab3940 | 13 | 9560003 | 678 | 56% | 0 | 4 |
+| e00a4337 | 13 | 9560003 | 746 | 52% | 1 | 2 |
+
+Two runs of 23f2ad34 had a late roster (check 3) with saturated control cores. Each retry of a refused join [read the store](stale-owner-admits-banned-student.md) then; from e00a4337, one that the cached refusal answers does not. Check 3 still fails on a host that withholds much CPU time, also for 4cab3940.
+
+The newer build has more violations in each of the three pairs. None is traced, and the hosts' waits differ, so a regression is suspected and not shown. Candidates are the larger socket buffers, the earlier re-homing onto a starved forwarder, and the newcomers' shared keyframes. The next step is to compare those one at a time under a fixed CPU quota.

@@ -16,6 +16,6 @@
 
 **Limit.** A member who is already in the lesson, or waits in its lobby, gets an edit with the notification or the next newcomer's read. At a cut-off owner, that can take until its replacement.
 
-**Cost.** Each new session waits for one or two reads of its shard. The simulator omits that read.
+**Cost.** Each new session waits for one or two reads of its shard. The simulator omits that read. It tripled the CPU time of a refused retry, so a retry that the cached capacity refusal answers skips it (`TestCapacityRefusalAnswersRetryWithoutReadOfAssignment`).
 
 **Tests.** `TestAcknowledgedBanHoldsAtOwnerThatIsCutOffFromLeader`, `TestOwnerThatIsCutOffFromLeaderTakesNoNewcomerOfAddedLesson` and `TestImportedLinkWorksAtOwnerThatIsCutOffFromLeader` fail without the read. The finder's scripts pass on real processes, in all four cases.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
@@ -103,4 +104,14 @@ func TestRetryIsAdmittedOnceCapacityHasReturned(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCapacityRefusalAnswersRetryWithoutReadOfAssignment(t *testing.T) {
+	runFullMeeting(t, func(t *testing.T, c *fakeCluster, _ *participant) {
+		student := c.addRefusedParticipant("student", signaling.RoleStudent)
+		c.update(func() {
+			c.owner.services.ReadAssignment = func(string, func(*clusterpb.Assignment, error)) { t.Error("the retry has read the store") }
+		})
+		require.Equal(t, signaling.CodeOverloaded, student.retryJoin().Error.Code)
+	})
 }
