@@ -803,7 +803,7 @@ components:
     MeetingID: {name: meeting_id, in: path, required: true, schema: {$ref: "#/components/schemas/ID"}}
     RecordingID: {name: recording_id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{24}$"}}
     LessonID: {name: lesson_id, in: query, schema: {$ref: "#/components/schemas/LessonID"}, description: Select one lesson.}
-    RunningLessonID: {name: lesson_id, in: query, schema: {$ref: "#/components/schemas/LessonID"}, description: "The default is the lesson that a newcomer would join if it has members, else the one with the most members."}
+    RunningLessonID: {name: lesson_id, in: query, schema: {$ref: "#/components/schemas/LessonID"}, description: "The default is the lesson that a newcomer would join, unless only other lessons have members: then the one with the most."}
     AttendanceMeetingPrefix: {name: meeting_prefix, in: query, schema: {$ref: "#/components/schemas/ID"}, description: It matches like the prefix of a token.}
     AttendanceMeetingID: {name: meeting_id, in: query, schema: {$ref: "#/components/schemas/ID"}, description: Required with lesson_id.}
     AttendanceParticipantID: {name: participant_id, in: query, schema: {$ref: "#/components/schemas/ID"}}

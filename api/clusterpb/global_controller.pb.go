@@ -198,7 +198,7 @@ type ResolveMeetingRequest struct {
 	ResolveLesson bool `protobuf:"varint,13,opt,name=resolve_lesson,json=resolveLesson,proto3" json:"resolve_lesson,omitempty"`
 	// With resolve_lesson, it selects the lesson with this ID if that is stored or assigned, else the meeting's
 	// unscheduled assignment if that exists, else the call fails with NOT_FOUND. Zero selects by lesson.Resolve
-	// and lesson.ComputeUnscheduledEnd; if that lesson has no members, lookup_only prefers the meeting's assignment with the most.
+	// and lesson.ComputeUnscheduledEnd; if that lesson has no members, lookup_only prefers the meeting's assignment with the most, if one has any.
 	LessonId int64 `protobuf:"varint,14,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
 	// With resolve_lesson and no lesson_id: a teacher starts an unscheduled lesson if the meeting's last lesson is deleted and has ended.
 	IsTeacher bool `protobuf:"varint,15,opt,name=is_teacher,json=isTeacher,proto3" json:"is_teacher,omitempty"`
@@ -211,6 +211,8 @@ type ResolveMeetingRequest struct {
 	PinnedZone string `protobuf:"bytes,5,opt,name=pinned_zone,json=pinnedZone,proto3" json:"pinned_zone,omitempty"`
 	// Fail with NOT_FOUND instead of creating an assignment.
 	LookupOnly bool `protobuf:"varint,6,opt,name=lookup_only,json=lookupOnly,proto3" json:"lookup_only,omitempty"`
+	// With lookup_only and no lesson_id: the caller searches for a session, which may have ended, so it also accepts another lesson without members.
+	NeedsSession bool `protobuf:"varint,16,opt,name=needs_session,json=needsSession,proto3" json:"needs_session,omitempty"`
 	// A forwarder from which a member receives nothing. If the leader does not reach
 	// its zone either, it first moves the meeting out of that zone.
 	SilentForwarder uint64 `protobuf:"varint,7,opt,name=silent_forwarder,json=silentForwarder,proto3" json:"silent_forwarder,omitempty"`
@@ -310,6 +312,13 @@ func (x *ResolveMeetingRequest) GetPinnedZone() string {
 func (x *ResolveMeetingRequest) GetLookupOnly() bool {
 	if x != nil {
 		return x.LookupOnly
+	}
+	return false
+}
+
+func (x *ResolveMeetingRequest) GetNeedsSession() bool {
+	if x != nil {
+		return x.NeedsSession
 	}
 	return false
 }
@@ -3021,7 +3030,7 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x12leased_incarnation\x18\x03 \x01(\x04R\x11leasedIncarnation\x12,\n" +
 	"\x12recent_fence_count\x18\x04 \x01(\rR\x10recentFenceCount\"8\n" +
 	"\x14RegisterNodeResponse\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\xb1\x03\n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\xd6\x03\n" +
 	"\x15ResolveMeetingRequest\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12%\n" +
@@ -3036,7 +3045,8 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\vpinned_zone\x18\x05 \x01(\tR\n" +
 	"pinnedZone\x12\x1f\n" +
 	"\vlookup_only\x18\x06 \x01(\bR\n" +
-	"lookupOnly\x12)\n" +
+	"lookupOnly\x12#\n" +
+	"\rneeds_session\x18\x10 \x01(\bR\fneedsSession\x12)\n" +
 	"\x10silent_forwarder\x18\a \x01(\x04R\x0fsilentForwarder\x122\n" +
 	"\x15silent_participant_id\x18\f \x01(\tR\x13silentParticipantId\"]\n" +
 	"\x15LookUpMeetingsRequest\x12D\n" +

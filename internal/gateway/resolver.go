@@ -69,6 +69,9 @@ func (r *resolver) resolveMeeting(ctx context.Context, request *clusterpb.Resolv
 	if request.LookupOnly {
 		key += "/lookup"
 	}
+	if request.NeedsSession {
+		key += "/session"
+	}
 	if request.IsTeacher {
 		key += "/teacher"
 	}

@@ -236,6 +236,7 @@ func (r *router) buildResolveRequest(join *joinRequest, lessonID int64) *cluster
 		SlotLayers:         join.message.Join.SlotLayers,
 		PinnedZone:         join.claims.PinnedZone,
 		LookupOnly:         join.needsSession(),
+		NeedsSession:       join.needsSession(),
 		ResolveLesson:      true,
 		LessonId:           lessonID,
 		IsTeacher:          lessonID == 0 && !join.needsSession() && join.claims.Role == signaling.RoleTeacher,

@@ -121,7 +121,7 @@ func (l *Leader) selectLessonKey(request *clusterpb.ResolveMeetingRequest) (stri
 		largest := slices.MaxFunc(assigned, func(a, b *meeting) int {
 			return cmp.Compare(a.placement.GetMemberCount(), b.placement.GetMemberCount())
 		})
-		if target := l.findMeeting(key); largest.isRunning() || target == nil || target.isEnding {
+		if target := l.findMeeting(key); largest.isRunning() || request.NeedsSession && (target == nil || target.isEnding) {
 			return largest.id, nil
 		}
 	}

@@ -41,7 +41,7 @@ func TestRequestsFindMeetingsThatAreNotRestoredYet(t *testing.T) {
 	var joined, resumed answer
 	leader.ResolveMeeting(leader.now, &clusterpb.ResolveMeetingRequest{MeetingId: "music", ResolveLesson: true, GatewayIncarnation: leader.gateway}, joined.receive)
 	require.Same(t, leader.assignments["music"], joined.GetAssignment())
-	leader.ResolveMeeting(leader.now, &clusterpb.ResolveMeetingRequest{MeetingId: "math", ResolveLesson: true, LookupOnly: true}, resumed.receive)
+	leader.ResolveMeeting(leader.now, &clusterpb.ResolveMeetingRequest{MeetingId: "math", ResolveLesson: true, LookupOnly: true, NeedsSession: true}, resumed.receive)
 	require.Same(t, leader.assignments[scheduledKey], resumed.GetAssignment())
 	require.Empty(t, resumed.OtherAssignments)
 	require.Zero(t, leader.commitAll())
