@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/logging"
@@ -42,6 +43,9 @@ type connection struct {
 	// Only the library's read loop uses these. username is that of the last request, and allocatedUsername that of the allocation.
 	username, allocatedUsername string
 	reservedUserID              *string
+	transaction                 transaction
+	// allocationUserID is nil without an allocation. The allocation's timer resets it too.
+	allocationUserID atomic.Pointer[string]
 
 	writeMutex sync.Mutex
 	// While isCorked, writes collect in corkedBytes.
@@ -58,13 +62,17 @@ func serveConnection(s *server, stream net.Conn) {
 		Realm: realm, LoggerFactory: disabledLoggers, StrictAddressFamily: true, AuthHandler: c.findKey, QuotaHandler: c.reserveAllocation,
 		PacketConnConfigs: []pionturn.PacketConnConfig{{PacketConn: c, RelayAddressGenerator: c, PermissionHandler: c.permitsPeer}},
 		EventHandler: pionturn.EventHandler{
-			OnAllocationCreated: func(_, _ net.Addr, _, _, _ string, _ net.Addr, _ int) {
+			OnAllocationCreated: func(_, _ net.Addr, _, userID, _ string, _ net.Addr, _ int) {
+				c.allocationUserID.Store(&userID)
 				c.allocatedUsername = c.username
 				_ = stream.SetReadDeadline(time.Time{})
 			},
-			OnAllocationDeleted: func(_, _ net.Addr, _, _, _ string) { _ = stream.SetReadDeadline(time.Now().Add(allocationTimeout)) },
+			OnAllocationDeleted: func(_, _ net.Addr, _, _, _ string) {
+				c.allocationUserID.Store(nil)
+				_ = stream.SetReadDeadline(time.Now().Add(allocationTimeout))
+			},
 			OnAuth: func(_, _ net.Addr, _, _, _, _ string, isAuthentic bool) {
-				if !isAuthentic {
+				if c.transaction.isAuthentic = isAuthentic; !isAuthentic {
 					s.metrics.refusedCredentials.Inc()
 				}
 			},
@@ -87,7 +95,9 @@ func (c *connection) findKey(request *pionturn.RequestAttributes) (userID string
 		return "", nil, false
 	}
 	c.username = request.Username
-	return userID, pionturn.GenerateAuthKey(request.Username, realm, c.server.secret.ComputePassword(request.Username)), true
+	key = pionturn.GenerateAuthKey(request.Username, realm, c.server.secret.ComputePassword(request.Username))
+	c.transaction.userID, c.transaction.key = userID, key
+	return userID, key, true
 }
 
 func (c *connection) reserveAllocation(userID, _ string, _ net.Addr) bool {
@@ -107,17 +117,30 @@ func (c *connection) permitsPeer(_ net.Addr, peer net.IP) bool {
 	return isForwarder
 }
 
-// ReadFrom implements net.PacketConn. The library stops at the first error.
+// ReadFrom implements net.PacketConn. The library calls it after it has handled the previous message, and stops at the first error.
 func (c *connection) ReadFrom(buffer []byte) (int, net.Addr, error) {
+	if c.transaction.isAuthentic && !c.transaction.isAnswered {
+		// A failed write closes the stream, which the read reports.
+		_, _ = c.WriteTo(c.transaction.refuseUnanswered(c.allocationUserID.Load()), nil)
+	}
+	c.transaction.isAuthentic, c.transaction.isAnswered = false, false
 	length, address, err := c.PacketConn.ReadFrom(buffer)
 	if err != nil {
 		close(c.readEnded)
+	} else if message := buffer[:length]; hasClass(message, stun.ClassRequest) {
+		// The library drops a message that does not decode.
+		_ = stun.Decode(message, &c.transaction.request)
 	}
 	return length, address, err
 }
 
-// WriteTo implements net.PacketConn.
+// WriteTo implements net.PacketConn. Only the library's read loop writes responses.
 func (c *connection) WriteTo(message []byte, _ net.Addr) (int, error) {
+	if hasClass(message, stun.ClassErrorResponse) {
+		message, c.transaction.isAnswered = c.transaction.correctRefusal(message), true
+	} else if hasClass(message, stun.ClassSuccessResponse) {
+		c.transaction.isAnswered = true
+	}
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	if c.isCorked {
