@@ -12,7 +12,7 @@
 | `create` | `meetingID`, `name`, both passwords, `meta_*`, `guestPolicy`, `record` (**absent in a repetition**), `autoStartRecording`, `endWhenNoModerator`, the locks of camera, microphone and public chat, **`lockSettingsLockOnJoin`**, `disabledFeatures=chat,screenshare`, **`disabledFeaturesExclude`** | `maxParticipants`, `duration`, `meetingCameraCap`, `webcamsOnlyForModerator`, `lockSettingsHideUserList`, `isBreakout`, the moderator's delay; **`allowStartStopRecording=false` with an automatic start, `allowModsToUnmuteUsers`, `breakoutRoomsRecord`, `breakoutRoomsEnabled=false`, both `meetingExpire*`**; disabling `privateChat`, `breakoutRooms`, `polls`, **`captions`, or `liveTranscription` where it exists** | Always true here: `lockSettingsDisablePrivateChat`, `breakoutRoomsPrivateChatEnabled`, `userCameraCap`. No such feature: dial-in, slides, notes, whiteboard, learning dashboard, `groups`, callbacks. Presentation: texts, banner, logo, layout, `muteOnStart`, `notifyRecordingIsOn`, `loginURL`, `logoutURL`, client settings |
 | `join` | `fullName`, `userID`, `role`, `password`, `createTime`, `redirect`, **`errorRedirectUrl`, `guest=false`** | Another `role` | `avatarURL`, `userdata-*`, `webVoiceConf`, `excludeFromDashboard` |
 | `end`, `isMeetingRunning`, `getMeetingInfo` | `meetingID`; the `password` of `end` | | |
-| `getRecordings` | `meetingID`, `recordID` (**also its start**), `state` (**also `processing`**), `meta_*`, **`offset`, `limit`** | A `limit` outside 1 to 100 | |
+| `getRecordings` | `meetingID`, `recordID` (**also its start**), `state` (**also `processing`**, [**also in `any`**](bugs/any-state-omits-processing.md)), `meta_*`, **`offset`, `limit`** | A `limit` outside 1 to 100 | |
 | `publish`, `update`, `deleteRecordings` | `recordID` (**with its unfinished parts**), `publish`, `meta_*` | `protect=true` | |
 
 ## Differences that remain
@@ -22,7 +22,7 @@
 | Teachers can always stop a camera, and the history always keeps events | `allowModsToEjectCameras=false` and `meetingKeepEvents=false` are the defaults, so they cannot be refused |
 | `disabledFeatures=chat,screenshare` spares teachers | The released manual says so |
 | `ALWAYS_DENY` refuses a student with `guest=false` too | It is the lesson's lock |
-| `state=any` omits `processing`, and no recording is `deleted` | Programs for the released version take a listed recording for playable. A deleted one has no row |
+| No recording has the state `deleted` | A deletion erases its metadata |
 | `create` lacks `duplicateWarning`, `parentMeetingID`, `dialNumber` and `hasUserJoined`. A meeting also lacks `metadata`, `maxUsers`, `listenerCount`, `isBreakout` and an attendee's `isPresenter`, `isListeningOnly` and `clientType`. `join` has only `url`. A recording lacks `protected`, `isBreakout`, `processingTime` and previews | The code read of the three platforms needs none of them |
 | Greenlight lists recordings only after its re-sync, and its stored links expire after 24 hours | It needs the callback, which would be a new feature. `protected=true` would make it fetch fresh links, but promises single-use ones |
 
@@ -46,8 +46,8 @@ All three platforms' default requests are accepted.
 | `Allocate` over UDP, `Refresh`, `CreatePermission`, `ChannelBind`, `Send`, `LIFETIME` | Applied. A lifetime below 10 minutes is granted as requested | At least 10 minutes |
 | `DONT-FRAGMENT`, an unknown required attribute | 420 | The same |
 | **`EVEN-PORT`**, `RESERVATION-TOKEN` | 508 | The same, if it cannot be satisfied |
-| A TCP or IPv6 relay | 508 | 442, 440 |
-| A peer that is no forwarder | 403, but 401 for `ChannelBind` | 403 |
-| A request that needs an allocation, without one | No answer. The connection closes within 10 s | 437 |
+| **A TCP or IPv6 relay** | 442, 440 | The same |
+| **A peer that is no forwarder** | 403 | The same |
+| **A request without an allocation, or for another user's** | 437, 441 | The same |
 
-The last three rows are refusals with the library's choice of code. Correcting them needs a fork or a second parser in front of it, and no client of galemeet would behave differently.
+For the last three rows, the server [corrects the library's answers](bugs/turn-refusals-have-wrong-codes.md).

@@ -127,7 +127,8 @@ func (s testSchool) testSelectRecordings(t *testing.T) {
 	pendingID := insertPart(3, 0, "pending")
 	for query, expectedIDs := range map[string][]string{
 		"meetingID=paged&offset=1&limit=1": readyIDs[1:2], "meetingID=paged&offset=2": readyIDs[2:], "meetingID=paged&offset=9": nil,
-		"recordID=" + digest + "," + readyIDs[0]: readyIDs, "meetingID=paged&state=processing": {pendingID}, "meetingID=paged&state=any": readyIDs,
+		"recordID=" + digest + "," + readyIDs[0]: readyIDs, "meetingID=paged&state=processing": {pendingID},
+		"meetingID=paged": readyIDs, "meetingID=paged&state=any": append(readyIDs[:3:3], pendingID),
 	} {
 		assert.Equal(t, expectedIDs, listIDs(query), query)
 	}

@@ -1,9 +1,13 @@
 # any-state-omits-processing
 
-**Open.** Found by a model that [compared the API with BigBlueButton's reference](../platform-conformance.md#differences-that-remain).
+**Found by** a model that [compared the API with BigBlueButton's reference](../platform-conformance.md).
 
-**How it showed.** `getRecordings` with `state=any` omits a lesson that has no finished recording. `state=processing` lists it.
+**How it showed.** `getRecordings` with `state=any` omitted a lesson that has no finished recording.
 
-**Cause.** It is deliberate: programs for b5090c41 take a listed recording for playable.
+**Cause.** An absent `state` meant `any`, so `any` had to omit what a platform cannot play. BigBlueButton's default is `published,unpublished`.
 
-**Test.** `TestAnyStateListsProcessingRecording`, expected to fail. `TestServeBigBlueButtonAPIOnRealCluster/SelectRecordings` asserts the documented omission, so a fix must change it too.
+**Fix.** That is the default, and `any` lists every state.
+
+**Cost.** A program that passes `state=any` and plays whatever is listed must drop the parameter.
+
+**Test.** `TestBigBlueButtonRecordingsInEveryState/AnyStateListsProcessingRecording`.

@@ -57,7 +57,7 @@ func (c *Client) EnsureOnDemandLesson(ctx context.Context, caller *auth.Caller, 
 		return Schedule{}, RejectInput(err)
 	}
 	update := eventdb.RecordingUpdate{Metadata: metadata}
-	if err := checkMetadataSize(eventdb.Recording{Metadata: map[string]string{}}, update); err != nil {
+	if err := CheckMetadataSize(eventdb.Recording{Metadata: map[string]string{}}, update); err != nil {
 		return Schedule{}, err
 	}
 	active, err := c.GetOnDemandLesson(ctx, schedule.MeetingID)

@@ -56,8 +56,8 @@ func (c *Client) GetRecording(ctx context.Context, recordingID string) (found *e
 	return found, err
 }
 
-// checkMetadataSize refuses an update that would give target too much metadata.
-func checkMetadataSize(target eventdb.Recording, update eventdb.RecordingUpdate) error {
+// CheckMetadataSize refuses an update that would give target too much metadata.
+func CheckMetadataSize(target eventdb.Recording, update eventdb.RecordingUpdate) error {
 	target.Metadata = maps.Clone(target.Metadata)
 	update.ApplyTo(&target)
 	byteCount := 0
@@ -107,7 +107,7 @@ func (c *Client) UpdateLessonRecordings(ctx context.Context, caller *auth.Caller
 }
 
 func (c *Client) commitRecordingUpdate(ctx context.Context, caller *auth.Caller, target *eventdb.Recording, command eventdb.RecordingCommand) (updated *eventdb.Recording, err error) {
-	if err := checkMetadataSize(*target, *command.Update); err != nil {
+	if err := CheckMetadataSize(*target, *command.Update); err != nil {
 		return nil, err
 	}
 	err = c.applyAudited(ctx, caller, func() error {
@@ -141,14 +141,22 @@ func (c *Client) EraseRecordings(ctx context.Context, participantID string) erro
 	return c.commitRecordingCommand(ctx, eventdb.RecordingCommand{ErasedParticipantID: participantID}, nil, readNoResult)
 }
 
+// CheckRecordingStopped refuses the deletion of a recording that is running or paused. A stopped one never runs again.
+func (c *Client) CheckRecordingStopped(ctx context.Context, target *eventdb.Recording) error {
+	if target.IsFinished() {
+		return nil
+	}
+	isOpen, err := c.IsRecordingOpen(ctx, target.MeetingID, target.LessonID, target.StartTime.UnixMilli())
+	if isOpen {
+		return RejectInput(fmt.Errorf("recording %s is running or paused; apply stop_recording to its meeting first", target.ID))
+	}
+	return err
+}
+
 // DeleteRecording ends all playback at once. A gateway then deletes the remaining objects. It refuses a recording that has not been stopped.
 func (c *Client) DeleteRecording(ctx context.Context, caller *auth.Caller, target *eventdb.Recording) error {
-	if !target.IsFinished() {
-		if isOpen, err := c.IsRecordingOpen(ctx, target.MeetingID, target.LessonID, target.StartTime.UnixMilli()); err != nil {
-			return err
-		} else if isOpen {
-			return RejectInput(fmt.Errorf("recording %s is running or paused; apply stop_recording to its meeting first", target.ID))
-		}
+	if err := c.CheckRecordingStopped(ctx, target); err != nil {
+		return err
 	}
 	return c.applyAudited(ctx, caller, func() error {
 		return c.commitRecordingCommand(ctx, eventdb.RecordingCommand{IsDeletion: true}, target, readNoResult)

@@ -21,8 +21,7 @@ const (
 	// playbackLifetime is short, because a platform requests the links whenever it shows them.
 	playbackLifetime = 24 * time.Hour
 	// maxPageSize is the API's largest limit of getRecordings.
-	maxPageSize     = 100
-	processingState = "processing"
+	maxPageSize = 100
 )
 
 // metadataKeyPattern matches the keys that are valid XML names.
@@ -64,7 +63,7 @@ func (r lessonRecording) listReadyParts() lessonRecording {
 func (r lessonRecording) getState() string {
 	readyParts := r.listReadyParts()
 	if len(readyParts) == 0 {
-		return processingState
+		return "processing"
 	} else if slices.ContainsFunc(readyParts, func(part eventdb.Recording) bool { return part.IsPublished }) {
 		return "published"
 	}
@@ -106,7 +105,8 @@ func (r *apiRequest) buildFilters(recordIDs []string) (filters []eventdb.Filter)
 	return filters
 }
 
-// findRecordings omits failed parts. With acceptsPrefixes, an entry of the parameter recordID may be the start of an ID.
+// findRecordings includes failed parts, which can still get media from an isolated recorder.
+// With acceptsPrefixes, an entry of the parameter recordID may be the start of an ID.
 func (h *handler) findRecordings(request *apiRequest, acceptsPrefixes bool) (recordings []lessonRecording, _ error) {
 	recordIDs, indexesByID := splitList(request.parameters.Get("recordID")), map[string]int{}
 	filters := request.buildFilters(recordIDs)
@@ -125,7 +125,7 @@ func (h *handler) findRecordings(request *apiRequest, acceptsPrefixes bool) (rec
 		}
 		for _, part := range page.Items {
 			recordID := formatInternalID(part.MeetingID, part.LessonID)
-			if _, isMapped := request.unmapID(part.MeetingID); !isMapped || part.State == eventdb.RecordingFailed || !isRequested(recordID) {
+			if _, isMapped := request.unmapID(part.MeetingID); !isMapped || !isRequested(recordID) {
 				continue
 			}
 			if index, isKnown := indexesByID[recordID]; isKnown {
@@ -186,16 +186,20 @@ func (h *handler) listRecordings(request *apiRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	states, metadata := splitList(cmp.Or(request.parameters.Get("state"), "any")), request.parseMetadata()
+	for index, recording := range recordings {
+		recordings[index] = slices.DeleteFunc(recording, func(part eventdb.Recording) bool { return part.State == eventdb.RecordingFailed })
+	}
+	states, metadata := splitList(cmp.Or(request.parameters.Get("state"), "published,unpublished")), request.parseMetadata()
 	recordings = slices.DeleteFunc(recordings, func(recording lessonRecording) bool {
+		if len(recording) == 0 {
+			return true
+		}
 		for key, value := range metadata {
 			if recording[0].Metadata[key] != value {
 				return true
 			}
 		}
-		// "any" omits a recording without a link, because callers poll it until they can play one.
-		state := recording.getState()
-		return !slices.Contains(states, state) && (state == processingState || !slices.Contains(states, "any"))
+		return !slices.Contains(states, recording.getState()) && !slices.Contains(states, "any")
 	})
 	totalCount := len(recordings)
 	if recordings, err = selectPage(request.parameters, recordings); err != nil {
@@ -214,9 +218,9 @@ func (h *handler) listRecordings(request *apiRequest) (any, error) {
 	}{newListStatus(len(infos), "noRecordings"), infos, totalCount}, nil
 }
 
-// changeRecordings calls applyChange for each part of the recordings in the parameter recordID.
-// A lesson's last part comes first, so that the refusal to delete a running one leaves the others.
-func (h *handler) changeRecordings(request *apiRequest, applyChange func(*eventdb.Recording) error) error {
+// changeRecordings calls applyChange for each part of the recordings in the parameter recordID,
+// after checkChange has accepted all of them. So a refused request changes nothing.
+func (h *handler) changeRecordings(request *apiRequest, checkChange, applyChange func(*eventdb.Recording) error) error {
 	if len(splitList(request.parameters.Get("recordID"))) == 0 {
 		return rejectRequest("missingParamRecordID", "recordID is missing")
 	}
@@ -224,7 +228,13 @@ func (h *handler) changeRecordings(request *apiRequest, applyChange func(*eventd
 	if len(recordings) == 0 {
 		return cmp.Or[error](err, admin.ErrNoSuchRecording)
 	}
-	for _, part := range slices.Backward(slices.Concat(recordings...)) {
+	parts := slices.Concat(recordings...)
+	for _, part := range parts {
+		if err := checkChange(&part); err != nil {
+			return err
+		}
+	}
+	for _, part := range parts {
 		if err := applyChange(&part); err != nil {
 			return err
 		}
@@ -233,7 +243,8 @@ func (h *handler) changeRecordings(request *apiRequest, applyChange func(*eventd
 }
 
 func (h *handler) applyUpdate(request *apiRequest, update eventdb.RecordingUpdate) error {
-	return h.changeRecordings(request, func(part *eventdb.Recording) error {
+	checkUpdate := func(part *eventdb.Recording) error { return admin.CheckMetadataSize(*part, update) }
+	return h.changeRecordings(request, checkUpdate, func(part *eventdb.Recording) error {
 		return h.Client.UpdateLessonRecordings(request.Context(), request.caller, part, update)
 	})
 }
@@ -257,7 +268,8 @@ func (h *handler) updateRecordings(request *apiRequest) (any, error) {
 }
 
 func (h *handler) deleteRecordings(request *apiRequest) (any, error) {
-	return newValueResponse("deleted", true), h.changeRecordings(request, func(part *eventdb.Recording) error {
+	checkDeletion := func(part *eventdb.Recording) error { return h.Client.CheckRecordingStopped(request.Context(), part) }
+	return newValueResponse("deleted", true), h.changeRecordings(request, checkDeletion, func(part *eventdb.Recording) error {
 		return h.Client.DeleteRecording(request.Context(), request.caller, part)
 	})
 }
