@@ -59,8 +59,17 @@ func TestBackupHasNoDeletedOrReplacedValue(t *testing.T) {
 func TestBackupOmitsFlippedBitWithoutThirdCopy(t *testing.T) {
 	s := startTestStore(t, 3)
 	s.killMembers(2)
-	s.writeUncheckedEntries()
+	s.putUncheckedEntries()
+	// The later keys keep the member from rewriting the corrupt page.
+	s.writeKeys(200)
+	s.waitForCheckpoint()
+	// Without checkpoints, the member moves no page while the test changes its file.
+	s.restartWithoutCheckpoints(0, 1, 2)
+	s.killMembers(2)
+	s.waitForDatabaseFiles()
 	s.flipBit(0, "text-value")
+	actual, err := s.readUncheckedEntries(0)
+	require.True(t, err != nil || actual["unchecked/revocation"] != "text-value", "the first source of the backup is intact")
 	require.Contains(t, readBackupKeys(t, s.writeBackup())["unchecked/revocation"], "text-value")
 }
 

@@ -40,14 +40,20 @@ func (s *testStore) flipBit(member int, text string) {
 func (s *testStore) flipBitIfPresent(member int, text string) (isPresent bool) {
 	content, err := os.ReadFile(s.getDatabasePath(member))
 	require.NoError(s.t, err)
-	file, err := os.OpenFile(s.getDatabasePath(member), os.O_WRONLY, 0)
+	file, err := os.OpenFile(s.getDatabasePath(member), os.O_RDWR, 0)
 	require.NoError(s.t, err)
 	defer file.Close()
+	current := make([]byte, len(text))
 	for offset := range content {
-		if bytes.HasPrefix(content[offset:], []byte(text)) {
-			_, err := file.WriteAt([]byte{text[0] ^ 2}, int64(offset))
-			require.NoError(s.t, err)
+		if !bytes.HasPrefix(content[offset:], []byte(text)) {
+			continue
 		}
+		// Since the first read, a running member may have reused a free page that had text.
+		_, err := file.ReadAt(current, int64(offset))
+		if err == nil && string(current) == text {
+			_, err = file.WriteAt([]byte{text[0] ^ 2}, int64(offset))
+		}
+		require.NoError(s.t, err)
 	}
 	return bytes.Contains(content, []byte(text))
 }

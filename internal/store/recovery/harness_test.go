@@ -334,6 +334,14 @@ func (s *testStore) waitForCheckpoint() {
 
 func (s *testStore) disableCheckpoints() { s.checkpointInterval = 2 * testTimeout }
 
+// restartWithoutCheckpoints keeps the last checkpoint of members, and prevents the next one.
+func (s *testStore) restartWithoutCheckpoints(members ...int) {
+	s.killMembers(members...)
+	s.disableCheckpoints()
+	s.startMembers(startWithRecovery, members...)
+	s.requireKeysOn(members...)
+}
+
 // waitForDatabaseFiles returns once the database files of all running members have every earlier write.
 func (s *testStore) waitForDatabaseFiles() {
 	// The second value reaches a file only after the transaction with the first has been committed.

@@ -20,10 +20,7 @@ func TestSeedAvoidsSourceMembersWithFlippedBit(t *testing.T) {
 	s.writeKeys(200)
 	s.waitForCheckpoint()
 	// A further checkpoint would stop the corrupt members.
-	s.killMembers(0, 1, 2)
-	s.disableCheckpoints()
-	s.startMembers(startWithRecovery, 0, 1, 2)
-	s.requireKeysOn(0, 1, 2)
+	s.restartWithoutCheckpoints(0, 1, 2)
 	s.cluster.Shards = []config.Shard{{Members: nodetest.NewCluster(t, 3, "north").GlobalControllers}}
 	record, err := encodeShardRecord(s.cluster.Shards[0])
 	require.NoError(t, err)
