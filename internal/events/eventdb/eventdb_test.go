@@ -195,7 +195,7 @@ func TestErasureLeavesOnlyItsOwnRecord(t *testing.T) {
 		require.NoError(t, err)
 		rejected, err := f.ListRejected(t.Context(), "", 10)
 		require.NoError(t, err)
-		_, err = f.Replay(t.Context(), startTime)
+		_, _, err = f.ContinueCommand(t.Context(), NewReplayCommand(startTime))
 		require.NoError(t, err)
 		require.Equal(t, []string{"math bo "}, f.listSessions(Filter{}))
 		require.Len(t, f.listAudit("math"), 2)
@@ -210,7 +210,7 @@ func TestReplayIncludesEventsBeforeSlowClusterClock(t *testing.T) {
 			f.insertCommit(startTime.Add(offset), "math", roster.Event{Kind: roster.EventModerated, UnixMs: startTime.Add(offset).UnixMilli()})
 		}
 		f.deliverBacklog()
-		backlogCount, err := f.Replay(t.Context(), startTime)
+		backlogCount, _, err := f.ContinueCommand(t.Context(), NewReplayCommand(startTime))
 		require.NoError(t, err)
 		require.EqualValues(t, 4, backlogCount)
 		require.Len(t, f.listBacklog(), 4)
@@ -234,10 +234,10 @@ func TestReplayOfExpiredEventsIsRefused(t *testing.T) {
 		f.insertCommit(startTime, "math", eventstest.NewSession(1, "ada", startTime, 0)...)
 		// Without a webhook, no event counts as dropped.
 		f.requireQueueExpiry(startTime.Add(4*day), 2, 0)
-		_, err := f.Replay(t.Context(), startTime)
+		err := f.CheckReplay(t.Context(), startTime)
 		var refusal *ReplayRangeError
 		require.ErrorAs(t, err, &refusal)
-		_, err = f.Replay(t.Context(), refusal.EarliestTime)
+		err = f.CheckReplay(t.Context(), refusal.EarliestTime)
 		require.NoError(t, err)
 	})
 }

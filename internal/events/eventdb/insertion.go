@@ -241,6 +241,7 @@ func (b *Batch) writeRows(ctx context.Context, transaction *database.Transaction
 			", roster_version, lesson_id, event_ms, kind, action, participant_id, name, role, actor_id, token_id, recorded_ms", appendColumn(b.auditRows, recordedMs)),
 		transaction.DeleteRows(ctx, "audit_events", auditKeyColumns, b.retractedKeys),
 		applyRetentions(ctx, transaction, b.events),
+		insertCommands(ctx, transaction, b.events),
 		transaction.InsertRows(ctx, "captions", captionColumns, b.captionRows),
 		b.recordings.writeRows(ctx, transaction),
 		b.writeWebhookRows(ctx, transaction, recordedMs),

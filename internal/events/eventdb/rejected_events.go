@@ -6,10 +6,15 @@ import (
 	"github.com/galewood-learning/galemeet/internal/database"
 )
 
+const (
+	deleteRejected = "DELETE FROM rejected_events WHERE event_id = $1"
+	resendRejected = "UPDATE rejected_events SET attempt_count = 0 WHERE event_id = $1 OR $1 = '" + allEventsTarget + "'"
+)
+
 // RejectedEvent is an event that the webhook's receiver has refused in a request of its own.
 type RejectedEvent struct {
 	ID, JSON string
-	// StatusCode is that of the last rejection. AttemptCount restarts at 0 with Resend.
+	// StatusCode is that of the last rejection. AttemptCount restarts at 0 with NewResendCommand.
 	StatusCode, AttemptCount int
 }
 
@@ -52,10 +57,5 @@ func (t *Tables) RecordRejection(ctx context.Context, eventID string, statusCode
 
 // DeleteRejected forgets a rejected event, and returns 0 if there is none with eventID.
 func (t *Tables) DeleteRejected(ctx context.Context, eventID string) (deletedCount int64, err error) {
-	return t.database.ExecuteStatement(ctx, "DELETE FROM rejected_events WHERE event_id = $1", eventID)
-}
-
-// Resend makes the sender try the rejected event with eventID at once, or all if eventID is empty. It returns their number.
-func (t *Tables) Resend(ctx context.Context, eventID string) (int64, error) {
-	return t.database.ExecuteStatement(ctx, "UPDATE rejected_events SET attempt_count = 0 WHERE event_id = $1 OR $1 = ''", eventID)
+	return t.database.ExecuteStatement(ctx, deleteRejected, eventID)
 }

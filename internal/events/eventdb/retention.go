@@ -74,23 +74,27 @@ func applyRetentions(ctx context.Context, transaction *database.Transaction, ins
 // DeleteBefore deletes a bounded number of the ended lessons and audit events that were recorded before horizon, and returns that number.
 func (t *Tables) DeleteBefore(ctx context.Context, horizon time.Time) (deletedCount int64, err error) {
 	err = t.runExclusively(ctx, func(transaction *database.Transaction) error {
-		lessons, err := database.QueryRows(ctx, transaction, func(key *lessonKey) []any { return []any{&key.meetingID, &key.lessonID} },
-			`SELECT meeting_id, lesson_id FROM lessons WHERE recorded_ms < $1 AND NOT EXISTS (
-				SELECT 1 FROM open_sessions WHERE meeting_id = lessons.meeting_id AND lesson_id = lessons.lesson_id) ORDER BY recorded_ms LIMIT $2`, horizon.UnixMilli(), maxDeletedLessonCount)
-		var keys [][]any
-		for _, lesson := range lessons {
-			keys = append(keys, []any{lesson.meetingID, lesson.lessonID})
-		}
-		for _, table := range append([]string{"lessons"}, lessonTables...) {
-			err = cmp.Or(err, transaction.ExecuteForRows(ctx, "meeting_id, lesson_id", keys, "DELETE FROM "+table+" WHERE (meeting_id, lesson_id) IN (SELECT * FROM input)"))
-		}
-		eventCount, deleteErr := transaction.ExecuteStatement(ctx, "DELETE FROM audit_events WHERE ("+auditKeyColumns+") IN (SELECT "+auditKeyColumns+
-			" FROM audit_events WHERE recorded_ms < $1 ORDER BY recorded_ms LIMIT $2)", horizon.UnixMilli(), maxDeletedEventCount)
-		deletedCount = int64(len(lessons)) + eventCount
-		return cmp.Or(err, deleteErr)
+		deletedCount, err = deleteRowsBefore(ctx, transaction, horizon)
+		return err
 	})
 	if err != nil {
 		return 0, err
 	}
 	return deletedCount, nil
+}
+
+func deleteRowsBefore(ctx context.Context, transaction *database.Transaction, horizon time.Time) (deletedCount int64, _ error) {
+	lessons, err := database.QueryRows(ctx, transaction, func(key *lessonKey) []any { return []any{&key.meetingID, &key.lessonID} },
+		`SELECT meeting_id, lesson_id FROM lessons WHERE recorded_ms < $1 AND NOT EXISTS (
+			SELECT 1 FROM open_sessions WHERE meeting_id = lessons.meeting_id AND lesson_id = lessons.lesson_id) ORDER BY recorded_ms LIMIT $2`, horizon.UnixMilli(), maxDeletedLessonCount)
+	var keys [][]any
+	for _, lesson := range lessons {
+		keys = append(keys, []any{lesson.meetingID, lesson.lessonID})
+	}
+	for _, table := range append([]string{"lessons"}, lessonTables...) {
+		err = cmp.Or(err, transaction.ExecuteForRows(ctx, "meeting_id, lesson_id", keys, "DELETE FROM "+table+" WHERE (meeting_id, lesson_id) IN (SELECT * FROM input)"))
+	}
+	eventCount, deleteErr := transaction.ExecuteStatement(ctx, "DELETE FROM audit_events WHERE ("+auditKeyColumns+") IN (SELECT "+auditKeyColumns+
+		" FROM audit_events WHERE recorded_ms < $1 ORDER BY recorded_ms LIMIT $2)", horizon.UnixMilli(), maxDeletedEventCount)
+	return int64(len(lessons)) + eventCount, cmp.Or(err, deleteErr)
 }

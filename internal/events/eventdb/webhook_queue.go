@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -110,59 +111,60 @@ func (e *ReplayRangeError) Error() string {
 	return fmt.Sprintf("the webhook's events before %s have expired, so since must be at least that; attendance still has their sessions", e.EarliestTime.UTC().Format(time.RFC3339))
 }
 
-// Replay moves the webhook's cursor back to the first event that happened or was recorded from since on, and returns
-// the size of the backlog. It assumes no order of the times, so a wrong clock can only add earlier events.
-func (t *Tables) Replay(ctx context.Context, since time.Time) (backlogCount uint64, _ error) {
-	firstNumber, err := database.QueryValue[*int64](ctx, t.database,
-		"SELECT min(sequence_number) FROM webhook_events WHERE event_ms >= $1 OR recorded_ms >= $1", since.Add(-replayLeadTime).UnixMilli())
-	if err != nil {
-		return 0, err
+// CheckReplay returns a *ReplayRangeError if an event from since on may have expired.
+func (t *Tables) CheckReplay(ctx context.Context, since time.Time) error {
+	state, err := t.ReadQueueState(ctx)
+	if state.expiredUnixMs != 0 && since.UnixMilli() <= state.expiredUnixMs {
+		return &ReplayRangeError{time.UnixMilli(state.expiredUnixMs).Add(time.Second)}
 	}
-	var state QueueState
-	err = t.runExclusively(ctx, func(transaction *database.Transaction) (err error) {
-		if state, err = readQueueState(ctx, transaction); state.expiredUnixMs != 0 && since.UnixMilli() <= state.expiredUnixMs {
-			return &ReplayRangeError{time.UnixMilli(state.expiredUnixMs).Add(time.Second)}
-		}
-		if err == nil && firstNumber != nil && *firstNumber <= state.DeliveredSequenceNumber {
-			state.DeliveredSequenceNumber = *firstNumber - 1
-			_, err = transaction.ExecContext(ctx, "UPDATE webhook_state SET delivered_sequence_number = $1", state.DeliveredSequenceNumber)
-		}
-		return err
-	})
-	if err != nil {
-		return 0, err
-	}
-	return t.countBacklogOf(ctx, state)
+	return err
+}
+
+// prepareReplay assumes no order of the times, so a wrong clock can only add earlier events.
+func (t *Tables) prepareReplay(ctx context.Context, since time.Time) (commandStep, error) {
+	state, err := t.ReadQueueState(ctx)
+	firstNumber, searchErr := database.QueryValue[int64](ctx, t.database,
+		"SELECT coalesce(min(sequence_number), $2) FROM webhook_events WHERE event_ms >= $1 OR recorded_ms >= $1", since.Add(-replayLeadTime).UnixMilli(), int64(math.MaxInt64))
+	backlogCount, countErr := t.countBacklogOf(ctx, QueueState{DeliveredSequenceNumber: min(state.DeliveredSequenceNumber, firstNumber-1)})
+	return func(transaction *database.Transaction) (int64, bool, error) {
+		_, err := transaction.ExecContext(ctx, "UPDATE webhook_state SET delivered_sequence_number = $1 WHERE delivered_sequence_number > $1", firstNumber-1)
+		return int64(backlogCount), true, err
+	}, cmp.Or(err, searchErr, countErr)
 }
 
 // ExpireQueue deletes a bounded number of the queue's expired events. droppedCount of them were undelivered or rejected.
 func (t *Tables) ExpireQueue(ctx context.Context, confirmedTime time.Time, deliveredRetention, backlogRetention time.Duration) (deletedCount, droppedCount int64, err error) {
-	deliveredHorizonMs := confirmedTime.Add(-min(deliveredRetention, replayRetention)).UnixMilli()
-	backlogHorizonMs := confirmedTime.Add(-max(backlogRetention, senderTimeout)).UnixMilli()
 	err = t.runExclusively(ctx, func(transaction *database.Transaction) error {
-		state, err := readQueueState(ctx, transaction)
-		if err != nil {
-			return err
-		}
-		// An event is owed to the webhook if it was recorded while the cluster had one, however long the cluster has been stopped since.
-		owedUntilMs := state.senderSeenUnixMs + senderTimeout.Milliseconds()
-		deleted, err := database.QueryRows(ctx, transaction, func(e *QueuedEvent) []any { return []any{&e.SequenceNumber, &e.RecordedUnixMs} },
-			`DELETE FROM webhook_events WHERE sequence_number IN (SELECT sequence_number FROM webhook_events
-				WHERE recorded_ms < $1 AND (sequence_number <= $2 OR recorded_ms < $3 OR recorded_ms > $4) LIMIT $5) RETURNING sequence_number, recorded_ms`,
-			deliveredHorizonMs, state.DeliveredSequenceNumber, backlogHorizonMs, owedUntilMs, maxDeletedEventCount)
-		rejectedCount, rejectedErr := transaction.ExecuteStatement(ctx, "DELETE FROM rejected_events WHERE recorded_ms < $1", backlogHorizonMs)
-		deletedCount, droppedCount = int64(len(deleted))+rejectedCount, rejectedCount
-		for _, event := range deleted {
-			state.expiredUnixMs = max(state.expiredUnixMs, event.RecordedUnixMs)
-			if event.SequenceNumber > state.DeliveredSequenceNumber && event.RecordedUnixMs <= owedUntilMs {
-				droppedCount++
-			}
-		}
-		_, updateErr := transaction.ExecContext(ctx, "UPDATE webhook_state SET expired_ms = $1", state.expiredUnixMs)
-		return cmp.Or(err, rejectedErr, updateErr)
+		deletedCount, droppedCount, err = expireQueuedEvents(ctx, transaction, confirmedTime, deliveredRetention, backlogRetention)
+		return err
 	})
 	if err != nil {
 		return 0, 0, err
 	}
 	return deletedCount, droppedCount, nil
+}
+
+func expireQueuedEvents(ctx context.Context, transaction *database.Transaction, confirmedTime time.Time, deliveredRetention, backlogRetention time.Duration) (deletedCount, droppedCount int64, _ error) {
+	deliveredHorizonMs := confirmedTime.Add(-min(deliveredRetention, replayRetention)).UnixMilli()
+	backlogHorizonMs := confirmedTime.Add(-max(backlogRetention, senderTimeout)).UnixMilli()
+	state, err := readQueueState(ctx, transaction)
+	if err != nil {
+		return 0, 0, err
+	}
+	// An event is owed to the webhook if it was recorded while the cluster had one, however long the cluster has been stopped since.
+	owedUntilMs := state.senderSeenUnixMs + senderTimeout.Milliseconds()
+	deleted, err := database.QueryRows(ctx, transaction, func(e *QueuedEvent) []any { return []any{&e.SequenceNumber, &e.RecordedUnixMs} },
+		`DELETE FROM webhook_events WHERE sequence_number IN (SELECT sequence_number FROM webhook_events
+			WHERE recorded_ms < $1 AND (sequence_number <= $2 OR recorded_ms < $3 OR recorded_ms > $4) LIMIT $5) RETURNING sequence_number, recorded_ms`,
+		deliveredHorizonMs, state.DeliveredSequenceNumber, backlogHorizonMs, owedUntilMs, maxDeletedEventCount)
+	rejectedCount, rejectedErr := transaction.ExecuteStatement(ctx, "DELETE FROM rejected_events WHERE recorded_ms < $1", backlogHorizonMs)
+	deletedCount, droppedCount = int64(len(deleted))+rejectedCount, rejectedCount
+	for _, event := range deleted {
+		state.expiredUnixMs = max(state.expiredUnixMs, event.RecordedUnixMs)
+		if event.SequenceNumber > state.DeliveredSequenceNumber && event.RecordedUnixMs <= owedUntilMs {
+			droppedCount++
+		}
+	}
+	_, updateErr := transaction.ExecContext(ctx, "UPDATE webhook_state SET expired_ms = $1", state.expiredUnixMs)
+	return deletedCount, droppedCount, cmp.Or(err, rejectedErr, updateErr)
 }

@@ -116,6 +116,7 @@ func (i *Ingester) runTerm(ctx context.Context) error {
 	if i.shardNumber == sharding.GlobalGroup {
 		workers.Go(func() error { return i.runHeartbeat(ctx) })
 		workers.Go(func() error { return i.runErasures(ctx) })
+		workers.Go(func() error { return i.runCommands(ctx) })
 	}
 	return workers.Wait()
 }

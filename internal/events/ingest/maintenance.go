@@ -20,6 +20,8 @@ const (
 	// stepInterval separates deletions, so that few commits and insertions wait for one.
 	stepInterval        = 10 * time.Millisecond
 	erasurePollInterval = time.Second
+	// commandTimeout allows a replay to read the webhook's whole queue.
+	commandTimeout = 5 * time.Minute
 )
 
 func (i *Ingester) runMaintenance(ctx context.Context, databaseID string, writeBarrier func(context.Context) (uint64, error)) error {
@@ -81,6 +83,20 @@ func (i *Ingester) runErasures(ctx context.Context) error {
 			return err
 		}
 		if interval = erasurePollInterval; hadWork {
+			interval = stepInterval
+		}
+	}
+	return ctx.Err()
+}
+
+// runCommands completes the commands that a refill has inserted, or whose caller has failed. Their failure must not stop the insertions.
+func (i *Ingester) runCommands(ctx context.Context) error {
+	for interval := erasurePollInterval; clock.Sleep(ctx, interval); {
+		stepContext, cancel := context.WithTimeout(ctx, commandTimeout)
+		hadWork, err := i.tables.ContinuePendingCommands(stepContext)
+		cancel()
+		i.reportFailure(ctx, err)
+		if interval = erasurePollInterval; hadWork && err == nil {
 			interval = stepInterval
 		}
 	}

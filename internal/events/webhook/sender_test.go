@@ -137,7 +137,7 @@ func TestRejectedEventIsSetAsideAndResent(t *testing.T) {
 
 			isRepaired.Store(true)
 			sender.retry.dueTime = time.Now().Add(time.Hour)
-			_, err = f.tables.Resend(t.Context(), rejected[0].ID)
+			_, _, err = f.tables.ContinueCommand(t.Context(), eventdb.NewResendCommand(rejected[0].ID))
 			require.NoError(t, err)
 			eventstest.StartWorker(t, sender.Run)
 			f.waitForEvents(500)

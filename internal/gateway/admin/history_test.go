@@ -1,16 +1,22 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/database/databasetest"
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
 // newPostgreSQLClient returns a client of the store of embedded whose cluster file selects server.
@@ -66,4 +72,44 @@ func TestReturnToEmbeddedDatabaseExcludesImportedOne(t *testing.T) {
 	repeatedID, err := embedded.AttachDatabase(t.Context(), caller)
 	require.NoError(t, err)
 	require.Equal(t, databaseID, repeatedID)
+}
+
+func TestFailoverUndoesNoPruneReplayOrDiscard(t *testing.T) {
+	t.Parallel()
+	client, caller := startTestClient(t), &auth.Caller{ID: "operator"}
+	client.environment.Config.Gateway.WebhookURL = "https://portal.example"
+	commitJoins(t, client, "first", "second")
+	require.NoError(t, client.store.ReportClock(t.Context(), "global-1", time.Now()))
+	var backlog []eventdb.QueuedEvent
+	require.NoError(t, client.callHistory(t.Context(), func(ctx context.Context, tables *eventdb.Tables) (err error) {
+		backlog, err = tables.ListBacklog(ctx, 0, 10)
+		require.Len(t, backlog, 3)
+		expired := []events.StoredEvent{{RosterKey: "art", Event: roster.Event{Kind: events.KindChanged}}}
+		return cmp.Or(err, tables.SetAside(ctx, backlog[0], 400), tables.ConfirmDelivery(ctx, backlog[1:]),
+			tables.InsertEvents(ctx, &eventdb.Cursor{Inserted: events.Watermark{UnixMs: time.Now().Add(-48 * time.Hour).UnixMilli()}}, expired))
+	}))
+	opened, err := client.openDatabase()
+	require.NoError(t, err)
+	standbyPath := filepath.Join(t.TempDir(), "standby.db")
+	require.NoError(t, opened.WriteSnapshot(t.Context(), standbyPath))
+
+	prunedCount, pruneErr := client.Prune(t.Context(), caller, 24*time.Hour)
+	discardedCount, discardErr := client.DiscardRejected(t.Context(), caller, backlog[0].ID)
+	replayedCount, replayErr := client.ReplayEvents(t.Context(), caller, time.Now().Add(-time.Hour))
+	require.NoError(t, cmp.Or(pruneErr, discardErr, replayErr))
+	require.Equal(t, []int64{1, 1, 3}, []int64{prunedCount, discardedCount, int64(replayedCount)})
+	require.NoError(t, client.callHistory(t.Context(), func(ctx context.Context, tables *eventdb.Tables) error { return tables.ConfirmDelivery(ctx, backlog) }))
+	backlogCount, err := client.CountBacklog(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, backlogCount, "the insertion of its record has repeated the replay")
+
+	require.NoError(t, opened.ReplaceContent(t.Context(), databasetest.Open(t, &config.Cluster{History: config.History{EmbeddedFile: standbyPath}})))
+	backlogCount, err = client.CountBacklog(t.Context())
+	require.NoError(t, err)
+	assert.EqualValues(t, 3, backlogCount)
+	rejected, err := client.ListRejected(t.Context(), PageRequest{})
+	require.NoError(t, err)
+	assert.Empty(t, rejected.Items)
+	_, err = client.ReadAudit(t.Context(), "art", PageRequest{})
+	assert.True(t, HasErrorCode(err, CodeNotFound), err)
 }

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -57,11 +56,8 @@ func (c *Client) commitChange(ctx context.Context, tables *eventdb.Tables, calle
 	return nil
 }
 
-// changeHistory is callHistory with an audit record.
-func (c *Client) changeHistory(ctx context.Context, caller *auth.Caller, change Change, call func(context.Context, *eventdb.Tables) error) error {
-	return c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) error {
-		return c.applyAudited(ctx, caller, func() error { return call(ctx, tables) }, change)
-	})
+func describeCommand(command eventdb.Command) Change {
+	return Change{MeetingID: events.FleetID, Action: command.Action, UnixMs: command.UnixMs}
 }
 
 // EraseParticipant deletes the history of a participant, and returns the number of changed rows.
@@ -91,25 +87,21 @@ func (c *Client) Prune(ctx context.Context, caller *auth.Caller, retention time.
 	if err := validateRetention(retention); err != nil {
 		return 0, err
 	}
-	var confirmedTime time.Time
-	var backlogRetention time.Duration
-	err = c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
-		if confirmedTime, err = c.store.ConfirmTime(ctx, time.Now()); err == nil {
-			backlogRetention, err = tables.ReadRetention(ctx, eventdb.HistoryRetention)
-		}
+	var command eventdb.Command
+	err = c.callHistory(ctx, func(ctx context.Context, _ *eventdb.Tables) error {
+		confirmedTime, err := c.store.ConfirmTime(ctx, time.Now())
+		command = eventdb.NewPruneCommand(confirmedTime.Add(-retention))
 		return err
 	})
-	horizon := confirmedTime.Add(-retention)
 	if err == nil {
-		err = c.recordFleetChange(ctx, caller, "prune", horizon.UTC().Format(time.RFC3339))
+		err = c.RecordChanges(ctx, caller, describeCommand(command))
 	}
-	for previousCount := int64(-1); recordCount > previousCount && err == nil; clock.Sleep(ctx, pruneInterval) {
-		previousCount = recordCount
-		err = c.callDatabase(ctx, func(ctx context.Context, tables *eventdb.Tables) error {
-			deletedCount, err := tables.DeleteBefore(ctx, horizon)
-			eventCount, _, queueErr := tables.ExpireQueue(ctx, confirmedTime, retention, backlogRetention)
-			recordCount += deletedCount + eventCount
-			return errors.Join(err, queueErr)
+	for isComplete := false; !isComplete && err == nil; clock.Sleep(ctx, pruneInterval) {
+		err = c.callDatabase(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
+			var totalCount int64
+			totalCount, isComplete, err = tables.ContinueCommand(ctx, command)
+			recordCount = max(recordCount, totalCount)
+			return err
 		})
 	}
 	if err != nil {

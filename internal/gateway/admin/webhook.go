@@ -5,13 +5,14 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
-	"github.com/galewood-learning/galemeet/internal/database"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 )
 
@@ -51,10 +52,11 @@ func (c *Client) CountBacklog(ctx context.Context) (backlogCount uint64, err err
 	return backlogCount, err
 }
 
-// callWebhookTables is callHistory once the erasures have also reached the webhook's tables.
+// callWebhookTables is callHistory once the erasures and commands have also reached the webhook's tables.
 func (c *Client) callWebhookTables(ctx context.Context, call func(context.Context, *eventdb.Tables) error) error {
 	return c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) error {
-		if err := tables.CompleteErasures(ctx); err != nil {
+		_, commandErr := tables.ContinuePendingCommands(ctx)
+		if err := cmp.Or(commandErr, tables.CompleteErasures(ctx)); err != nil {
 			return err
 		}
 		return call(ctx, tables)
@@ -77,14 +79,30 @@ func (c *Client) ReplayEvents(ctx context.Context, caller *auth.Caller, since ti
 	if since.IsZero() {
 		return 0, RejectInput(errors.New("since is missing"))
 	}
-	err = c.changeHistory(ctx, caller, newFleetChange("replay_webhook", since.UTC().Format(time.RFC3339)), func(ctx context.Context, tables *eventdb.Tables) error {
-		var err error
-		if backlogCount, err = tables.Replay(ctx, since); errors.As(err, new(*eventdb.ReplayRangeError)) {
-			return RejectInput(err)
+	if _, err := since.UTC().MarshalText(); err != nil {
+		return 0, RejectInput(fmt.Errorf("since is invalid in UTC: %w", err))
+	}
+	err = c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) error {
+		if err := checkReplay(ctx, tables, since); err != nil {
+			return err
 		}
-		return err
+		command := eventdb.NewReplayCommand(since)
+		return c.applyAudited(ctx, caller, func() error {
+			eventCount, _, err := tables.ContinueCommand(ctx, command)
+			backlogCount = uint64(eventCount)
+			// An event may have expired since the first check.
+			return cmp.Or(err, checkReplay(ctx, tables, since))
+		}, describeCommand(command))
 	})
 	return backlogCount, err
+}
+
+func checkReplay(ctx context.Context, tables *eventdb.Tables, since time.Time) error {
+	err := tables.CheckReplay(ctx, since)
+	if errors.As(err, new(*eventdb.ReplayRangeError)) {
+		return RejectInput(err)
+	}
+	return err
 }
 
 // RejectedEvent is an event that the webhook has set aside.
@@ -109,20 +127,25 @@ func (c *Client) ListRejected(ctx context.Context, request PageRequest) (page Pa
 
 // ResendRejected makes the webhook try the rejected event with eventID at once, or all if eventID is empty. It returns their number.
 func (c *Client) ResendRejected(ctx context.Context, caller *auth.Caller, eventID string) (int64, error) {
-	return c.changeRejected(ctx, caller, "resend_webhook", eventID, (*eventdb.Tables).Resend)
+	return c.changeRejected(ctx, caller, eventID, eventdb.NewResendCommand(eventID))
 }
 
 // DiscardRejected ends the attempts to deliver a rejected event.
 func (c *Client) DiscardRejected(ctx context.Context, caller *auth.Caller, eventID string) (int64, error) {
-	return c.changeRejected(ctx, caller, "discard_webhook_event", eventID, (*eventdb.Tables).DeleteRejected)
+	return c.changeRejected(ctx, caller, eventID, eventdb.NewDiscardCommand(eventID))
 }
 
-func (c *Client) changeRejected(ctx context.Context, caller *auth.Caller, action, eventID string, apply func(*eventdb.Tables, context.Context, string) (int64, error)) (eventCount int64, err error) {
-	err = c.changeHistory(ctx, caller, newFleetChange(action, cmp.Or(eventID, "all")), func(ctx context.Context, tables *eventdb.Tables) (err error) {
-		if eventCount, err = apply(tables, ctx, database.SanitizeText(eventID)); err == nil && eventCount == 0 && eventID != "" {
-			return errNotRejected
-		}
-		return err
+func (c *Client) changeRejected(ctx context.Context, caller *auth.Caller, eventID string, command eventdb.Command) (eventCount int64, err error) {
+	if eventID != "" && !strings.Contains(eventID, "/") || len(command.Action) > eventdb.MaxCommandBytes {
+		return 0, errNotRejected
+	}
+	err = c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) error {
+		return c.applyAudited(ctx, caller, func() (err error) {
+			if eventCount, _, err = tables.ContinueCommand(ctx, command); err == nil && eventCount == 0 && eventID != "" {
+				return errNotRejected
+			}
+			return err
+		}, describeCommand(command))
 	})
 	return eventCount, err
 }

@@ -91,7 +91,7 @@ func TestMigratedEventsKeepTheirIDsAndDeliveryState(t *testing.T) {
 		}
 	}
 	requireBacklog(13, 14)
-	_, err = tables.Replay(t.Context(), time.UnixMilli(100))
+	_, _, err = tables.ContinueCommand(t.Context(), eventdb.NewReplayCommand(time.UnixMilli(100)))
 	require.NoError(t, err)
 	requireBacklog(11, 12, 13, 14)
 }

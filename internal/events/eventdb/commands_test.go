@@ -1,0 +1,43 @@
+package eventdb
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/events/eventstest"
+	"github.com/galewood-learning/galemeet/internal/roster"
+)
+
+func TestInsertedCommandIsAppliedOnceAndKeepsItsCount(t *testing.T) {
+	runWithTables(t, func(t *testing.T, f *fixture) {
+		for lessonID := range int64(maxDeletedLessonCount + 1) {
+			f.insertCommit(startTime, "math", eventstest.NewSession(lessonID+1, "ada", startTime, 0)...)
+		}
+		f.deliverBacklog()
+		f.insertCommit(startTime.Add(2*day), "art", eventstest.NewSession(1, "bo", startTime.Add(2*day), 0)...)
+		require.NoError(t, f.SetAside(t.Context(), f.listBacklog()[0], 400))
+		expectedCounts := map[Command]int64{NewPruneCommand(startTime.Add(day)): 3 * (maxDeletedLessonCount + 1), NewReplayCommand(startTime.Add(day)): 2, NewResendCommand(""): 1}
+		for _, expectedBacklogCount := range []int{2, 0} {
+			for command := range expectedCounts {
+				f.insertCommit(startTime.Add(2*day), events.FleetID, roster.Event{Kind: events.KindChanged, UnixMs: command.UnixMs, Detail: command.Action})
+			}
+			for hadWork := true; hadWork; {
+				var err error
+				hadWork, err = f.ContinuePendingCommands(t.Context())
+				require.NoError(t, err)
+			}
+			require.Len(t, f.listSessions(Filter{}), 1)
+			require.Len(t, f.listBacklog(), expectedBacklogCount)
+			if expectedBacklogCount > 0 {
+				f.deliverBacklog()
+			}
+		}
+		for command, expectedCount := range expectedCounts {
+			recordCount, isComplete, err := f.ContinueCommand(t.Context(), command)
+			require.NoError(t, err)
+			require.Equal(t, []any{expectedCount, true}, []any{recordCount, isComplete}, command.Action)
+		}
+	})
+}
