@@ -58,11 +58,14 @@ func (g *gateway) enableRecording() (stopFinisher func(), _ error) {
 	var worker sync.WaitGroup
 	worker.Go(func() {
 		outbox.RunWhileElected(ctx, "recordings", func(ctx context.Context) {
-			if err := work.Run(ctx, g.environment.Logger); err != nil && ctx.Err() == nil {
+			if err := work.Run(ctx); err != nil && ctx.Err() == nil {
 				failureCount.Inc()
 				warnings.Do(func() { g.environment.Logger.Warn("cannot finish or delete a recording", "error", err) })
 			}
 		})
+	})
+	worker.Go(func() {
+		outbox.RunWhileElected(ctx, "recording-search", func(ctx context.Context) { work.RunSearches(ctx, g.environment.Logger) })
 	})
 	return func() {
 		cancel()

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -20,6 +22,8 @@ const (
 	deletionLogPrefix = "deletions-"
 	// publicationLogPrefix precedes the digest of a lesson, so that a playback lists only its own log.
 	publicationLogPrefix = "publications-"
+	// deletionEntryPrefix precedes a recording ID in the name of an empty object of a lesson's log.
+	deletionEntryPrefix = "deleted-"
 )
 
 // Publication is a command that has published or unpublished recordings.
@@ -48,6 +52,11 @@ func WriteDeletion(ctx context.Context, objects storage.Storage, recordingID str
 	return objects.CreateObject(ctx, deletionLogPrefix+time.Now().UTC().Format(time.DateOnly), recordingID, nil)
 }
 
+// WriteLessonDeletion adds a deletion to the access log of its lesson, where a playback finds it while the media still exists.
+func WriteLessonDeletion(ctx context.Context, objects storage.Storage, meetingID string, lessonID int64, recordingID string) error {
+	return objects.CreateObject(ctx, GetPublicationLogName(meetingID, lessonID), deletionEntryPrefix+recordingID, nil)
+}
+
 // WritePublication adds publication to the access log of its lesson.
 func WritePublication(ctx context.Context, objects storage.Storage, publication Publication) error {
 	content, _ := json.Marshal(publication) // It has only strings, integers and booleans.
@@ -58,28 +67,56 @@ func WritePublication(ctx context.Context, objects storage.Storage, publication 
 type AccessLog struct {
 	DeletedIDs   []string
 	Publications []Publication
+	// UnreadableVersions has the StoreVersion of each publication that is missing from Publications. EntryErr is the first cause.
+	UnreadableVersions []uint64
+	EntryErr           error
+	// LastVersion is the highest StoreVersion, also of an unreadable publication.
+	LastVersion uint64
 	// LastWriteTime is that of the storage's clock.
 	LastWriteTime time.Time
 }
 
-// ReadAccessLog returns the readable entries also with an error. A log that does not exist is empty.
+// ReadAccessLog fails only if the log cannot be listed. A log that does not exist is empty.
 func ReadAccessLog(ctx context.Context, objects storage.Storage, logName string) (log AccessLog, _ error) {
 	listed, err := objects.ListObjects(ctx, logName)
 	for _, object := range listed {
 		if object.CreationTime.After(log.LastWriteTime) {
 			log.LastWriteTime = object.CreationTime
 		}
-		if strings.HasPrefix(logName, deletionLogPrefix) {
-			log.DeletedIDs = append(log.DeletedIDs, object.Name)
+		if recordingID, isDeletion := strings.CutPrefix(object.Name, deletionEntryPrefix); isDeletion || strings.HasPrefix(logName, deletionLogPrefix) {
+			log.DeletedIDs = append(log.DeletedIDs, recordingID)
 			continue
 		}
-		var publication Publication
-		content, readErr := objects.ReadObject(ctx, logName, object.Name)
-		if readErr = errors.Join(readErr, json.Unmarshal(content, &publication)); readErr != nil {
-			err = cmp.Or(err, fmt.Errorf("read %s/%s: %w", logName, object.Name, readErr))
+		version, parseErr := strconv.ParseUint(object.Name, 16, 64)
+		if parseErr != nil {
+			continue // This service has not written it.
+		}
+		log.LastVersion = max(log.LastVersion, version)
+		if publication, readErr := readPublication(ctx, objects, logName, object.Name, version); readErr != nil {
+			log.UnreadableVersions, log.EntryErr = append(log.UnreadableVersions, version), cmp.Or(log.EntryErr, fmt.Errorf("read %s/%s: %w", logName, object.Name, readErr))
 		} else {
 			log.Publications = append(log.Publications, publication)
 		}
 	}
 	return log, err
+}
+
+func readPublication(ctx context.Context, objects storage.Storage, logName, objectName string, version uint64) (publication Publication, _ error) {
+	content, err := objects.ReadObject(ctx, logName, objectName)
+	if err = cmp.Or(err, json.Unmarshal(content, &publication)); err != nil {
+		return publication, err
+	}
+	if publication.StoreVersion != version || GetPublicationLogName(publication.MeetingID, publication.LessonID) != logName {
+		return publication, errors.New("its store_version, meeting_id or lesson_id differs from its path")
+	}
+	return publication, nil
+}
+
+// ListUnsupersededVersions returns the UnreadableVersions that no readable publication of recordingID follows.
+func (l AccessLog) ListUnsupersededVersions(recordingID string) []uint64 {
+	return slices.DeleteFunc(slices.Clone(l.UnreadableVersions), func(version uint64) bool {
+		return slices.ContainsFunc(l.Publications, func(p Publication) bool {
+			return p.StoreVersion > version && (p.RecordingID == "" || p.RecordingID == recordingID)
+		})
+	})
 }

@@ -159,14 +159,19 @@ func (b *recordingBatch) writeRows(ctx context.Context, transaction *database.Tr
 	return err
 }
 
+// HasPublication reports whether the database has the command of p, or has deleted its recording.
+func (t *Tables) HasPublication(ctx context.Context, p recording.Publication) (bool, error) {
+	return database.QueryValue[bool](ctx, t.database, `SELECT EXISTS (SELECT 1 FROM recording_updates WHERE meeting_id = $1 AND lesson_id = $2 AND store_version = $3)
+		OR EXISTS (SELECT 1 FROM recordings WHERE recording_id = $4 AND state = 'deleted')`, p.MeetingID, p.LessonID, int64(p.StoreVersion), p.RecordingID)
+}
+
 // RestorePublications inserts the commands that the database has lost, and reports whether it lacked any. Later commands keep their effect.
 // waitUntilCurrent is that of ingest.Ingester. The outbox may still have a command, which can also change the metadata.
 func (t *Tables) RestorePublications(ctx context.Context, publications []recording.Publication, waitUntilCurrent func(context.Context, ...string) error) (wasStale bool, _ error) {
 	var batch recordingBatch
 	var meetingIDs []string
 	for _, p := range publications {
-		isKnown, err := database.QueryValue[bool](ctx, t.database, `SELECT EXISTS (SELECT 1 FROM recording_updates WHERE meeting_id = $1 AND lesson_id = $2 AND store_version = $3)
-			OR EXISTS (SELECT 1 FROM recordings WHERE recording_id = $4 AND state = 'deleted')`, p.MeetingID, p.LessonID, int64(p.StoreVersion), p.RecordingID)
+		isKnown, err := t.HasPublication(ctx, p)
 		if err == nil && !isKnown {
 			event := &events.StoredEvent{RosterKey: p.MeetingID, Event: roster.Event{LessonID: p.LessonID}}
 			meetingIDs, err = append(meetingIDs, p.MeetingID), batch.addUpdate(event, int64(p.StoreVersion), p.RecordingID, &RecordingUpdate{IsPublished: &p.IsPublished})

@@ -1,9 +1,11 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/config"
@@ -41,7 +43,7 @@ func (c *Client) readRecordings(ctx context.Context, read func(context.Context, 
 	return err
 }
 
-// GetPlayableRecording is GetRecording that also applies the publications which a restored database lacks. It needs the storage.
+// GetPlayableRecording is GetRecording that also applies the deletions and publications which a restored database lacks. It needs the storage.
 func (c *Client) GetPlayableRecording(ctx context.Context, recordingID string) (*eventdb.Recording, error) {
 	found, err := c.GetRecording(ctx, recordingID)
 	if err != nil || !found.IsPublished || found.IndexName == "" {
@@ -52,11 +54,17 @@ func (c *Client) GetPlayableRecording(ctx context.Context, recordingID string) (
 		return nil, err
 	}
 	log, err := recording.ReadAccessLog(ctx, objects, recording.GetPublicationLogName(found.MeetingID, found.LessonID))
-	if err != nil || len(log.Publications) == 0 {
+	if slices.Contains(log.DeletedIDs, recordingID) {
+		return nil, ErrNoSuchRecording
+	}
+	if err != nil || len(log.Publications)+len(log.UnreadableVersions) == 0 {
 		return found, err
 	}
 	var wasStale bool
 	err = c.callWithTables(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
+		if err := checkUnreadablePublications(ctx, tables, log, found); err != nil {
+			return err
+		}
 		wasStale, err = tables.RestorePublications(ctx, log.Publications, func(ctx context.Context, _ ...string) error {
 			return c.waitForEvents(ctx, tables, found.MeetingID)
 		})
@@ -66,6 +74,35 @@ func (c *Client) GetPlayableRecording(ctx context.Context, recordingID string) (
 		return found, err
 	}
 	return c.GetRecording(ctx, recordingID)
+}
+
+// checkUnreadablePublications returns an error if an entry that only log has, and that cannot be read, may have unpublished target.
+func checkUnreadablePublications(ctx context.Context, tables *eventdb.Tables, log recording.AccessLog, target *eventdb.Recording) error {
+	for _, version := range log.ListUnsupersededVersions(target.ID) {
+		isKnown, err := tables.HasPublication(ctx, recording.Publication{MeetingID: target.MeetingID, LessonID: target.LessonID, StoreVersion: version})
+		if err != nil || !isKnown {
+			return cmp.Or(err, fmt.Errorf("the history database lacks a change of recording %s that the storage cannot return; set published again: %w", target.ID, log.EntryErr))
+		}
+	}
+	return nil
+}
+
+// logDeletion precedes the command that deletes target, because a client cannot repeat that one. It skips a directory, which
+// may be full, and whose media applyCommandToStorage deletes.
+func (c *Client) logDeletion(ctx context.Context, target *eventdb.Recording) error {
+	if c.environment.Config.Recording.Directory != "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	objects, err := c.openRecordingStorage()
+	if err == nil {
+		err = recording.WriteLessonDeletion(ctx, objects, target.MeetingID, target.LessonID, target.ID)
+	}
+	if err != nil && !errors.Is(err, config.ErrRecordingDisabled) {
+		return &signaling.Error{Code: signaling.CodeUnavailable, Message: fmt.Sprintf("the storage has not confirmed the deletion; repeat it: %v", err)}
+	}
+	return nil
 }
 
 // applyCommandToStorage follows the commit of command with storeVersion to the outbox, and precedes the wait for the database.
@@ -95,9 +132,7 @@ func (c *Client) applyCommandToStorage(ctx context.Context, command eventdb.Reco
 		if err != nil && !errors.Is(err, config.ErrRecordingDisabled) {
 			return 0, &signaling.Error{Code: signaling.CodeUnavailable, Message: fmt.Sprintf("the change of published applies, but the storage lacks it; repeat it: %v", err)}
 		}
-		for _, logged := range log.Publications {
-			loggedGeneration = max(loggedGeneration, store.GetGeneration(logged.StoreVersion))
-		}
+		loggedGeneration = store.GetGeneration(log.LastVersion)
 	}
 	return loggedGeneration, nil
 }

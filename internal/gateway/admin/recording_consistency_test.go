@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/database/databasetest"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
@@ -116,4 +117,58 @@ func TestPublicationSupersedesThoseOfAHigherGeneration(t *testing.T) {
 	found, err := client.GetPlayableRecording(t.Context(), target.ID)
 	require.NoError(t, err)
 	require.False(t, found.IsPublished, "the access log has another order than the database")
+}
+
+func TestUnreadablePublicationBlocksPlaybackOnlyWhileItsEffectIsUnknown(t *testing.T) {
+	t.Parallel()
+	client, _ := startRecordingClient(t)
+	target, caller := client.addReadyRecording(t, time.UnixMilli(1)), &auth.Caller{ID: "operator"}
+	setPublication := func(isPublished bool) {
+		_, err := client.UpdateRecording(t.Context(), caller, target, eventdb.RecordingUpdate{IsPublished: &isPublished})
+		require.NoError(t, err)
+	}
+	requirePlayback := func() {
+		found, err := client.GetPlayableRecording(t.Context(), target.ID)
+		require.NoError(t, err)
+		require.True(t, found.IsPublished)
+	}
+	setPublication(true)
+	paths, err := filepath.Glob(filepath.Join(client.environment.Config.Recording.Directory, "publications-*", "*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	require.NoError(t, os.WriteFile(paths[0], []byte("corrupt"), 0o600))
+	requirePlayback()
+
+	client.executeTestStatement(t, "DELETE FROM recording_updates")
+	for _, content := range []string{"corrupt", `{"meeting_id": "math", "lesson_id": 6, "store_version": 1}`} {
+		require.NoError(t, os.WriteFile(paths[0], []byte(content), 0o600))
+		_, err = client.GetPlayableRecording(t.Context(), target.ID)
+		require.ErrorContains(t, err, "set published again")
+	}
+	setPublication(true)
+	requirePlayback()
+}
+
+func TestDeletionFromBucketOutlivesTheDatabaseOnceAcknowledged(t *testing.T) {
+	t.Parallel()
+	client, objects := startRecordingClient(t)
+	// Only a directory's media is deleted before the answer.
+	directory := client.environment.Config.Recording.Directory
+	client.environment.Config.Recording.Directory = ""
+	deleted, kept, caller := client.addReadyRecording(t, time.UnixMilli(1)), client.addReadyRecording(t, time.UnixMilli(2)), &auth.Caller{ID: "operator"}
+	require.NoError(t, os.Rename(directory, directory+".unavailable"))
+	require.True(t, HasErrorCode(client.DeleteRecording(t.Context(), caller, deleted), signaling.CodeUnavailable))
+	require.NoError(t, os.Rename(directory+".unavailable", directory))
+	_, err := client.GetPlayableRecording(t.Context(), deleted.ID)
+	require.NoError(t, err, "the request cannot be repeated")
+	require.NoError(t, client.DeleteRecording(t.Context(), caller, deleted))
+
+	client.executeTestStatement(t, "UPDATE recordings SET state = 'ready', index_name = 'index', is_published = 1")
+	_, err = client.GetPlayableRecording(t.Context(), deleted.ID)
+	require.Equal(t, ErrNoSuchRecording, err)
+	_, err = client.GetPlayableRecording(t.Context(), kept.ID)
+	require.NoError(t, err)
+	log, err := recording.ReadAccessLog(t.Context(), objects, recording.GetPublicationLogName(deleted.MeetingID, deleted.LessonID))
+	require.NoError(t, err)
+	require.Equal(t, []string{deleted.ID}, log.DeletedIDs, "the search of the storage repeats these")
 }

@@ -159,6 +159,9 @@ func (c *Client) DeleteRecording(ctx context.Context, caller *auth.Caller, targe
 		return err
 	}
 	return c.applyAudited(ctx, caller, func() error {
+		if err := c.logDeletion(ctx, target); err != nil {
+			return err
+		}
 		return c.commitRecordingCommand(ctx, eventdb.RecordingCommand{IsDeletion: true}, target, readNoResult)
 	}, describeRecordingChange("delete_recording", target))
 }

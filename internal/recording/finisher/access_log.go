@@ -45,7 +45,7 @@ func (f *Finisher) replayAccessLog(ctx context.Context, logName string, horizon 
 	}
 	// An empty log may be about to get its first entry.
 	if readErr != nil || log.LastWriteTime.IsZero() || log.LastWriteTime.After(horizon) {
-		return readErr
+		return cmp.Or(readErr, log.EntryErr)
 	}
 	return f.Objects.DeleteObjects(ctx, logName)
 }

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"log/slog"
 	"sync"
 	"time"
 
@@ -55,19 +54,13 @@ type Finisher struct {
 }
 
 // Run works until ctx ends, or until a failure, which may be this gateway's alone.
-func (f *Finisher) Run(ctx context.Context, logger *slog.Logger) error {
-	var searches sync.WaitGroup
-	defer searches.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	startSearches := sync.OnceFunc(func() { searches.Go(func() { f.runOrphanSearches(ctx, logger) }) })
+func (f *Finisher) Run(ctx context.Context) error {
 	retention, preparationErr := rate.Sometimes{Interval: retentionInterval}, f.prepareStorage(ctx)
 	for delay := pollInterval; clock.Sleep(ctx, delay); {
 		dueCount, err := f.FinishDueRecordings(ctx)
 		if retention.Do(func() { err = cmp.Or(err, f.DeleteExpiredRecordings(ctx)) }); err != nil {
 			return errors.Join(err, preparationErr)
 		}
-		startSearches()
 		// An unwritable directory is no failure in a cluster that has no recordings.
 		if preparationErr != nil {
 			preparationErr = f.prepareStorage(ctx)

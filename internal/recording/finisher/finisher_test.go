@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -251,7 +250,7 @@ func TestFinisherWithoutDatabaseResigns(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		f.ConfirmTime = func(_ context.Context, now time.Time) (time.Time, error) { return now, f.database.Close() }
-		require.Error(t, f.Run(ctx, slog.New(slog.DiscardHandler)))
+		require.Error(t, f.Run(ctx))
 		require.NoError(t, ctx.Err())
 	})
 }
@@ -268,7 +267,7 @@ func TestUnwritableDirectoryIsNoFailureWithoutRecordings(t *testing.T) {
 			f.insertEvents(f.makeRecording(now).changes...)
 			return now, nil
 		}
-		require.ErrorContains(t, f.Run(t.Context(), slog.New(slog.DiscardHandler)), "mkdir")
+		require.ErrorContains(t, f.Run(t.Context()), "mkdir")
 		require.True(t, hasPolled)
 	})
 }

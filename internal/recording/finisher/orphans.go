@@ -3,6 +3,8 @@ package finisher
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -19,6 +21,8 @@ const (
 	gapCheckInterval = 30 * time.Second
 )
 
+var errGapsUnknown = errors.New("the history database does not list its gaps")
+
 // orphanSearch describes the last complete search. Its zero value makes the first one due, because the elected gateway may change more often than orphanInterval.
 type orphanSearch struct {
 	endTime time.Time
@@ -26,11 +30,22 @@ type orphanSearch struct {
 	gapActions []string
 }
 
-func (f *Finisher) runOrphanSearches(ctx context.Context, logger *slog.Logger) {
+// RunSearches searches the storage at once and whenever that is due, until ctx ends, or until a failure, which may be this gateway's alone.
+// It needs another term than Run, which ends with each failure of one recording.
+func (f *Finisher) RunSearches(ctx context.Context, logger *slog.Logger) {
+	// Another gateway's Run may not have prepared it yet. The search reports a storage that fails.
+	_ = f.prepareStorage(ctx)
 	for last := new(orphanSearch); ctx.Err() == nil; clock.Sleep(ctx, gapCheckInterval) {
-		if foreignIDs, err := f.adoptOrphansIfDue(ctx, last); err != nil && ctx.Err() == nil {
-			logger.Warn("cannot search the storage for recordings, deletions and publications that the history database lacks", "error", err)
-		} else if len(foreignIDs) > 0 {
+		foreignIDs, err := f.adoptOrphansIfDue(ctx, last)
+		if err != nil {
+			// Run reports a database that fails, whose return must start a search at once.
+			if !errors.Is(err, errGapsUnknown) && ctx.Err() == nil {
+				logger.Warn("cannot search the storage for recordings, deletions and publications that the history database lacks", "error", err)
+				clock.Sleep(ctx, gapCheckInterval)
+			}
+			return
+		}
+		if len(foreignIDs) > 0 {
 			logger.Warn("the storage has recordings that are not known to belong to this cluster; no retention deletes them", "count", len(foreignIDs), "first_id", foreignIDs[0])
 		}
 	}
@@ -41,8 +56,11 @@ func (f *Finisher) adoptOrphansIfDue(ctx context.Context, last *orphanSearch) (f
 	listContext, cancel := context.WithTimeout(ctx, f.Tables.GetCallTimeout())
 	defer cancel()
 	gapActions, err := f.Tables.ListFleetActions(listContext, eventdb.ActionGap)
-	if slices.Sort(gapActions); err != nil || time.Since(last.endTime) < orphanInterval && slices.Equal(gapActions, last.gapActions) {
-		return nil, err
+	if err != nil {
+		return nil, errors.Join(errGapsUnknown, err)
+	}
+	if slices.Sort(gapActions); time.Since(last.endTime) < orphanInterval && slices.Equal(gapActions, last.gapActions) {
+		return nil, nil
 	}
 	replayErr := f.replayAccessLogs(ctx)
 	foreignIDs, err = f.AdoptOrphans(ctx)
@@ -53,7 +71,8 @@ func (f *Finisher) adoptOrphansIfDue(ctx context.Context, last *orphanSearch) (f
 }
 
 // AdoptOrphans lists again each recording of this cluster that the database lacks, for example after its restore. It returns the other unknown ones.
-func (f *Finisher) AdoptOrphans(ctx context.Context) (foreignIDs []string, _ error) {
+// An unreadable recording does not stop the others.
+func (f *Finisher) AdoptOrphans(ctx context.Context) (foreignIDs []string, storageErr error) {
 	ctx, cancel := context.WithTimeout(ctx, orphanInterval)
 	defer cancel()
 	ownerIDs, err := f.ReadOwnerIDs(ctx)
@@ -61,34 +80,39 @@ func (f *Finisher) AdoptOrphans(ctx context.Context) (foreignIDs []string, _ err
 		return nil, err
 	}
 	for recordingID, err := range f.Objects.IterateRecordingIDs(ctx) {
-		isOwned := true
-		// Other names do not belong to this service.
-		if err == nil && recording.ValidateID(recordingID) == nil {
-			isOwned, err = f.adoptIfOrphan(ctx, recordingID, ownerIDs)
-		}
 		if err != nil {
 			return nil, err
 		}
-		if !isOwned {
+		// Other names do not belong to this service.
+		if recording.ValidateID(recordingID) != nil {
+			continue
+		}
+		known, err := f.Tables.FindRecording(ctx, recordingID)
+		if err != nil {
+			return nil, err
+		}
+		// A refilled update of a lost recording creates a pending row, which nothing else makes due. A failed one may have been searched in another storage.
+		if known != nil && known.State != eventdb.RecordingPending && known.State != eventdb.RecordingFailed {
+			continue
+		}
+		switch description, err := recording.FindDescription(ctx, f.Objects, recordingID, ownerIDs); {
+		case err != nil:
+			storageErr = cmp.Or(storageErr, fmt.Errorf("recording %s: %w", recordingID, err))
+		case description != nil:
+			if err := f.adoptRecording(ctx, recordingID, description); err != nil {
+				return nil, err
+			}
+		case known == nil:
 			foreignIDs = append(foreignIDs, recordingID)
 		}
 	}
-	return foreignIDs, nil
+	return foreignIDs, storageErr
 }
 
-func (f *Finisher) adoptIfOrphan(ctx context.Context, recordingID string, ownerIDs []string) (isOwned bool, _ error) {
-	// A refilled update of a lost recording creates a pending row, which nothing else makes due. A failed one may have been searched in another storage.
-	known, err := f.Tables.FindRecording(ctx, recordingID)
-	if err != nil || known != nil && known.State != eventdb.RecordingPending && known.State != eventdb.RecordingFailed {
-		return true, err
-	}
-	description, err := recording.FindDescription(ctx, f.Objects, recordingID, ownerIDs)
-	if description == nil {
-		return known != nil, err
-	}
+func (f *Finisher) adoptRecording(ctx context.Context, recordingID string, description *recording.Description) error {
 	// The outbox may still have the recording's events, and with them its publication.
 	if err := f.WaitUntilCurrent(ctx, description.MeetingID); err != nil {
-		return true, err
+		return err
 	}
-	return true, f.Tables.AdoptRecording(ctx, recordingID, description)
+	return f.Tables.AdoptRecording(ctx, recordingID, description)
 }

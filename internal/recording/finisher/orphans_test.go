@@ -1,11 +1,17 @@
 package finisher
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"iter"
+	"log/slog"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/internal/events"
@@ -142,5 +148,73 @@ func TestRecordingThatFailedInAnotherStorageIsFinishedAgain(t *testing.T) {
 		require.NoError(t, f.finishRecordings())
 		require.Equal(t, []roster.EventKind{"recording_failed", "recording_ready"}, f.listWebhookKinds())
 		require.True(t, f.findRecording(target).IsPublished)
+	})
+}
+
+// faultyStorage calls its functions first, unless they are nil.
+type faultyStorage struct {
+	storage.Storage
+	checkList       func(recordingID string) error
+	beforeIteration func(context.Context)
+}
+
+func (s faultyStorage) ListObjects(ctx context.Context, recordingID string) ([]storage.Object, error) {
+	if err := s.checkList(recordingID); err != nil {
+		return nil, err
+	}
+	return s.Storage.ListObjects(ctx, recordingID)
+}
+
+func (s faultyStorage) IterateRecordingIDs(ctx context.Context) iter.Seq2[string, error] {
+	if s.beforeIteration != nil {
+		s.beforeIteration(ctx)
+	}
+	return s.Storage.IterateRecordingIDs(ctx)
+}
+
+func TestUnreadableRecordingHidesNoOtherFromTheSearch(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		first := f.addLostRecording()
+		time.Sleep(time.Millisecond) // The ID has the start in milliseconds.
+		second := f.addLostRecording()
+		var unreadableID string
+		f.Objects = faultyStorage{Storage: f.Objects, checkList: func(recordingID string) error {
+			if unreadableID = cmp.Or(unreadableID, recordingID); recordingID == unreadableID {
+				return syscall.EIO
+			}
+			return nil
+		}}
+		require.ErrorIs(t, f.searchStorage(), syscall.EIO)
+		for _, lost := range []*testRecording{first, second} {
+			require.Equal(t, lost.ID != unreadableID, f.findRecording(lost) != nil)
+		}
+	})
+}
+
+func TestSearchOutlastsTheFailureOfARecording(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		lost, failing := f.addLostRecording(), f.makeRecording(time.Now().Add(time.Hour))
+		ctx, cancel := context.WithCancel(t.Context())
+		hasStarted, hasFailed, logger := make(chan struct{}), make(chan struct{}), slog.New(slog.DiscardHandler)
+		reportStart := sync.OnceFunc(func() { close(hasStarted) })
+		f.Objects = faultyStorage{f.Objects, func(recordingID string) error { return map[string]error{failing.ID: syscall.EIO}[recordingID] }, func(ctx context.Context) {
+			reportStart()
+			select {
+			case <-hasFailed:
+			case <-ctx.Done():
+			}
+		}}
+		var workers sync.WaitGroup
+		defer workers.Wait()
+		defer cancel()
+		workers.Go(func() { f.RunSearches(ctx, logger) })
+		workers.Go(func() {
+			defer close(hasFailed)
+			assert.ErrorIs(t, f.Run(ctx), syscall.EIO)
+		})
+		<-hasStarted
+		f.insertEvents(failing.changes...)
+		<-hasFailed
+		require.Eventually(t, func() bool { return f.findRecording(lost) != nil }, 20*time.Second, 10*time.Millisecond)
 	})
 }
