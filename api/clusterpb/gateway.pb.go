@@ -82,10 +82,12 @@ func (ProxyFrame_Kind) EnumDescriptor() ([]byte, []int) {
 }
 
 type ProxyBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Frames        []*ProxyFrame          `protobuf:"bytes,1,rep,name=frames,proto3" json:"frames,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Frames []*ProxyFrame          `protobuf:"bytes,1,rep,name=frames,proto3" json:"frames,omitempty"`
+	// The whole heartbeat intervals for which the sender has received nothing.
+	SilentIntervalCount int32 `protobuf:"varint,2,opt,name=silent_interval_count,json=silentIntervalCount,proto3" json:"silent_interval_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ProxyBatch) Reset() {
@@ -123,6 +125,13 @@ func (x *ProxyBatch) GetFrames() []*ProxyFrame {
 		return x.Frames
 	}
 	return nil
+}
+
+func (x *ProxyBatch) GetSilentIntervalCount() int32 {
+	if x != nil {
+		return x.SilentIntervalCount
+	}
+	return 0
 }
 
 type ProxyFrame struct {
@@ -326,10 +335,11 @@ var File_galemeet_cluster_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_gateway_proto_rawDesc = "" +
 	"\n" +
-	"!galemeet/cluster/v1/gateway.proto\x12\x13galemeet.cluster.v1\"E\n" +
+	"!galemeet/cluster/v1/gateway.proto\x12\x13galemeet.cluster.v1\"y\n" +
 	"\n" +
 	"ProxyBatch\x127\n" +
-	"\x06frames\x18\x01 \x03(\v2\x1f.galemeet.cluster.v1.ProxyFrameR\x06frames\"\xf7\x02\n" +
+	"\x06frames\x18\x01 \x03(\v2\x1f.galemeet.cluster.v1.ProxyFrameR\x06frames\x122\n" +
+	"\x15silent_interval_count\x18\x02 \x01(\x05R\x13silentIntervalCount\"\xf7\x02\n" +
 	"\n" +
 	"ProxyFrame\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.galemeet.cluster.v1.ProxyFrame.KindR\x04kind\x12%\n" +

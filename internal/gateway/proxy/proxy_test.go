@@ -35,8 +35,24 @@ func (r recorder) DetachAfterSilence(silence time.Duration) {
 	r.Detach()
 }
 
+// lossyStream discards the received batches while isDropping is set.
+type lossyStream struct {
+	clusterpb.Gateway_ProxyServer
+	isDropping *atomic.Bool
+}
+
+func (s lossyStream) Recv() (*clusterpb.ProxyBatch, error) {
+	for {
+		if batch, err := s.Gateway_ProxyServer.Recv(); err != nil || !s.isDropping.Load() {
+			return batch, err
+		}
+	}
+}
+
 type fakeOwner struct {
 	clusterpb.UnimplementedGatewayServer
+	// isDroppingInput makes a stream receive nothing. The caller then does not learn of its end either.
+	isDroppingInput atomic.Bool
 	// isSilent makes a stream exchange nothing, like a paused process.
 	isSilent        atomic.Bool
 	failedPathCount atomic.Int32
@@ -49,7 +65,12 @@ func (o *fakeOwner) Proxy(stream clusterpb.Gateway_ProxyServer) error {
 		<-stream.Context().Done()
 		return nil
 	}
-	return Serve(stream.Context(), stream, func(ctx context.Context, connection meeting.Connection, open *clusterpb.ProxyFrame) Upstream {
+	defer func() {
+		if o.isDroppingInput.Load() {
+			<-stream.Context().Done()
+		}
+	}()
+	return Serve(stream.Context(), lossyStream{stream, &o.isDroppingInput}, func(ctx context.Context, connection meeting.Connection, open *clusterpb.ProxyFrame) Upstream {
 		if string(open.Payload) == "queued" {
 			<-ctx.Done()
 			o.upstream <- "cancelled"

@@ -43,7 +43,10 @@ type endpoint struct {
 	abort context.CancelCauseFunc
 	// missedHeartbeatCount is reset by each received batch.
 	missedHeartbeatCount atomic.Int32
-	wakeups              chan struct{}
+	// peerSilentIntervalCount is that of the last received batch. If only the path to the peer fails, the peer's batches
+	// continue to arrive for a while, and that time counts toward maxMissedHeartbeatCount too.
+	peerSilentIntervalCount atomic.Int32
+	wakeups                 chan struct{}
 
 	mutex sync.Mutex
 	queue frameQueue
@@ -105,7 +108,7 @@ func (e *endpoint) monitorPeer(reportSilence func()) {
 			if missedCount > lateHeartbeatCount {
 				reportSilence()
 			}
-			if missedCount > maxMissedHeartbeatCount {
+			if missedCount+e.peerSilentIntervalCount.Load() > maxMissedHeartbeatCount {
 				e.abort(errPeerSilent)
 			}
 			e.wakeSender()
@@ -134,6 +137,7 @@ func (e *endpoint) sendFrames(stream batchStream) error {
 		e.queue = frameQueue{}
 		e.mutex.Unlock()
 		for _, batch := range queue.buildBatches() {
+			batch.SilentIntervalCount = max(e.missedHeartbeatCount.Load()-1, 0)
 			if err := stream.Send(batch); err != nil {
 				return err
 			}
@@ -148,6 +152,7 @@ func (e *endpoint) receiveFrames(stream batchStream, handleFrame func(*clusterpb
 			return err
 		}
 		e.missedHeartbeatCount.Store(0)
+		e.peerSilentIntervalCount.Store(batch.SilentIntervalCount)
 		for _, frame := range batch.Frames {
 			for _, connectionID := range frame.ConnectionIds {
 				handleFrame(frame, connectionID)

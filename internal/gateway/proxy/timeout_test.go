@@ -43,6 +43,26 @@ func TestTimeoutAfterOwnersFirstMessageClosesConnection(t *testing.T) {
 	})
 }
 
+func TestOwnerThatReceivesNothingClosesConnectionInTime(t *testing.T) {
+	runWithOwner(t, func(t *testing.T, pool *Pool, owner *fakeOwner) {
+		client := newRecorder()
+		_, err := pool.Open(t.Context(), ownerNode, "", client, []byte("owned"), 0)
+		require.NoError(t, err)
+		time.Sleep(heartbeatInterval / 2)
+		owner.isDroppingInput.Store(true)
+		time.Sleep(1600 * time.Millisecond)
+		owner.isDroppingInput.Store(false)
+		time.Sleep(time.Minute)
+		require.Empty(t, client, "a shorter fault has closed the connection")
+		require.Zero(t, owner.failedPathCount.Load(), "the owner's heartbeats have arrived")
+
+		owner.isDroppingInput.Store(true)
+		startTime := time.Now()
+		require.Contains(t, <-client, `close {"error":{"code":"outcome_unknown"`)
+		require.LessOrEqual(t, time.Since(startTime), 2500*time.Millisecond)
+	})
+}
+
 // batchSource is a stream that delivers the batches of the channel.
 type batchSource chan *clusterpb.ProxyBatch
 
