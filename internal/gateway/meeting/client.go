@@ -314,7 +314,7 @@ func (m *Meeting) expireUnjoinedClients() {
 			m.closeClient(client, errNotJoined)
 		case client.join != nil && m.roster == nil && (isOverdue || age > roster.DefaultRequestTimeout):
 			m.refuseJoin(client, errRosterMissing)
-		case isOverdue && m.reads.readNumbers[client] != 0 && m.findSession(client) == nil:
+		case m.reads.readNumbers[client] != 0 && m.findSession(client) == nil && (isOverdue || age > roster.DefaultRequestTimeout):
 			m.refuseJoin(client, errTimetableUnknown)
 		case isOverdue && client.session != nil && client.session.isSubmitted:
 			m.refuseJoin(client, errStoreSlow)

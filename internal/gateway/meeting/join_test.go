@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
@@ -231,4 +232,29 @@ func TestRepeatedJoinDoesNotPostponeItsRefusal(t *testing.T) {
 		c.advance(2 * tickInterval)
 		require.Equal(t, signaling.CodeUnavailable, student.findErrorCode())
 	})
+}
+
+// maxAnswerDelay is the documented 2.5 s without a margin for the network and late timers.
+const maxAnswerDelay = 2400 * time.Millisecond
+
+func TestRequestsAreRefusedInTimeDuringStoreOutage(t *testing.T) {
+	for offset := time.Millisecond; offset < tickInterval; offset += 90 * time.Millisecond {
+		runMeeting(t, func(t *testing.T, c *fakeCluster) {
+			teacher := c.addTeacher()
+			c.update(func() { c.owner.services.ReadAssignment = func(string, func(*clusterpb.Assignment, error)) {} })
+			c.setStoreOutage(true)
+			c.advance(offset)
+			student := c.newParticipant("a", signaling.RoleStudent)
+			student.connect(c.owner)
+			for attempt := range 3 {
+				teacher.lastRequestID++
+				teacher.notify(signaling.ClientMessage{RequestID: teacher.lastRequestID, Change: &signaling.Change{Hand: new(true)}})
+				c.advance(maxAnswerDelay)
+				require.NotNil(t, teacher.findAnswer().Error, "change %d at offset %v", attempt, offset)
+				require.NotNil(t, student.findAnswer().Error, "join %d at offset %v", attempt, offset)
+				student.lastRequestID++
+				student.notify(signaling.ClientMessage{RequestID: student.lastRequestID, Join: &student.join})
+			}
+		})
+	}
 }
