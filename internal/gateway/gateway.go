@@ -248,6 +248,7 @@ func (g *gateway) serve(ctx context.Context, clientListener, controlListener net
 	g.workers.Go(func() { g.probeStore(workContext) })
 	g.workers.Go(func() { g.reportStoreIsolation(workContext) })
 	g.workers.Go(func() { g.runMaintenance(workContext) })
+	g.workers.Go(func() { g.followLessonsWithoutLeader(workContext) })
 
 	var failure error
 	select {

@@ -45,6 +45,23 @@ func TestAcknowledgedBanHoldsAtOwnerThatIsCutOffFromLeader(t *testing.T) {
 	})
 }
 
+func TestAcknowledgedBanHoldsInLobbyOfOwnerThatIsCutOffFromLeader(t *testing.T) {
+	runWithModel(t, 0, func(r *modelRun) {
+		scheduled := r.addLessonAfter(0)
+		teacher := r.requireJoin("t1", "joined")
+		r.sendAction(teacher, "enable_lobby", "")
+		r.advanceAndCompare(10 * time.Second)
+		waiting := r.requireJoin("s2", "waiting")
+		r.delayNotifications()
+		r.storeSchedule(scheduled, modelSchedule{start: scheduled.schedule.start, bannedIDs: []string{"s2"}})
+		r.sendRequest(teacher, signaling.ClientMessage{Moderate: &signaling.Moderate{Action: signaling.ActionAdmit, ParticipantID: "s2"}}, true)
+		time.Sleep(2 * time.Second)
+		var lessonID int64
+		r.cluster.update(func() { lessonID = waiting.client.lessonID })
+		require.Zero(r.t, lessonID, "the banned student has entered")
+	})
+}
+
 func TestOwnerThatIsCutOffFromLeaderTakesNoNewcomerOfAddedLesson(t *testing.T) {
 	runWithModel(t, 0, func(r *modelRun) {
 		r.storeSchedule(nil, modelSchedule{start: time.Now().Add(-time.Hour), end: time.Now().Add(10 * time.Minute)})

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
@@ -52,6 +53,12 @@ func (r *registry) listLessons(meetingID string) []*meeting.Meeting {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.byMeetingID[meetingID]
+}
+
+func (r *registry) listMeetings() []*meeting.Meeting {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Collect(maps.Values(r.meetings))
 }
 
 func (r *registry) getCount() int {

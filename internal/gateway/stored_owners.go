@@ -37,15 +37,17 @@ func (v *clusterView) readStoredOwners(ctx context.Context, meetingID string) (o
 
 // readStoredAssignment implements meeting.Services.ReadAssignment.
 func (v *clusterView) readStoredAssignment(lessonKey string, handleResult func(*clusterpb.Assignment, error)) {
-	go func() {
-		meetingID, _ := lesson.ParseKey(lessonKey)
-		assignments, err := v.readStoredAssignments(context.Background(), meetingID)
-		if index := slices.IndexFunc(assignments, func(stored *clusterpb.Assignment) bool { return stored.MeetingId == lessonKey }); index >= 0 {
-			handleResult(assignments[index], nil)
-		} else {
-			handleResult(nil, err)
-		}
-	}()
+	go func() { handleResult(v.findStoredAssignment(context.Background(), lessonKey)) }()
+}
+
+// findStoredAssignment returns nil if the assignment is absent.
+func (v *clusterView) findStoredAssignment(ctx context.Context, lessonKey string) (*clusterpb.Assignment, error) {
+	meetingID, _ := lesson.ParseKey(lessonKey)
+	assignments, err := v.readStoredAssignments(ctx, meetingID)
+	if index := slices.IndexFunc(assignments, func(stored *clusterpb.Assignment) bool { return stored.MeetingId == lessonKey }); index >= 0 {
+		return assignments[index], nil
+	}
+	return nil, err
 }
 
 // readStoredAssignments returns the assignments of the lessons of meetingID. Their OwnerEpoch is not valid.

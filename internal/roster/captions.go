@@ -65,11 +65,11 @@ func (r *Roster) CanReadCaption(reader *Participant, caption *Caption) bool {
 	if !reader.IsMember() || reader.Role == signaling.RoleRecorder && !caption.IsRecorded {
 		return false
 	}
-	move := reader.findMoveAt(caption.Version)
-	// The join precedes the caption's commit, so a later JoinUnixMs is from another owner's clock.
-	isAfterJoin := caption.StartUnixMs >= reader.Session.JoinUnixMs || caption.UnixMs < reader.Session.JoinUnixMs
+	move, joinUnixMs := reader.findMoveAt(caption.Version), r.captionClock.getJoinTime(&reader.Session, caption.Version)
+	// The join precedes the caption's commit, so a later joinUnixMs is from another clock.
+	isAfterJoin := caption.StartUnixMs >= joinUnixMs || caption.UnixMs < joinUnixMs
 	return caption.Version >= reader.Session.JoinVersion && caption.Room == move.Room &&
-		(reader.ID == caption.SpeakerID || isAfterJoin && caption.StartUnixMs >= move.UnixMs)
+		(reader.ID == caption.SpeakerID || isAfterJoin && caption.StartUnixMs >= r.captionClock.convertTime(move.UnixMs, move.Version, caption.Version))
 }
 
 // ListRecentCaptions returns the captions that a resuming client may have missed, in the order of their commits.
@@ -123,7 +123,8 @@ func (d *draft) checkCaption(sender *Participant, caption *signaling.Caption) Ca
 		return captionNeedsAutomaticCaptions
 	case !isAutomatic && !sender.isTeacher() && !sender.Captioner:
 		return captionNeedsCaptioner
-	case caption.Room != nil && *caption.Room != move.Room, caption.Room == nil && isAutomatic && d.getSpeechStart(caption) < move.UnixMs:
+	case caption.Room != nil && *caption.Room != move.Room,
+		caption.Room == nil && isAutomatic && d.getSpeechStart(caption) < d.roster.captionClock.convertTime(move.UnixMs, move.Version, d.roster.version):
 		return captionOfOtherRoom
 	case isAutomatic && d.head.getStops(sender, sender.Role).Microphone > seenVersion:
 		return captionAfterMute

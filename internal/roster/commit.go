@@ -104,8 +104,8 @@ type pendingCommit struct {
 	// isContinuation is set if an earlier commit has left its action unfinished.
 	isContinuation   bool
 	mayRestrictMedia bool
-	// orderedUnixMs is that of the draft.
-	orderedUnixMs int64
+	// unixMs and orderedUnixMs are those of the draft.
+	unixMs, orderedUnixMs int64
 	// expiringIDs has the members that the commit expires. unconfirmedIDs becomes presence.confirmedIDs. Both are sorted.
 	expiringIDs, unconfirmedIDs []string
 }
@@ -114,6 +114,7 @@ type pendingCommit struct {
 // do. After StatusUnknown it returns the same write again: once that has applied or its
 // version guard has failed, no earlier attempt can apply. The caller paces such retries.
 func (r *Roster) BeginCommit(wallTime time.Time) *Commit {
+	r.captionClock.measureLag(wallTime.UnixMilli())
 	if r.pending == nil && (len(r.queue) > 0 || len(r.presence.expiredIDs) > 0 || len(r.lobby.expiredIDs) > 0 || r.chat.isGapUnwritten || r.hasLessonChange() || r.hasUnfinishedAction() ||
 		r.enforcement.isWriteDue || r.head.isRoomTimerDue(wallTime.UnixMilli())) {
 		r.pending = r.buildCommit(wallTime)
@@ -128,7 +129,7 @@ func (r *Roster) BeginCommit(wallTime time.Time) *Commit {
 
 func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 	d := newDraft(r, wallTime)
-	pending := &pendingCommit{isContinuation: r.hasUnfinishedAction(), orderedUnixMs: d.orderedUnixMs}
+	pending := &pendingCommit{isContinuation: r.hasUnfinishedAction(), unixMs: d.unixMs, orderedUnixMs: d.orderedUnixMs}
 	d.head.Lesson.IsRevived = r.isRevived
 	d.stopRestoredRecording()
 	switch {
@@ -241,9 +242,10 @@ func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version 
 		r.head.Version = version
 	}
 	if r.head.Lesson.ID == 0 {
-		r.lastOrderedUnixMs = 0
+		r.lastOrderedUnixMs, r.captionClock = 0, captionClock{}
 	} else if len(commit.Events) > 0 || commit.Chat != nil {
 		r.lastOrderedUnixMs = pending.orderedUnixMs
+		r.captionClock.recordJoins(pending, version)
 	}
 	if pending.mayRestrictMedia || !r.head.HasUnenforcedRestriction {
 		r.enforcement = enforcement{}

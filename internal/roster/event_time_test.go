@@ -30,6 +30,43 @@ func TestJoinTimesKeepTheirOrderAfterTakeoverBySlowClock(t *testing.T) {
 	require.Equal(t, w.wallTime.UnixMilli(), w.getJoinTime("fourth"))
 }
 
+func TestCaptionOfSpeechBeforeJoinIsWithheldAfterTakeoverBySlowClock(t *testing.T) {
+	for _, joinsBeforeTakeover := range []bool{true, false} {
+		w := startClass(t)
+		w.wallTime = w.wallTime.Add(10 * time.Second)
+		if joinsBeforeTakeover {
+			w.addMembers(signaling.RoleStudent, "late")
+		}
+		w.wallTime = w.wallTime.Add(-time.Minute)
+		w.takeOver()
+		require.Nil(t, w.BeginCommit(w.wallTime))
+		if !joinsBeforeTakeover {
+			w.wallTime = w.wallTime.Add(10 * time.Second)
+			w.addMembers(signaling.RoleStudent, "late")
+		}
+		w.wallTime = w.wallTime.Add(2 * time.Second)
+		w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "before", DurationMs: 3000}))
+		w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "after", DurationMs: 1000}))
+		require.Equal(t, []string{"after"}, w.listCaptionTexts("late"), "joinsBeforeTakeover is %v", joinsBeforeTakeover)
+		require.Equal(t, []string{"before", "after"}, w.listCaptionTexts("a"), "joinsBeforeTakeover is %v", joinsBeforeTakeover)
+	}
+}
+
+func TestCaptionReachesMovedMemberAfterTakeoverBySlowClock(t *testing.T) {
+	w := startClass(t)
+	w.wallTime = w.wallTime.Add(10 * time.Second)
+	plan := &signaling.RoomPlan{Count: 1, Groups: [][]string{{"a"}}}
+	w.requireCode("", w.makeRequest("teacher", roster.Request{Moderate: &signaling.Moderate{Action: signaling.ActionOpenRooms, Rooms: plan}}))
+	w.requireCode("", w.makeModeration(signaling.ActionCloseRooms, ""))
+	w.wallTime = w.wallTime.Add(-time.Minute)
+	w.takeOver()
+	require.Nil(t, w.BeginCommit(w.wallTime))
+	w.wallTime = w.wallTime.Add(2 * time.Second)
+	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "before", DurationMs: 3000}))
+	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "after", DurationMs: 1000}))
+	require.Equal(t, []string{"after"}, w.listCaptionTexts("a"))
+}
+
 // The meeting page counts a message as unread if its time is after that of the last read one.
 func TestChatTimesIncreaseAfterTakeoverBySlowClock(t *testing.T) {
 	w := startClass(t)

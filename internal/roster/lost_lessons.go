@@ -39,12 +39,15 @@ func (r *Roster) CloseRevivedLesson(join *Join) bool {
 	return isOutdated
 }
 
-// DeferRevivedJoin takes a join that CheckJoin accepts. It reports whether the lesson is revived and may be an earlier class's.
-// The caller then repeats the join, until a member has returned, or all have expired and the next commit has ended the lesson.
-func (r *Roster) DeferRevivedJoin(wallTime time.Time, participantID string, join *Join) bool {
+// DeferRevivedJoin takes a join with its result of CheckJoin. It reports whether the lesson is revived and may be an earlier class's.
+// The caller then repeats the join, until a member has returned, or all have expired and the lesson has ended.
+// A join that the lesson's lock or ban excludes does not end it.
+func (r *Roster) DeferRevivedJoin(wallTime time.Time, participantID string, join *Join, refusal *signaling.Error) bool {
 	participant, isOnDemand := r.FindParticipant(participantID), r.schedule.status.IsOnDemand
 	switch {
 	case !r.isRevived || join.Member.Role == signaling.RoleRecorder || join.LessonID != 0:
+		return false
+	case refusal != nil && refusal.Code != signaling.CodeLocked && refusal.Code != signaling.CodeBanned:
 		return false
 	case !isOnDemand && (r.schedule.lessonID != 0 || join.TokenLessonID != 0):
 		// Only a platform gives the next class the same lesson ID.
@@ -52,7 +55,7 @@ func (r *Roster) DeferRevivedJoin(wallTime time.Time, participantID string, join
 	case participant != nil && participant.IsAdmitted && computeElapsedTime(r.loadedUseUnixMs, wallTime) < maxRevivedLessonAge:
 		return false
 	}
-	r.isCloseRequested = r.isCloseRequested || r.memberCount == 0
+	r.isCloseRequested = r.isCloseRequested || refusal == nil && r.memberCount == 0
 	return true
 }
 

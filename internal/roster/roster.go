@@ -14,8 +14,9 @@ const (
 	// DefaultMemberTimeout outlasts a change of network or a page reload. A longer one
 	// keeps the reservations of members who vanished.
 	DefaultMemberTimeout = 15 * time.Second
-	// DefaultRequestTimeout outlasts an election in the store.
-	DefaultRequestTimeout = 2 * time.Second
+	// DefaultRequestTimeout outlasts an election in the store. The error follows at the owner's next
+	// tick, up to 500 ms later, which leaves a margin of 100 ms to the documented 2.5 s.
+	DefaultRequestTimeout = 1900 * time.Millisecond
 	// maxQueueLength lets every member of the largest meeting have a request waiting.
 	maxQueueLength = signaling.MaxMeetingSize
 )
@@ -59,6 +60,7 @@ type Roster struct {
 	roomParticipantCount int
 	// lastOrderedUnixMs is the last draft.orderedUnixMs of the running lesson, or zero.
 	lastOrderedUnixMs int64
+	captionClock      captionClock
 
 	presence presence
 	lobby    lobbyIndex
@@ -93,6 +95,7 @@ func New(state State, options Options, now time.Duration) *Roster {
 	}
 	isRestored := state.MayLackChat && r.head.Lesson.ID != 0
 	r.lastOrderedUnixMs = findLastOrderedTime(state)
+	r.captionClock = newCaptionClock(state, r.lastOrderedUnixMs)
 	r.isRevived, r.loadedUseUnixMs = isRestored || r.head.Lesson.IsRevived, max(r.head.Lesson.ID, r.lastOrderedUnixMs)
 	r.chat = newChatLog(state.Chat, isRestored)
 	r.polls.applyCommit(&Commit{Polls: state.Polls, Ballots: state.Ballots}, state.Version)

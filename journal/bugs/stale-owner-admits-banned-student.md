@@ -14,7 +14,7 @@
 - An acknowledgement by the owner before the API answers: it costs joins nothing and would cover members too, but an import would wait for each failed owner, and each new leader would need every acknowledgement again.
 - A read in the router: a join that is repeated on its connection does not pass it.
 
-**Limit.** A member who is already in the lesson, or waits in its lobby, gets an edit with the notification or the next newcomer's read. At a cut-off owner, that can take until its replacement.
+Members and the lobby needed [a further fix](stale-owner-keeps-banned-member.md).
 
 **Cost.** Each new session waits for one or two reads of its shard. The simulator omits that read. It tripled the CPU time of a refused retry, so a retry that the cached capacity refusal answers skips it (`TestCapacityRefusalAnswersRetryWithoutReadOfAssignment`).
 

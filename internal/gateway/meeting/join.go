@@ -41,7 +41,7 @@ func (m *Meeting) findSession(client *Client) *session {
 
 func (m *Meeting) startJoin(client *Client) {
 	switch refusal := m.findCapacityRefusal(client); {
-	case m.services.ReadAssignment == nil || client.join.Join.Resume || m.findSession(client) != nil:
+	case m.services.ReadAssignment == nil || client.join.Join.Resume || m.findSession(client) != nil && m.reads.readNumbers[client] == 0:
 		m.bindJoin(client)
 	case refusal != nil:
 		// A retryable refusal needs no current schedule, and a read would triple its cost.
@@ -158,7 +158,7 @@ func (m *Meeting) prepareSession(s *session) bool {
 	description := m.describeJoin(s)
 	wallTime := m.services.System.ReadWallClock()
 	err := m.roster.CheckJoin(wallTime, s.client.origin, description)
-	if m.roster.CloseRevivedLesson(description) || err == nil && m.roster.DeferRevivedJoin(wallTime, s.key.participantID, description) {
+	if m.roster.CloseRevivedLesson(description) || m.roster.DeferRevivedJoin(wallTime, s.key.participantID, description, err) {
 		err = errRevivedLesson
 	}
 	if err == roster.ErrWaiting && m.isAwaitingImport() && !m.roster.IsWaiting(s.client.origin) {

@@ -71,7 +71,14 @@ func (m *Meeting) submitDeparture(client *Client) {
 func (m *Meeting) reviewLobby() {
 	wallTime := m.services.System.ReadWallClock()
 	for _, s := range slices.Clone(m.lobby.sessions) {
-		if s.client != nil && (m.roster.CheckJoin(wallTime, s.client.origin, m.describeJoin(s)) != roster.ErrWaiting || !m.roster.IsWaiting(s.client.origin)) {
+		if s.client == nil {
+			continue
+		}
+		switch err := m.roster.CheckJoin(wallTime, s.client.origin, m.describeJoin(s)); {
+		case err == nil && m.services.ReadAssignment != nil:
+			s.client.joinTime = m.now
+			m.holdJoin(s.client)
+		case err != roster.ErrWaiting || !m.roster.IsWaiting(s.client.origin):
 			s.client.joinTime = m.now
 			m.advanceJoin(s)
 		}

@@ -53,6 +53,29 @@ func TestNextClassEntersNoRevivedLesson(t *testing.T) {
 	}
 }
 
+func TestRevivedLessonGivesNextClassNoFinalRefusal(t *testing.T) {
+	for action, participantID := range map[signaling.Action]string{signaling.ActionLock: "", signaling.ActionBan: "student"} {
+		for _, isNextClass := range []bool{true, false} {
+			runMeeting(t, func(t *testing.T, c *fakeCluster) {
+				teacher, revivedID := c.startRestrictedLesson()
+				teacher.moderate(action, participantID)
+				c.reviveLesson()
+				student := c.newParticipant("student", signaling.RoleStudent)
+				refusal := student.awaitFinalAnswer().Error
+				require.NotNil(t, refusal, "the join has lifted the %s that excludes it", action)
+				require.NotZero(t, refusal.RetryAfterMs, action)
+				if isNextClass {
+					c.newParticipant("next-teacher", signaling.RoleTeacher).awaitFinalAnswer()
+					require.Greater(t, student.awaitFinalAnswer().Joined.LessonID, revivedID, action)
+				} else {
+					require.Equal(t, revivedID, teacher.rejoin().Joined.LessonID, action)
+					require.Contains(t, []signaling.ErrorCode{signaling.CodeLocked, signaling.CodeBanned}, student.awaitFinalAnswer().Error.Code, action)
+				}
+			})
+		}
+	}
+}
+
 func TestRevivedLessonContinuesWithItsMembers(t *testing.T) {
 	for name, returnTeacher := range map[string]func(*participant) *signaling.ServerMessage{"resume": (*participant).resume, "new join": (*participant).rejoin} {
 		runMeeting(t, func(t *testing.T, c *fakeCluster) {

@@ -9,7 +9,7 @@ import (
 
 var errTimetableUnknown = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the store is unavailable, so the lesson's schedule cannot be read"}
 
-// timetableReads holds each new session until a read of the stored assignment has finished that started after its join.
+// timetableReads holds each new session until a read of the stored assignment has finished that started after its join, and after its wait in the lobby.
 // The global leader stores the assignment before it acknowledges a schedule, but its notification can be late or lost.
 // One read is in flight at a time.
 type timetableReads struct {
@@ -41,13 +41,24 @@ func (m *Meeting) startTimetableRead() {
 	})
 }
 
-// finishTimetableRead takes only the lessons from stored, which is nil if the meeting was deleted.
-func (m *Meeting) finishTimetableRead(stored *clusterpb.Assignment, err error) {
-	if stored.GetEpoch() > m.lessons.Load().epoch {
-		m.lessons.Store(decodeLessons(stored))
+// SetStoredLessons takes only the lessons from stored, which may be nil, unless the meeting has newer ones.
+func (m *Meeting) SetStoredLessons(stored *clusterpb.Assignment) {
+	m.queueTask(func() { m.applyStoredLessons(stored) })
+}
+
+func (m *Meeting) applyStoredLessons(stored *clusterpb.Assignment) {
+	if stored.GetEpoch() <= m.lessons.Load().epoch {
+		return
+	}
+	if m.lessons.Store(decodeLessons(stored)); m.roster != nil {
 		m.applySchedule()
 		m.reviewLobby()
 	}
+}
+
+// finishTimetableRead gets a nil stored if the meeting was deleted.
+func (m *Meeting) finishTimetableRead(stored *clusterpb.Assignment, err error) {
+	m.applyStoredLessons(stored)
 	released := maps.Clone(m.reads.readNumbers)
 	maps.DeleteFunc(released, func(_ *Client, readNumber uint64) bool { return readNumber > m.reads.startedCount })
 	for client := range sortClients(released) {
@@ -56,6 +67,8 @@ func (m *Meeting) finishTimetableRead(stored *clusterpb.Assignment, err error) {
 		case client.isClosed || client.join == nil:
 		case isNew && err != nil:
 			m.refuseJoin(client, errTimetableUnknown)
+		case err != nil && m.lobby.byParticipant[client.origin.ParticipantID] == m.findSession(client):
+			// The next tick's reviewLobby repeats the read.
 		case isNew && client.isRoutedToOpenLesson && client.routingEpoch != m.lessons.Load().epoch && !m.isOpen():
 			m.redirectClient(client)
 		default:

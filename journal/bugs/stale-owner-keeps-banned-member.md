@@ -1,0 +1,19 @@
+# stale-owner-keeps-banned-member
+
+**Found by** a model, as the limit of [stale-owner-admits-banned-student](stale-owner-admits-banned-student.md).
+
+**How it showed.** A lesson's owner was cut off from the global leader, but reached its shard. A member whom an acknowledged edit had banned stayed until the owner's replacement or the next newcomer. A teacher could also admit a banned student from the lobby.
+
+**Cause.** Only the leader's notification and a newcomer's read gave the owner an edit.
+
+**Fix.** A join that leaves the lobby waits for a read of the assignment, like a newcomer. After 1 s without the leader, a gateway watches the stored assignments, and reads each of its own once to cover that second.
+
+**Rejected.**
+
+- A read per meeting and tick: in an outage of the global group, 20,000 meetings would send their shards 40,000 reads per second, although no edit is possible then.
+- A permanent watch: every gateway would get every assignment's writes.
+- A watch from an earlier version, without the reads: the gateway does not know at which version it lost the leader.
+
+**Cost.** An admission waits for one or two reads. A leader's silence of over 1 s costs one read per meeting, with one in flight per gateway and shard.
+
+**Tests.** `TestEditReachesMembersOfOwnerWithoutGlobalLeader`, `TestAcknowledgedBanHoldsInLobbyOfOwnerThatIsCutOffFromLeader`.
