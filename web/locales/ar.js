@@ -260,6 +260,7 @@ export default {
   'That camera could not start, so the previous one stays on. Close any other program that uses it.': 'تعذّر تشغيل هذه الكاميرا، لذا تبقى السابقة قيد التشغيل. أغلق أي برنامج آخر يستخدمها.',
   'That did not work. Please try again.': 'لم ينجح ذلك. يُرجى المحاولة مجددًا.',
   'That is not allowed in this class at the moment.': 'هذا غير مسموح به في هذا الصف حاليًا.',
+  'That lesson is no longer scheduled.': 'لم يعد ذلك الدرس مجدولًا.',
   'That microphone could not start, so the previous one stays on. Close any other program that uses it.': 'تعذّر تشغيل هذا الميكروفون، لذا يبقى السابق قيد التشغيل. أغلق أي برنامج آخر يستخدمه.',
   'The attendance is not available right now. Please try again.': 'سجل الحضور غير متاح الآن. يُرجى المحاولة مجددًا.',
   'The attendance is too long to download here. Ask your school for it.': 'سجل الحضور أطول من أن يُنزَّل هنا. اطلبه من مدرستك.',

@@ -260,6 +260,7 @@ export default {
   'That camera could not start, so the previous one stays on. Close any other program that uses it.': 'Esa cámara no pudo iniciarse, así que sigue activa la anterior. Cierra cualquier otro programa que la use.',
   'That did not work. Please try again.': 'No ha funcionado. Inténtalo de nuevo.',
   'That is not allowed in this class at the moment.': 'Eso no está permitido ahora en esta clase.',
+  'That lesson is no longer scheduled.': 'Esa clase ya no está programada.',
   'That microphone could not start, so the previous one stays on. Close any other program that uses it.': 'Ese micrófono no pudo iniciarse, así que sigue activo el anterior. Cierra cualquier otro programa que lo use.',
   'The attendance is not available right now. Please try again.': 'La asistencia no está disponible ahora. Inténtalo de nuevo.',
   'The attendance is too long to download here. Ask your school for it.': 'La asistencia es demasiado larga para descargarla aquí. Pídela a tu centro.',

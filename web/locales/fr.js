@@ -260,6 +260,7 @@ export default {
   'That camera could not start, so the previous one stays on. Close any other program that uses it.': 'Cette caméra n’a pas pu démarrer, la précédente reste donc active. Fermez tout autre programme qui l’utilise.',
   'That did not work. Please try again.': 'Cela n’a pas fonctionné. Veuillez réessayer.',
   'That is not allowed in this class at the moment.': 'Ce n’est pas autorisé dans ce cours pour le moment.',
+  'That lesson is no longer scheduled.': 'Ce cours n’est plus programmé.',
   'That microphone could not start, so the previous one stays on. Close any other program that uses it.': 'Ce micro n’a pas pu démarrer, le précédent reste donc actif. Fermez tout autre programme qui l’utilise.',
   'The attendance is not available right now. Please try again.': 'Les présences ne sont pas disponibles pour le moment. Veuillez réessayer.',
   'The attendance is too long to download here. Ask your school for it.': 'La liste des présences est trop longue pour être téléchargée ici. Demandez-la à votre établissement.',

@@ -98,6 +98,8 @@ async function runMeeting(token, devices, picker, saved, { meeting: meetingID, r
   let selectedLessonID = 0;
   /** @param {number} lessonID */
   const changeLesson = (lessonID) => {
+    // The link would lead to the open lesson in place of a deleted one.
+    if (![session.timetable.previous?.id, session.timetable.next?.id].includes(lessonID)) return showNotice(translate('That lesson is no longer scheduled.'));
     selectedLessonID = lessonID;
     session.leave();
   };

@@ -59,8 +59,8 @@ export class TimetableView {
     this.#meetingID = meetingID;
     this.#changeLesson = changeLesson;
     this.#renderedTimetable = session.timetable;
-    handleClick('#previous-lesson button', () => changeLesson(session.timetable.previous?.id ?? 0));
-    handleClick('#next-lesson button', () => changeLesson(session.timetable.next?.id ?? 0));
+    handleClick('#previous-lesson button', () => changeLesson(this.#renderedTimetable.previous?.id ?? 0));
+    handleClick('#next-lesson button', () => changeLesson(this.#renderedTimetable.next?.id ?? 0));
     setInterval(() => this.render(), REFRESH_INTERVAL_MS);
   }
 

@@ -78,6 +78,18 @@ test('a repeated import leaves a teacher who is alone in the selected lesson', a
     assert.ok(await teacher.evaluate(() => globalThis.tokenCheckCount === 0 && !session.isLeaving && session.timetable.lesson.title === 'Genes'));
   });
 
+  await context.test('and so does a click on a lesson that is deleted before the page leaves', async () => {
+    await teacher.evaluate(() => (globalThis.fetch = () => new Promise((resolve) => (globalThis.finishTokenCheck = () => resolve(Response.json({}))))));
+    await pressButton(teacher, '#previous-lesson button');
+    await callAPI('DELETE', 'schedules/biology');
+    await teacher.waitForSelector('#previous-lesson[hidden]');
+    await teacher.evaluate(() => globalThis.finishTokenCheck());
+    await waitForText(teacher, '#notice', 'no longer scheduled');
+    assert.ok(await teacher.evaluate(() => !session.isLeaving && session.state === 'joined'));
+    await callAPI('POST', 'schedules', { schedules: [current, next] });
+    await waitForText(teacher, '#previous-lesson:not([hidden])', 'Cells');
+  });
+
   await context.test('and so does a change of the lesson with an expired link', async () => {
     await teacher.evaluate(() => (globalThis.fetch = async () => Response.json({ error: { code: 'token_expired', message: 'token has expired' } })));
     await pressButton(teacher, '#previous-lesson button');
