@@ -11,7 +11,7 @@ One etcd group committed 12,000 to 16,000 changes per second on six vCPUs, and a
 | Does the global group keep meetings? | As shard 0 of N, or only while it is alone | Only while alone. Otherwise its outage would stop 1/N of the running meetings. The price is one more group, and a first addition that pauses all meetings |
 | Mapping | A stored partition table, or a function of the shard count | A function. The layout is then one number that only grows, and needs no publishing step: a group refuses a write that was routed by a lower count, and returns the new records. A gateway learns of a shard without the global group |
 | Moving meetings | Write their keys to a running group; clone one shard and delete half; build a new database from all sources | The last. Epochs and roster versions are etcd revisions, so rewriting keys would change them. Cloning gives three shards a half and two quarters. The built database keeps each key's revision, so owners continue without a reload, and a commit with an unknown outcome is resolved on the new shard |
-| Who completes an addition? | The command, or the cluster | The command makes one write. The leader freezes the sources, each new member builds the same pending restore, and the leader deletes the moved keys. There is no cancellation, so the command first checks that all groups answer |
+| Who completes an addition? | The command, or the cluster | The command makes one write. The leader freezes the sources, each new member builds the same pending restore, and the leader deletes the moved keys. The command first checks that all groups answer. [A cancellation](bugs/failed-addition-freezes-meetings.md) was added later |
 | A failed write of the leader | Reload the shard, or repeat the pending writes | Repeat them after a new fence. They are idempotent, nobody has seen their results, and a reload would have to undo placement decisions |
 | Unsaved events of moved meetings | Move them, or leave them | They stay in the source's outbox. The new shard's first cursor commits only after the sources' cursors have passed the freeze, which the same SQL transaction checks |
 | Restore of one shard | Alone, or with all | With all, because only the global group's restore fences forwarders. Each group has its own file, so a surviving one loses nothing |

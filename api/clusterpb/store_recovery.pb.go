@@ -21,6 +21,96 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type GetStartFailureRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStartFailureRequest) Reset() {
+	*x = GetStartFailureRequest{}
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStartFailureRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStartFailureRequest) ProtoMessage() {}
+
+func (x *GetStartFailureRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStartFailureRequest.ProtoReflect.Descriptor instead.
+func (*GetStartFailureRequest) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{0}
+}
+
+type GetStartFailureResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random. It changes with each failed attempt to start, and with each process.
+	FailureId string `protobuf:"bytes,1,opt,name=failure_id,json=failureId,proto3" json:"failure_id,omitempty"`
+	// The error of the last failed attempt, or empty.
+	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetStartFailureResponse) Reset() {
+	*x = GetStartFailureResponse{}
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetStartFailureResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetStartFailureResponse) ProtoMessage() {}
+
+func (x *GetStartFailureResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetStartFailureResponse.ProtoReflect.Descriptor instead.
+func (*GetStartFailureResponse) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GetStartFailureResponse) GetFailureId() string {
+	if x != nil {
+		return x.FailureId
+	}
+	return ""
+}
+
+func (x *GetStartFailureResponse) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type CheckShardAdditionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The member opens a TCP connection to each.
@@ -33,7 +123,7 @@ type CheckShardAdditionRequest struct {
 
 func (x *CheckShardAdditionRequest) Reset() {
 	*x = CheckShardAdditionRequest{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[0]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +135,7 @@ func (x *CheckShardAdditionRequest) String() string {
 func (*CheckShardAdditionRequest) ProtoMessage() {}
 
 func (x *CheckShardAdditionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[0]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +148,7 @@ func (x *CheckShardAdditionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckShardAdditionRequest.ProtoReflect.Descriptor instead.
 func (*CheckShardAdditionRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{0}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CheckShardAdditionRequest) GetAddresses() []string {
@@ -84,7 +174,7 @@ type CheckShardAdditionResponse struct {
 
 func (x *CheckShardAdditionResponse) Reset() {
 	*x = CheckShardAdditionResponse{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[1]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -96,7 +186,7 @@ func (x *CheckShardAdditionResponse) String() string {
 func (*CheckShardAdditionResponse) ProtoMessage() {}
 
 func (x *CheckShardAdditionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[1]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -109,7 +199,7 @@ func (x *CheckShardAdditionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckShardAdditionResponse.ProtoReflect.Descriptor instead.
 func (*CheckShardAdditionResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{1}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CheckShardAdditionResponse) GetReachedAddresses() []string {
@@ -137,7 +227,7 @@ type StoreCheckpoint struct {
 
 func (x *StoreCheckpoint) Reset() {
 	*x = StoreCheckpoint{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -149,7 +239,7 @@ func (x *StoreCheckpoint) String() string {
 func (*StoreCheckpoint) ProtoMessage() {}
 
 func (x *StoreCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -162,7 +252,7 @@ func (x *StoreCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreCheckpoint.ProtoReflect.Descriptor instead.
 func (*StoreCheckpoint) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{2}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoreCheckpoint) GetCompactRevision() int64 {
@@ -218,7 +308,7 @@ type StoreMembership struct {
 
 func (x *StoreMembership) Reset() {
 	*x = StoreMembership{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +320,7 @@ func (x *StoreMembership) String() string {
 func (*StoreMembership) ProtoMessage() {}
 
 func (x *StoreMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +333,7 @@ func (x *StoreMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreMembership.ProtoReflect.Descriptor instead.
 func (*StoreMembership) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{3}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoreMembership) GetMembers() []*StoreMembership_Member {
@@ -274,7 +364,7 @@ type StoreBase struct {
 
 func (x *StoreBase) Reset() {
 	*x = StoreBase{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +376,7 @@ func (x *StoreBase) String() string {
 func (*StoreBase) ProtoMessage() {}
 
 func (x *StoreBase) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +389,7 @@ func (x *StoreBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreBase.ProtoReflect.Descriptor instead.
 func (*StoreBase) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{4}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoreBase) GetCheckpoint() *StoreCheckpoint {
@@ -339,7 +429,7 @@ type HashUnmigratedStoreRequest struct {
 
 func (x *HashUnmigratedStoreRequest) Reset() {
 	*x = HashUnmigratedStoreRequest{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +441,7 @@ func (x *HashUnmigratedStoreRequest) String() string {
 func (*HashUnmigratedStoreRequest) ProtoMessage() {}
 
 func (x *HashUnmigratedStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +454,7 @@ func (x *HashUnmigratedStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashUnmigratedStoreRequest.ProtoReflect.Descriptor instead.
 func (*HashUnmigratedStoreRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{5}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HashUnmigratedStoreRequest) GetRevision() int64 {
@@ -385,7 +475,7 @@ type HashUnmigratedStoreResponse struct {
 
 func (x *HashUnmigratedStoreResponse) Reset() {
 	*x = HashUnmigratedStoreResponse{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +487,7 @@ func (x *HashUnmigratedStoreResponse) String() string {
 func (*HashUnmigratedStoreResponse) ProtoMessage() {}
 
 func (x *HashUnmigratedStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +500,7 @@ func (x *HashUnmigratedStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashUnmigratedStoreResponse.ProtoReflect.Descriptor instead.
 func (*HashUnmigratedStoreResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{6}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HashUnmigratedStoreResponse) GetHash() uint64 {
@@ -437,7 +527,7 @@ type AllowBootstrapRequest struct {
 
 func (x *AllowBootstrapRequest) Reset() {
 	*x = AllowBootstrapRequest{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +539,7 @@ func (x *AllowBootstrapRequest) String() string {
 func (*AllowBootstrapRequest) ProtoMessage() {}
 
 func (x *AllowBootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +552,7 @@ func (x *AllowBootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowBootstrapRequest.ProtoReflect.Descriptor instead.
 func (*AllowBootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{7}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AllowBootstrapRequest) GetGeneration() uint64 {
@@ -480,7 +570,7 @@ type AllowBootstrapResponse struct {
 
 func (x *AllowBootstrapResponse) Reset() {
 	*x = AllowBootstrapResponse{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[8]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +582,7 @@ func (x *AllowBootstrapResponse) String() string {
 func (*AllowBootstrapResponse) ProtoMessage() {}
 
 func (x *AllowBootstrapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[8]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +595,7 @@ func (x *AllowBootstrapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllowBootstrapResponse.ProtoReflect.Descriptor instead.
 func (*AllowBootstrapResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{8}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 type GetLogStatusRequest struct {
@@ -520,7 +610,7 @@ type GetLogStatusRequest struct {
 
 func (x *GetLogStatusRequest) Reset() {
 	*x = GetLogStatusRequest{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[9]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +622,7 @@ func (x *GetLogStatusRequest) String() string {
 func (*GetLogStatusRequest) ProtoMessage() {}
 
 func (x *GetLogStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[9]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +635,7 @@ func (x *GetLogStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetLogStatusRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{9}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetLogStatusRequest) GetMinTerm() uint64 {
@@ -592,7 +682,7 @@ type GetLogStatusResponse struct {
 
 func (x *GetLogStatusResponse) Reset() {
 	*x = GetLogStatusResponse{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[10]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +694,7 @@ func (x *GetLogStatusResponse) String() string {
 func (*GetLogStatusResponse) ProtoMessage() {}
 
 func (x *GetLogStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[10]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +707,7 @@ func (x *GetLogStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetLogStatusResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{10}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetLogStatusResponse) GetRunning() bool {
@@ -714,7 +804,7 @@ type ExportStateRequest struct {
 
 func (x *ExportStateRequest) Reset() {
 	*x = ExportStateRequest{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[11]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +816,7 @@ func (x *ExportStateRequest) String() string {
 func (*ExportStateRequest) ProtoMessage() {}
 
 func (x *ExportStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[11]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +829,7 @@ func (x *ExportStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportStateRequest.ProtoReflect.Descriptor instead.
 func (*ExportStateRequest) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{11}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExportStateRequest) GetAfterBarrier() bool {
@@ -765,7 +855,7 @@ type ExportStateResponse struct {
 
 func (x *ExportStateResponse) Reset() {
 	*x = ExportStateResponse{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[12]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +867,7 @@ func (x *ExportStateResponse) String() string {
 func (*ExportStateResponse) ProtoMessage() {}
 
 func (x *ExportStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[12]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +880,7 @@ func (x *ExportStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportStateResponse.ProtoReflect.Descriptor instead.
 func (*ExportStateResponse) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{12}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExportStateResponse) GetHeader() *StateHeader {
@@ -833,7 +923,7 @@ type StateHeader struct {
 
 func (x *StateHeader) Reset() {
 	*x = StateHeader{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[13]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +935,7 @@ func (x *StateHeader) String() string {
 func (*StateHeader) ProtoMessage() {}
 
 func (x *StateHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[13]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +948,7 @@ func (x *StateHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateHeader.ProtoReflect.Descriptor instead.
 func (*StateHeader) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{13}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StateHeader) GetCurrentTerm() uint64 {
@@ -902,7 +992,7 @@ type StoreMembership_Member struct {
 
 func (x *StoreMembership_Member) Reset() {
 	*x = StoreMembership_Member{}
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[14]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1004,7 @@ func (x *StoreMembership_Member) String() string {
 func (*StoreMembership_Member) ProtoMessage() {}
 
 func (x *StoreMembership_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[14]
+	mi := &file_galemeet_cluster_v1_store_recovery_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1017,7 @@ func (x *StoreMembership_Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreMembership_Member.ProtoReflect.Descriptor instead.
 func (*StoreMembership_Member) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{3, 0}
+	return file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *StoreMembership_Member) GetId() uint64 {
@@ -962,7 +1052,12 @@ var File_galemeet_cluster_v1_store_recovery_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_store_recovery_proto_rawDesc = "" +
 	"\n" +
-	"(galemeet/cluster/v1/store_recovery.proto\x12\x13galemeet.cluster.v1\"`\n" +
+	"(galemeet/cluster/v1/store_recovery.proto\x12\x13galemeet.cluster.v1\"\x18\n" +
+	"\x16GetStartFailureRequest\"P\n" +
+	"\x17GetStartFailureResponse\x12\x1d\n" +
+	"\n" +
+	"failure_id\x18\x01 \x01(\tR\tfailureId\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"`\n" +
 	"\x19CheckShardAdditionRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12%\n" +
 	"\x0edatabase_bytes\x18\x02 \x01(\x03R\rdatabaseBytes\"I\n" +
@@ -1040,13 +1135,14 @@ const file_galemeet_cluster_v1_store_recovery_proto_rawDesc = "" +
 	"\fcommit_index\x18\x02 \x01(\x04R\vcommitIndex\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x122\n" +
-	"\x04base\x18\x04 \x01(\v2\x1e.galemeet.cluster.v1.StoreBaseR\x04base2\xb4\x04\n" +
+	"\x04base\x18\x04 \x01(\v2\x1e.galemeet.cluster.v1.StoreBaseR\x04base2\xa2\x05\n" +
 	"\rStoreRecovery\x12c\n" +
 	"\fGetLogStatus\x12(.galemeet.cluster.v1.GetLogStatusRequest\x1a).galemeet.cluster.v1.GetLogStatusResponse\x12b\n" +
 	"\vExportState\x12'.galemeet.cluster.v1.ExportStateRequest\x1a(.galemeet.cluster.v1.ExportStateResponse0\x01\x12i\n" +
 	"\x0eAllowBootstrap\x12*.galemeet.cluster.v1.AllowBootstrapRequest\x1a+.galemeet.cluster.v1.AllowBootstrapResponse\x12x\n" +
 	"\x13HashUnmigratedStore\x12/.galemeet.cluster.v1.HashUnmigratedStoreRequest\x1a0.galemeet.cluster.v1.HashUnmigratedStoreResponse\x12u\n" +
-	"\x12CheckShardAddition\x12..galemeet.cluster.v1.CheckShardAdditionRequest\x1a/.galemeet.cluster.v1.CheckShardAdditionResponseB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
+	"\x12CheckShardAddition\x12..galemeet.cluster.v1.CheckShardAdditionRequest\x1a/.galemeet.cluster.v1.CheckShardAdditionResponse\x12l\n" +
+	"\x0fGetStartFailure\x12+.galemeet.cluster.v1.GetStartFailureRequest\x1a,.galemeet.cluster.v1.GetStartFailureResponseB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
 
 var (
 	file_galemeet_cluster_v1_store_recovery_proto_rawDescOnce sync.Once
@@ -1060,43 +1156,47 @@ func file_galemeet_cluster_v1_store_recovery_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_store_recovery_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_store_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_galemeet_cluster_v1_store_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_galemeet_cluster_v1_store_recovery_proto_goTypes = []any{
-	(*CheckShardAdditionRequest)(nil),   // 0: galemeet.cluster.v1.CheckShardAdditionRequest
-	(*CheckShardAdditionResponse)(nil),  // 1: galemeet.cluster.v1.CheckShardAdditionResponse
-	(*StoreCheckpoint)(nil),             // 2: galemeet.cluster.v1.StoreCheckpoint
-	(*StoreMembership)(nil),             // 3: galemeet.cluster.v1.StoreMembership
-	(*StoreBase)(nil),                   // 4: galemeet.cluster.v1.StoreBase
-	(*HashUnmigratedStoreRequest)(nil),  // 5: galemeet.cluster.v1.HashUnmigratedStoreRequest
-	(*HashUnmigratedStoreResponse)(nil), // 6: galemeet.cluster.v1.HashUnmigratedStoreResponse
-	(*AllowBootstrapRequest)(nil),       // 7: galemeet.cluster.v1.AllowBootstrapRequest
-	(*AllowBootstrapResponse)(nil),      // 8: galemeet.cluster.v1.AllowBootstrapResponse
-	(*GetLogStatusRequest)(nil),         // 9: galemeet.cluster.v1.GetLogStatusRequest
-	(*GetLogStatusResponse)(nil),        // 10: galemeet.cluster.v1.GetLogStatusResponse
-	(*ExportStateRequest)(nil),          // 11: galemeet.cluster.v1.ExportStateRequest
-	(*ExportStateResponse)(nil),         // 12: galemeet.cluster.v1.ExportStateResponse
-	(*StateHeader)(nil),                 // 13: galemeet.cluster.v1.StateHeader
-	(*StoreMembership_Member)(nil),      // 14: galemeet.cluster.v1.StoreMembership.Member
+	(*GetStartFailureRequest)(nil),      // 0: galemeet.cluster.v1.GetStartFailureRequest
+	(*GetStartFailureResponse)(nil),     // 1: galemeet.cluster.v1.GetStartFailureResponse
+	(*CheckShardAdditionRequest)(nil),   // 2: galemeet.cluster.v1.CheckShardAdditionRequest
+	(*CheckShardAdditionResponse)(nil),  // 3: galemeet.cluster.v1.CheckShardAdditionResponse
+	(*StoreCheckpoint)(nil),             // 4: galemeet.cluster.v1.StoreCheckpoint
+	(*StoreMembership)(nil),             // 5: galemeet.cluster.v1.StoreMembership
+	(*StoreBase)(nil),                   // 6: galemeet.cluster.v1.StoreBase
+	(*HashUnmigratedStoreRequest)(nil),  // 7: galemeet.cluster.v1.HashUnmigratedStoreRequest
+	(*HashUnmigratedStoreResponse)(nil), // 8: galemeet.cluster.v1.HashUnmigratedStoreResponse
+	(*AllowBootstrapRequest)(nil),       // 9: galemeet.cluster.v1.AllowBootstrapRequest
+	(*AllowBootstrapResponse)(nil),      // 10: galemeet.cluster.v1.AllowBootstrapResponse
+	(*GetLogStatusRequest)(nil),         // 11: galemeet.cluster.v1.GetLogStatusRequest
+	(*GetLogStatusResponse)(nil),        // 12: galemeet.cluster.v1.GetLogStatusResponse
+	(*ExportStateRequest)(nil),          // 13: galemeet.cluster.v1.ExportStateRequest
+	(*ExportStateResponse)(nil),         // 14: galemeet.cluster.v1.ExportStateResponse
+	(*StateHeader)(nil),                 // 15: galemeet.cluster.v1.StateHeader
+	(*StoreMembership_Member)(nil),      // 16: galemeet.cluster.v1.StoreMembership.Member
 }
 var file_galemeet_cluster_v1_store_recovery_proto_depIdxs = []int32{
-	3,  // 0: galemeet.cluster.v1.StoreCheckpoint.membership:type_name -> galemeet.cluster.v1.StoreMembership
-	14, // 1: galemeet.cluster.v1.StoreMembership.members:type_name -> galemeet.cluster.v1.StoreMembership.Member
-	2,  // 2: galemeet.cluster.v1.StoreBase.checkpoint:type_name -> galemeet.cluster.v1.StoreCheckpoint
-	3,  // 3: galemeet.cluster.v1.GetLogStatusResponse.membership:type_name -> galemeet.cluster.v1.StoreMembership
-	13, // 4: galemeet.cluster.v1.ExportStateResponse.header:type_name -> galemeet.cluster.v1.StateHeader
-	4,  // 5: galemeet.cluster.v1.StateHeader.base:type_name -> galemeet.cluster.v1.StoreBase
-	9,  // 6: galemeet.cluster.v1.StoreRecovery.GetLogStatus:input_type -> galemeet.cluster.v1.GetLogStatusRequest
-	11, // 7: galemeet.cluster.v1.StoreRecovery.ExportState:input_type -> galemeet.cluster.v1.ExportStateRequest
-	7,  // 8: galemeet.cluster.v1.StoreRecovery.AllowBootstrap:input_type -> galemeet.cluster.v1.AllowBootstrapRequest
-	5,  // 9: galemeet.cluster.v1.StoreRecovery.HashUnmigratedStore:input_type -> galemeet.cluster.v1.HashUnmigratedStoreRequest
-	0,  // 10: galemeet.cluster.v1.StoreRecovery.CheckShardAddition:input_type -> galemeet.cluster.v1.CheckShardAdditionRequest
-	10, // 11: galemeet.cluster.v1.StoreRecovery.GetLogStatus:output_type -> galemeet.cluster.v1.GetLogStatusResponse
-	12, // 12: galemeet.cluster.v1.StoreRecovery.ExportState:output_type -> galemeet.cluster.v1.ExportStateResponse
-	8,  // 13: galemeet.cluster.v1.StoreRecovery.AllowBootstrap:output_type -> galemeet.cluster.v1.AllowBootstrapResponse
-	6,  // 14: galemeet.cluster.v1.StoreRecovery.HashUnmigratedStore:output_type -> galemeet.cluster.v1.HashUnmigratedStoreResponse
-	1,  // 15: galemeet.cluster.v1.StoreRecovery.CheckShardAddition:output_type -> galemeet.cluster.v1.CheckShardAdditionResponse
-	11, // [11:16] is the sub-list for method output_type
-	6,  // [6:11] is the sub-list for method input_type
+	5,  // 0: galemeet.cluster.v1.StoreCheckpoint.membership:type_name -> galemeet.cluster.v1.StoreMembership
+	16, // 1: galemeet.cluster.v1.StoreMembership.members:type_name -> galemeet.cluster.v1.StoreMembership.Member
+	4,  // 2: galemeet.cluster.v1.StoreBase.checkpoint:type_name -> galemeet.cluster.v1.StoreCheckpoint
+	5,  // 3: galemeet.cluster.v1.GetLogStatusResponse.membership:type_name -> galemeet.cluster.v1.StoreMembership
+	15, // 4: galemeet.cluster.v1.ExportStateResponse.header:type_name -> galemeet.cluster.v1.StateHeader
+	6,  // 5: galemeet.cluster.v1.StateHeader.base:type_name -> galemeet.cluster.v1.StoreBase
+	11, // 6: galemeet.cluster.v1.StoreRecovery.GetLogStatus:input_type -> galemeet.cluster.v1.GetLogStatusRequest
+	13, // 7: galemeet.cluster.v1.StoreRecovery.ExportState:input_type -> galemeet.cluster.v1.ExportStateRequest
+	9,  // 8: galemeet.cluster.v1.StoreRecovery.AllowBootstrap:input_type -> galemeet.cluster.v1.AllowBootstrapRequest
+	7,  // 9: galemeet.cluster.v1.StoreRecovery.HashUnmigratedStore:input_type -> galemeet.cluster.v1.HashUnmigratedStoreRequest
+	2,  // 10: galemeet.cluster.v1.StoreRecovery.CheckShardAddition:input_type -> galemeet.cluster.v1.CheckShardAdditionRequest
+	0,  // 11: galemeet.cluster.v1.StoreRecovery.GetStartFailure:input_type -> galemeet.cluster.v1.GetStartFailureRequest
+	12, // 12: galemeet.cluster.v1.StoreRecovery.GetLogStatus:output_type -> galemeet.cluster.v1.GetLogStatusResponse
+	14, // 13: galemeet.cluster.v1.StoreRecovery.ExportState:output_type -> galemeet.cluster.v1.ExportStateResponse
+	10, // 14: galemeet.cluster.v1.StoreRecovery.AllowBootstrap:output_type -> galemeet.cluster.v1.AllowBootstrapResponse
+	8,  // 15: galemeet.cluster.v1.StoreRecovery.HashUnmigratedStore:output_type -> galemeet.cluster.v1.HashUnmigratedStoreResponse
+	3,  // 16: galemeet.cluster.v1.StoreRecovery.CheckShardAddition:output_type -> galemeet.cluster.v1.CheckShardAdditionResponse
+	1,  // 17: galemeet.cluster.v1.StoreRecovery.GetStartFailure:output_type -> galemeet.cluster.v1.GetStartFailureResponse
+	12, // [12:18] is the sub-list for method output_type
+	6,  // [6:12] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -1107,14 +1207,14 @@ func file_galemeet_cluster_v1_store_recovery_proto_init() {
 	if File_galemeet_cluster_v1_store_recovery_proto != nil {
 		return
 	}
-	file_galemeet_cluster_v1_store_recovery_proto_msgTypes[10].OneofWrappers = []any{}
+	file_galemeet_cluster_v1_store_recovery_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_store_recovery_proto_rawDesc), len(file_galemeet_cluster_v1_store_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

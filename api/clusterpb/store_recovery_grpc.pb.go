@@ -24,6 +24,7 @@ const (
 	StoreRecovery_AllowBootstrap_FullMethodName      = "/galemeet.cluster.v1.StoreRecovery/AllowBootstrap"
 	StoreRecovery_HashUnmigratedStore_FullMethodName = "/galemeet.cluster.v1.StoreRecovery/HashUnmigratedStore"
 	StoreRecovery_CheckShardAddition_FullMethodName  = "/galemeet.cluster.v1.StoreRecovery/CheckShardAddition"
+	StoreRecovery_GetStartFailure_FullMethodName     = "/galemeet.cluster.v1.StoreRecovery/GetStartFailure"
 )
 
 // StoreRecoveryClient is the client API for StoreRecovery service.
@@ -42,6 +43,8 @@ type StoreRecoveryClient interface {
 	HashUnmigratedStore(ctx context.Context, in *HashUnmigratedStoreRequest, opts ...grpc.CallOption) (*HashUnmigratedStoreResponse, error)
 	// Checks, before any meeting waits, what the addition of a shard will need from this member.
 	CheckShardAddition(ctx context.Context, in *CheckShardAdditionRequest, opts ...grpc.CallOption) (*CheckShardAdditionResponse, error)
+	// Tells the global leader whether a member of a new shard fails to start.
+	GetStartFailure(ctx context.Context, in *GetStartFailureRequest, opts ...grpc.CallOption) (*GetStartFailureResponse, error)
 }
 
 type storeRecoveryClient struct {
@@ -111,6 +114,16 @@ func (c *storeRecoveryClient) CheckShardAddition(ctx context.Context, in *CheckS
 	return out, nil
 }
 
+func (c *storeRecoveryClient) GetStartFailure(ctx context.Context, in *GetStartFailureRequest, opts ...grpc.CallOption) (*GetStartFailureResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetStartFailureResponse)
+	err := c.cc.Invoke(ctx, StoreRecovery_GetStartFailure_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // StoreRecoveryServer is the server API for StoreRecovery service.
 // All implementations must embed UnimplementedStoreRecoveryServer
 // for forward compatibility.
@@ -127,6 +140,8 @@ type StoreRecoveryServer interface {
 	HashUnmigratedStore(context.Context, *HashUnmigratedStoreRequest) (*HashUnmigratedStoreResponse, error)
 	// Checks, before any meeting waits, what the addition of a shard will need from this member.
 	CheckShardAddition(context.Context, *CheckShardAdditionRequest) (*CheckShardAdditionResponse, error)
+	// Tells the global leader whether a member of a new shard fails to start.
+	GetStartFailure(context.Context, *GetStartFailureRequest) (*GetStartFailureResponse, error)
 	mustEmbedUnimplementedStoreRecoveryServer()
 }
 
@@ -151,6 +166,9 @@ func (UnimplementedStoreRecoveryServer) HashUnmigratedStore(context.Context, *Ha
 }
 func (UnimplementedStoreRecoveryServer) CheckShardAddition(context.Context, *CheckShardAdditionRequest) (*CheckShardAdditionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckShardAddition not implemented")
+}
+func (UnimplementedStoreRecoveryServer) GetStartFailure(context.Context, *GetStartFailureRequest) (*GetStartFailureResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetStartFailure not implemented")
 }
 func (UnimplementedStoreRecoveryServer) mustEmbedUnimplementedStoreRecoveryServer() {}
 func (UnimplementedStoreRecoveryServer) testEmbeddedByValue()                       {}
@@ -256,6 +274,24 @@ func _StoreRecovery_CheckShardAddition_Handler(srv interface{}, ctx context.Cont
 	return interceptor(ctx, in, info, handler)
 }
 
+func _StoreRecovery_GetStartFailure_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetStartFailureRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreRecoveryServer).GetStartFailure(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreRecovery_GetStartFailure_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreRecoveryServer).GetStartFailure(ctx, req.(*GetStartFailureRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // StoreRecovery_ServiceDesc is the grpc.ServiceDesc for StoreRecovery service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -278,6 +314,10 @@ var StoreRecovery_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CheckShardAddition",
 			Handler:    _StoreRecovery_CheckShardAddition_Handler,
+		},
+		{
+			MethodName: "GetStartFailure",
+			Handler:    _StoreRecovery_GetStartFailure_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -26,7 +26,11 @@ type ShardRecord struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ClientAddresses []string               `protobuf:"bytes,1,rep,name=client_addresses,json=clientAddresses,proto3" json:"client_addresses,omitempty"`
 	// The shard's entry in the cluster file, as YAML.
-	Document      []byte `protobuf:"bytes,2,opt,name=document,proto3" json:"document,omitempty"`
+	Document []byte `protobuf:"bytes,2,opt,name=document,proto3" json:"document,omitempty"`
+	// Random, so that the record of a canceled addition differs from that of every later one.
+	AdditionId string `protobuf:"bytes,3,opt,name=addition_id,json=additionId,proto3" json:"addition_id,omitempty"`
+	// The additions of this shard since the operator's command, including this one.
+	AttemptCount  uint32 `protobuf:"varint,4,opt,name=attempt_count,json=attemptCount,proto3" json:"attempt_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -73,6 +77,20 @@ func (x *ShardRecord) GetDocument() []byte {
 		return x.Document
 	}
 	return nil
+}
+
+func (x *ShardRecord) GetAdditionId() string {
+	if x != nil {
+		return x.AdditionId
+	}
+	return ""
+}
+
+func (x *ShardRecord) GetAttemptCount() uint32 {
+	if x != nil {
+		return x.AttemptCount
+	}
+	return 0
 }
 
 // ShardOrigin describes the first content of the shard that stores it.
@@ -214,10 +232,13 @@ var File_galemeet_cluster_v1_store_shard_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_store_shard_proto_rawDesc = "" +
 	"\n" +
-	"%galemeet/cluster/v1/store_shard.proto\x12\x13galemeet.cluster.v1\"T\n" +
+	"%galemeet/cluster/v1/store_shard.proto\x12\x13galemeet.cluster.v1\"\x9a\x01\n" +
 	"\vShardRecord\x12)\n" +
 	"\x10client_addresses\x18\x01 \x03(\tR\x0fclientAddresses\x12\x1a\n" +
-	"\bdocument\x18\x02 \x01(\fR\bdocument\"N\n" +
+	"\bdocument\x18\x02 \x01(\fR\bdocument\x12\x1f\n" +
+	"\vaddition_id\x18\x03 \x01(\tR\n" +
+	"additionId\x12#\n" +
+	"\rattempt_count\x18\x04 \x01(\rR\fattemptCount\"N\n" +
 	"\vShardOrigin\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12'\n" +
 	"\x0fsource_versions\x18\x02 \x03(\x04R\x0esourceVersions\"\x1d\n" +

@@ -18,6 +18,7 @@ func newShardCommand() *cobra.Command {
 		Short: "Add the new shards of the cluster file",
 		Long: "Add each entry of shards in the cluster file that the cluster lacks. Start its members first, with galemeet global-controller.\n" +
 			"The meetings that move keep their media, and their other requests wait for the copy. A shard cannot be removed.\n" +
+			"If most new members fail during the copy, the meetings stay in their groups, and the addition begins again once all are ready.\n" +
 			"An addition that has begun completes without this command, which may be repeated. Take a backup afterwards.",
 		Args: cobra.NoArgs,
 	}

@@ -114,6 +114,10 @@ func (m *mirror) applyControlUpdate(update store.Update) error {
 			m.schedules.applyEntry(entry)
 			continue
 		}
+		if entry.IsDeleted && entry.Key == store.GetShardKey(m.shardCount) {
+			m.shardCount--
+			m.schedules.restoreMovedSchedules()
+		}
 		if strings.HasPrefix(entry.Key, store.AssignmentPrefix) || strings.HasPrefix(entry.Key, store.OwnerPrefix) {
 			continue
 		}

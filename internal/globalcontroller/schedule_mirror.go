@@ -16,16 +16,23 @@ type scheduleMirror struct {
 	index *timetable.Index
 	// decodingErrors is indexed by store key.
 	decodingErrors map[string]error
+	// moved has the schedules that deleteMeetings took from index, by lesson.FormatKey, until the store deletes them.
+	moved map[string]*clusterpb.Schedule
 }
 
 func newScheduleMirror() scheduleMirror {
-	return scheduleMirror{timetable.NewIndex(), map[string]error{}}
+	return scheduleMirror{index: timetable.NewIndex(), decodingErrors: map[string]error{}}
 }
 
 func (m *scheduleMirror) applyEntry(entry store.Entry) {
 	delete(m.decodingErrors, entry.Key)
 	if entry.IsDeleted {
-		m.index.Delete(lesson.ParseKey(strings.TrimPrefix(entry.Key, store.SchedulePrefix)))
+		lessonKey := strings.TrimPrefix(entry.Key, store.SchedulePrefix)
+		m.index.Delete(lesson.ParseKey(lessonKey))
+		// The first deletion of a moved schedule proves that the addition is committed.
+		if m.moved[lessonKey] != nil {
+			m.moved = nil
+		}
 		return
 	}
 	schedule := &clusterpb.Schedule{}
@@ -44,9 +51,19 @@ func (m *scheduleMirror) cloneIndex() (*timetable.Index, error) {
 }
 
 func (m *scheduleMirror) deleteMeetings(isDeleted func(lessonKey string) bool) {
+	m.moved = map[string]*clusterpb.Schedule{}
 	for _, schedule := range slices.AppendSeq(slices.Collect(m.index.ScanListed(nil)), m.index.ScanDeleted()) {
 		if isDeleted(schedule.MeetingId) {
 			m.index.Delete(schedule.MeetingId, schedule.LessonId)
+			m.moved[lesson.FormatKey(schedule.MeetingId, schedule.LessonId)] = schedule
 		}
 	}
+}
+
+// restoreMovedSchedules undoes deleteMeetings after a canceled addition, during which the group has refused the writes of those schedules.
+func (m *scheduleMirror) restoreMovedSchedules() {
+	for _, schedule := range m.moved {
+		m.index.Put(schedule)
+	}
+	m.moved = nil
 }

@@ -61,9 +61,11 @@ func (t *term) serveShard(shardNumber int, reportAttempt func()) {
 // A deposed leader can write to a shard until then, so the term decides nothing about the shard's meetings before.
 func (t *term) fenceShard(shardNumber int, writer *shardWriter) error {
 	generation, epoch := store.GetGeneration(t.epoch), fmt.Sprintf("%016x", t.epoch)
-	writes := []clientv3.Op{clientv3.OpPut(store.LeaderEpochKey, epoch), clientv3.OpPut(store.BarrierKey, "")}
+	// The shard may still have the record of a canceled addition.
+	writes := []clientv3.Op{clientv3.OpPut(store.LeaderEpochKey, epoch), clientv3.OpPut(store.BarrierKey, ""), clientv3.OpDelete(store.GetShardKey(len(t.shardRecords) + 1))}
 	for _, record := range t.shardRecords {
-		writes = append(writes, putIfAbsent(record.Key, string(record.Value)))
+		isStored := []clientv3.Cmp{clientv3.Compare(clientv3.Value(record.Key), "=", string(record.Value))}
+		writes = append(writes, clientv3.OpTxn(isStored, nil, []clientv3.Op{clientv3.OpPut(record.Key, string(record.Value))}))
 	}
 	var response *clientv3.TxnResponse
 	err := t.replica.shards.GetClient(shardNumber).Attempt(t.ctx, func(ctx context.Context, member *clientv3.Client) (err error) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/galewood-learning/galemeet/internal/clock"
@@ -79,6 +78,12 @@ func (t *term) startShards() {
 	}
 	if t.isAddingShard.Load() {
 		t.tasks.Go(func() {
+			if t.committedShardCount < len(t.shardRecords) {
+				if err := t.waitForAdditionCommit(); err != nil {
+					t.end(err)
+					return
+				}
+			}
 			for t.completeShardAddition() != nil && clock.Sleep(t.ctx, termRetryInterval) {
 			}
 		})
@@ -87,38 +92,4 @@ func (t *term) startShards() {
 		<-attempt.Done()
 	}
 	t.waitForRestoration(ctx)
-}
-
-// completeShardAddition waits until the last shard serves, and deletes its meetings from their previous groups.
-// A meeting never returns to a group, so the deletions of a deposed leader are harmless.
-func (t *term) completeShardAddition() error {
-	shards, addedNumber := t.replica.shards, len(t.shardRecords)
-	if _, _, err := shards.GetClient(addedNumber).ReadShardOrigin(t.ctx); err != nil {
-		return err
-	}
-	if _, err := (*registry)(t).commit(t.ctx, clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Value(store.ShardAdditionKey), "=", store.AdditionCopying)},
-		[]clientv3.Op{clientv3.OpPut(store.ShardAdditionKey, store.AdditionDeleting)}, nil)); err != nil {
-		return err
-	}
-	// For each page of the embedded client, etcd would count all remaining keys, and commit nothing meanwhile. See store.ReadPage.
-	global, err := store.NewClusterClient(t.replica.environment)
-	if err != nil {
-		return err
-	}
-	defer global.Close()
-	for _, sourceNumber := range sharding.ListShards(addedNumber - 1) {
-		source := global
-		if sourceNumber != sharding.GlobalGroup {
-			source = shards.GetClient(sourceNumber)
-		}
-		if err := source.DeleteMovedKeys(t.ctx, addedNumber); err != nil {
-			return err
-		}
-	}
-	if _, err := (*registry)(t).commit(t.ctx, clientv3.OpDelete(store.ShardAdditionKey)); err != nil {
-		return err
-	}
-	t.isAddingShard.Store(false)
-	t.replica.environment.Logger.Info("shard added", "shard", addedNumber)
-	return nil
 }

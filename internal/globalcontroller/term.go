@@ -51,9 +51,11 @@ type term struct {
 	// shardRecords has the entries of store.ShardPrefix. It does not change after start.
 	shardRecords  []store.Entry
 	isAddingShard atomic.Bool
-	driver        *failover.Driver
-	tasks         sync.WaitGroup
-	topology      *topologyEditor
+	// committedShardCount omits a shard whose addition was cancelable at start.
+	committedShardCount int
+	driver              *failover.Driver
+	tasks               sync.WaitGroup
+	topology            *topologyEditor
 	// restoreHold is nil once the term serves assignments. The mutex protects its fields.
 	restoreHold atomic.Pointer[restoreHold]
 	// scheduleSearchSlots serializes the searches by prefix. A slot is acquired before mutex.
@@ -183,6 +185,7 @@ func (t *term) restoreLeader(entries map[string]store.Entry, attendance map[stri
 		t.shardRecords = append(t.shardRecords, entries[store.GetShardKey(index+1)])
 	}
 	t.isAddingShard.Store(entries[store.ShardAdditionKey].Version != 0)
+	t.committedShardCount = store.ShardLayout{Records: t.shardRecords, AdditionState: string(entries[store.ShardAdditionKey].Value)}.GetCommittedCount()
 	_, isRestorePending := entries[store.RestoreHoldKey]
 	topology, generation := t.replica.environment.GetTopology(), store.GetGeneration(t.epoch)
 	if hold := newRestoreHold(clock.ReadBootTime(), topology.GetLongestLease(), generation, state.Nodes, isRestorePending); hold != nil {

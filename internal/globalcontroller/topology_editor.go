@@ -34,7 +34,7 @@ type topologyEditor struct {
 
 // run takes steps until the term ends.
 func (e *topologyEditor) run() {
-	if err := e.addShards(); err != nil {
+	if err := e.addShards(e.term.shardRecords[:e.term.committedShardCount]); err != nil {
 		e.term.end(err)
 	}
 	e.commitMutex.Lock()

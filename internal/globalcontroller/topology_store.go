@@ -186,11 +186,12 @@ func (e *topologyEditor) applyZones(topology *config.StoredTopology) {
 	})
 }
 
-// addShards copies the shards that the topology lacks from their records, which galemeet shard add and a restore write before a term.
-func (e *topologyEditor) addShards() error {
+// addShards copies the shards that the topology lacks from records, which galemeet shard add and a restore write before a term.
+// No addition among them may be cancelable.
+func (e *topologyEditor) addShards(records []store.Entry) error {
 	for {
 		next := *e.environment.GetTopology()
-		shards, err := store.AppendAddedShards(next.Shards, e.term.shardRecords)
+		shards, err := store.AppendAddedShards(next.Shards, records)
 		if err != nil || len(shards) == len(next.Shards) || e.term.ctx.Err() != nil {
 			return err
 		}

@@ -18,17 +18,23 @@ const (
 	// ShardPrefix holds one clusterpb.ShardRecord per shard, in every group. Their number is the group's shard count.
 	// A group refuses writes that were routed by a lower count, so a new record freezes the meetings that move.
 	ShardPrefix = ControlPrefix + "shards/"
-	// ShardAdditionKey, in the global group, holds AdditionCopying and then AdditionDeleting while the last shard is being added.
+	// ShardAdditionKey, in the global group, holds the state of the last shard's addition until that is complete or canceled.
 	ShardAdditionKey = ControlPrefix + "shard-addition"
+	// CanceledAdditionKey, in the global group, holds the clusterpb.ShardRecord of a canceled addition until the next one begins.
+	CanceledAdditionKey = "canceled-shard-addition"
 	// LeaderEpochKey, in a shard, holds the highest leader epoch that has fenced it, as 16 hexadecimal digits.
 	LeaderEpochKey = ControlPrefix + "leader-epoch"
 	// ShardOriginKey, in a shard, holds its clusterpb.ShardOrigin.
 	ShardOriginKey = "shard-origin"
 )
 
-// The values of ShardAdditionKey.
+// The values of ShardAdditionKey, in their order.
 const (
-	AdditionCopying  = "copying"
+	// AdditionCancelable means that no member of the new shard has started, so it has answered no request.
+	AdditionCancelable = "cancelable"
+	// AdditionCopying means that its members may start, and that the others may still copy from the sources.
+	AdditionCopying = "copying"
+	// AdditionDeleting means that the shard has served, and that the sources delete the moved keys.
 	AdditionDeleting = "deleting"
 )
 
@@ -53,6 +59,17 @@ func GetShardRestoreKey(shardNumber int) string {
 // GetFirstStartKey returns the key, in the global group, that names the first process of the Raft member memberID of shardNumber.
 func GetFirstStartKey(shardNumber int, memberID uint64) string {
 	return fmt.Sprintf("first-starts/%03d/%016x", shardNumber, memberID)
+}
+
+// GetSeedKey returns the key, in the global group, that has the version of the record for which the first
+// content of shardNumber with seedVersion was copied. It exists only if no member has been allowed to start on that content.
+func GetSeedKey(shardNumber int, seedVersion uint64) string {
+	return fmt.Sprintf("shard-seeds/%03d/%016x", shardNumber, seedVersion)
+}
+
+// GuardAdditionState returns the guard that holds while ShardAdditionKey has state.
+func GuardAdditionState(state string) clientv3.Cmp {
+	return clientv3.Compare(clientv3.Value(ShardAdditionKey), "=", state)
 }
 
 // GuardShardCount returns the guards that hold while the group knows at most shardCount shards.

@@ -18,18 +18,22 @@ import (
 	"github.com/galewood-learning/galemeet/internal/sharding"
 )
 
-// Shards has a client for each group that this process knows. Only a restore lowers the count, and
-// one that is too low is safe for writes with GuardShardCount. It is safe for concurrent use.
+// Shards has a client for each group that this process knows. Only a restore and a canceled addition lower the count. One that is
+// too low is safe for writes with GuardShardCount, and the shard of a canceled addition never answers. It is safe for concurrent use.
 type Shards struct {
 	// options apply to each shard, except for Addresses.
 	options ClientOptions
 	// mutex serializes the changes of current.
 	mutex   sync.Mutex
 	current atomic.Pointer[shardList]
+	// lifetime ends with Close, which waits for additionWatches.
+	lifetime        context.Context
+	cancel          context.CancelFunc
+	additionWatches sync.WaitGroup
 }
 
 type shardList struct {
-	// clients is indexed by shard number. It keeps those of shards that a restore has dropped.
+	// clients is indexed by shard number. It keeps those of shards that were dropped.
 	clients []*Client
 	count   int
 	// generation is the cluster generation of count.
@@ -41,6 +45,7 @@ type shardList struct {
 // NewShards returns the shards of the group that global reaches. It knows none until a method reads or receives their records.
 func NewShards(global *Client, options ClientOptions) *Shards {
 	shards := &Shards{options: options}
+	shards.lifetime, shards.cancel = context.WithCancel(context.Background())
 	shards.current.Store(&shardList{clients: []*Client{global}, replaced: make(chan struct{})})
 	return shards
 }
@@ -50,6 +55,10 @@ func (c *Client) GetShards() *Shards { return c.shards }
 
 // Close closes the clients, except that of the global group.
 func (s *Shards) Close() (err error) {
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	s.additionWatches.Wait()
 	for _, client := range s.current.Load().clients[1:] {
 		err = errors.Join(err, client.Close())
 	}
@@ -95,9 +104,9 @@ func (s *Shards) replaceList(clients []*Client, count int, generation uint64) {
 func (s *Shards) AddRecords(entries []Entry) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, entry := range entries {
+	for index, entry := range entries {
 		known := s.current.Load()
-		if entry.Key != GetShardKey(known.count+1) {
+		if entry.IsDeleted || entry.Key != GetShardKey(known.count+1) {
 			continue
 		}
 		clients, generation := known.clients, GetGeneration(entry.Version)
@@ -112,6 +121,9 @@ func (s *Shards) AddRecords(entries []Entry) error {
 			clients = append(slices.Clip(clients), client)
 		}
 		s.replaceList(clients, known.count+1, generation)
+		if isLast := index+1 == len(entries) || entries[index+1].IsDeleted; isLast && s.lifetime.Err() == nil {
+			s.additionWatches.Go(func() { s.watchAddition(known.count + 1) })
+		}
 	}
 	return nil
 }
@@ -147,7 +159,7 @@ func (s *Shards) waitUntil(ctx context.Context, isExpected func(count int) bool)
 }
 
 // RunForEach follows the global group, and calls run on its own goroutine for each present and future shard
-// from number 1 on. It cancels the call of a shard that a restore drops. It returns after all calls, once ctx has ended or one has failed.
+// from number 1 on. It cancels the call of a shard that is dropped. It returns after all calls, once ctx has ended or one has failed.
 func (s *Shards) RunForEach(ctx context.Context, run func(ctx context.Context, shardNumber int) error) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {

@@ -1,11 +1,23 @@
 # failed-addition-freezes-meetings
 
-**Found by** the model tester `verify-control-2`. Open.
+**Found by** the model tester `verify-control-2`.
 
-**How it shows.** Two of three new members were killed just after `shard add` had begun. The moving meetings took no change or join, although their previous group still had all their data. They resume once a majority of the new members runs, with any disks; after a restart of one that has begun its copy, all three must answer.
+**How it showed.** Two of three new members were killed just after `shard add` had begun. The moving meetings took no change or join, although their previous group still had all their data.
 
-**Cause.** The sources refuse those meetings' writes from the first step on, and no step undoes that.
+**Cause.** The sources refused those meetings' writes from the first step on, and no step undid that.
 
-**Not attempted.** A cancellation must prove that the new shard has never accepted a write, and lower the shard count in every source, gateway and leader. The first could be a key in the global group that members and the cancellation compete for, like [the claim of a first start](shard-add-blocks-joins.md). But guards and clients rely on a count that only grows within a generation. [A check before the first step](blocked-addition-freezes-meetings.md) now excludes the faults that exist in advance.
+**Fix.** An addition begins as `cancelable`, and one comparison in the global group decides it. A member changes that state before it first starts on the copy, which a majority then holds. The leader deletes the state and the shard's record once no majority remains of members that answer and do not keep failing. So a canceled shard has never answered a request, and a client that still routes to it loses only time.
 
-**Test.** `TestMeetingsResumeAfterNewShardLosesItsMajority` is an expected failure.
+- The next term's fences delete the record in the sources. Each record has a random ID, so a source that missed the cancellation gets the next addition's record before anybody copies from it.
+- A client that learns of a shard follows its addition until that is decided, and lowers its count after a cancellation.
+- Each copy is registered in the global group before its installation, until its commit. A returning member thus tells a canceled copy from a restored backup, and counts it as an empty disk, also on its peers.
+- The first member repeats a canceled addition, so it still completes after a crash without the command. Three attempts bound the waits that a lasting fault causes.
+- A member that restarts during the copy keeps the right to start with a majority. Before, it needed all others.
+
+**Rejected.** Committing only after the shard has served: members would have to refuse clients while they run, and discard a running store, and a lost majority just after the commit would remain. A timeout for the copy: it has [failed before](large-shard-addition-never-ends.md). Canceling at the command's timeout: the released manual tells operators to repeat the command to wait.
+
+**Cost.** Each cancellation starts a new leader term. A controller keeps the moved schedules in memory until their deletion begins. A new member that returns after 3 s copies again. `ShardRecord` has two new fields, `StoreRecovery` a new method, and the global group the keys `canceled-shard-addition` and `shard-seeds/`.
+
+**What remains.** A majority that is lost after the commit stops the shard, as it stops any group. A member that hangs on its disk but answers is not detected; stopping it cancels the addition.
+
+**Tests.** `TestMeetingsResumeAfterNewShardLosesItsMajority`, in which a change waits 3.2 s, `TestMajorityNeverStartsOnSeedOfCanceledAddition` and `TestAdditionFailsIfItsMembersAnswerButCannotCopy`.

@@ -14,6 +14,6 @@ With 50,000 schedules on real processes, a request waited 3.2 s after a new memb
 
 **Cost.** A shard member with an empty or just restored disk waits for the global group.
 
-**What remains.** The meetings wait for [the copy itself](large-shard-addition-never-ends.md), as the manual says. The model tester `core-7` saw a silent member of the source add 5 s. Two failures among three new members stop the shard, as they stop any group. A cancellation would need a shard count that can fall, which every guard and client excludes.
+**What remains.** The meetings wait for [the copy itself](large-shard-addition-never-ends.md), as the manual says. The model tester `core-7` saw a silent member of the source add 5 s. Two failures among three new members [cancel the addition](failed-addition-freezes-meetings.md).
 
 **Test.** `TestNewShardStartsWithoutItsThirdMember`, which also shows that a member that has voted and lost its disk waits.

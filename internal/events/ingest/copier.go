@@ -116,7 +116,10 @@ func (c *copier) reconcileSessions(ctx context.Context) error {
 	members, version, err := rosterstore.ListSessions(ctx, shards.GetClient(c.shardNumber))
 	// The count is read afterwards, so it omits every meeting whose roster a move has deleted.
 	shardCount, countErr := shards.ReadGroupCount(ctx, c.shardNumber)
-	if err = cmp.Or(err, countErr); err == nil {
+	// The meetings of a cancelable addition are still in this group, and may stay.
+	layout, layoutErr := c.client.ReadShardLayout(ctx)
+	shardCount = min(shardCount, layout.GetCommittedCount())
+	if err = cmp.Or(err, countErr, layoutErr); err == nil {
 		err = c.scanUntil(ctx, version)
 	}
 	if err != nil {

@@ -62,6 +62,8 @@ func (g *group) checkFences(entries []store.Entry, isSnapshot bool) (owned []sto
 	for _, entry := range entries {
 		if entry.Key == store.GetShardKey(g.shardCount+1) {
 			g.shardCount++
+		} else if entry.Key == store.GetShardKey(g.shardCount) && entry.IsDeleted {
+			g.shardCount--
 		} else if entry.Key == store.LeaderEpochKey {
 			if string(entry.Value) < g.leaderEpoch {
 				return nil, fmt.Errorf("the leader epoch of shard %d decreased from %s to %s", g.shardNumber, g.leaderEpoch, entry.Value)

@@ -65,7 +65,13 @@ func (m *Manager) prepareDirectory(ctx context.Context, peers []peer) (store.Sta
 		}
 		// The claim follows the statuses, so a member that finds no addition yet has found no log to start on either.
 		if m.firstStart != nil && (own.last == position{} || own.last.isRestored()) {
-			if own.isFirstStart, err = m.firstStart.acquireClaim(ctx, group.memberID); err != nil {
+			err = m.firstStart.runOnGlobalGroup(ctx, func(ctx context.Context, global *store.Client) (err error) {
+				if own, others, err = m.discardCanceledSeeds(ctx, global, own, others); err == nil {
+					own.isFirstStart, err = m.firstStart.acquireClaim(ctx, global, group.memberID)
+				}
+				return err
+			})
+			if err != nil {
 				return decision{}, err
 			}
 		}
@@ -115,6 +121,14 @@ func (m *Manager) prepareDirectory(ctx context.Context, peers []peer) (store.Sta
 	}
 	if choice.action == actionCopyRestore {
 		return 0, errRestoreLacksQuorum
+	}
+	if m.firstStart != nil && choice.source.last.isRestored() {
+		err := m.firstStart.runOnGlobalGroup(ctx, func(ctx context.Context, global *store.Client) error {
+			return commitSeed(ctx, global, m.firstStart.shardNumber, choice.source.restoreID)
+		})
+		if err != nil {
+			return 0, err
+		}
 	}
 	if choice.action == actionCopyHighestLog && isMemberAbsent() {
 		return store.StartModeRestart, m.recordAbsentMembers(group, others, peers)

@@ -26,29 +26,45 @@ func newFirstStartClaim(environment *node.Environment, shardNumber int) *firstSt
 }
 
 // acquireClaim reports whether no earlier process can have started the Raft member memberID. The caller must not start it after an error.
-func (c *firstStartClaim) acquireClaim(ctx context.Context, memberID uint64) (isFirstStart bool, _ error) {
-	global, err := store.NewClusterClient(c.environment)
-	if err != nil {
-		return false, err
-	}
-	defer global.Close()
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
+func (c *firstStartClaim) acquireClaim(ctx context.Context, global *store.Client, memberID uint64) (isFirstStart bool, _ error) {
 	key := store.GetFirstStartKey(c.shardNumber, memberID)
-	isCopying := append(store.GuardShardCount(c.shardNumber), clientv3.Compare(clientv3.Version(store.GetShardKey(c.shardNumber)), ">", 0),
-		clientv3.Compare(clientv3.Value(store.ShardAdditionKey), "=", store.AdditionCopying))
+	isLastShard := append(store.GuardShardCount(c.shardNumber), clientv3.Compare(clientv3.Version(store.GetShardKey(c.shardNumber)), ">", 0))
+	put := []clientv3.Op{clientv3.OpPut(key, c.processID)}
+	putIfAbsent := clientv3.OpTxn(append(store.GuardVersion(key, 0), store.GuardAdditionState(store.AdditionCopying)), put, nil)
+	// No member has started while the addition is cancelable, so the claim of an earlier process is void.
+	claim := clientv3.OpTxn([]clientv3.Cmp{store.GuardAdditionState(store.AdditionCancelable)}, put, []clientv3.Op{putIfAbsent})
 	entry, err := global.ReadEntry(ctx, key)
-	if err == nil && entry.Version == 0 {
-		err = global.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
-			_, err := member.Txn(ctx).If(append(isCopying, store.GuardVersion(key, 0)...)...).Then(clientv3.OpPut(key, c.processID)).Commit()
-			return err
-		})
+	if err == nil && string(entry.Value) != c.processID {
+		err = commitIf(ctx, global, isLastShard, claim)
 		if err == nil {
 			entry, err = global.ReadEntry(ctx, key)
 		}
 	}
 	if err != nil {
-		return false, fmt.Errorf("a shard member without a log needs the global controllers: %w", err)
+		return false, err
 	}
 	return string(entry.Value) == c.processID, nil
+}
+
+// runOnGlobalGroup calls run with a client of the global group, and bounds it by statusTimeout.
+func (c *firstStartClaim) runOnGlobalGroup(ctx context.Context, run func(ctx context.Context, global *store.Client) error) error {
+	global, err := store.NewClusterClient(c.environment)
+	if err != nil {
+		return err
+	}
+	defer global.Close()
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	if err = run(ctx, global); err != nil && ctx.Err() != nil {
+		return fmt.Errorf("a shard member without a log needs the global controllers: %w", err)
+	}
+	return err
+}
+
+// commitIf runs operations if guards hold. It does not report whether they held, because it repeats an attempt with an unknown outcome.
+func commitIf(ctx context.Context, client *store.Client, guards []clientv3.Cmp, operations ...clientv3.Op) error {
+	return client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
+		_, err := member.Txn(ctx).If(guards...).Then(operations...).Commit()
+		return err
+	})
 }

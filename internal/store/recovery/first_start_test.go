@@ -11,9 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/node"
-	"github.com/galewood-learning/galemeet/internal/node/nodetest"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
@@ -45,11 +43,7 @@ func (s *testStore) newShardMember(index int) (manager *Manager, stop func()) {
 func TestNewShardStartsWithoutItsThirdMember(t *testing.T) {
 	s := startTestStore(t, 3)
 	const movedKey = store.SchedulePrefix + "math"
-	members := nodetest.NewCluster(t, 3, "north").GlobalControllers
-	for index := range members {
-		members[index].Name = "shard-" + members[index].Name
-	}
-	s.cluster.Shards = []config.Shard{{Members: members}}
+	s.planShard()
 	record, err := encodeShardRecord(s.cluster.Shards[0])
 	require.NoError(t, err)
 	s.applyOperations(clientv3.OpPut(movedKey, "schedule"))

@@ -26,6 +26,7 @@ package recovery
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -88,6 +89,8 @@ type Manager struct {
 	// absentMemberDeadline ends StartMember's wait of absentMemberTimeout. It is zero before that wait.
 	absentMemberDeadline time.Time
 	recordedPeersMutex   sync.Mutex
+	// startFailure is never nil.
+	startFailure atomic.Pointer[clusterpb.GetStartFailureResponse]
 	// unusableWarning paces the warning of an unusable data directory.
 	unusableWarning rate.Sometimes
 	// snapshotWarning paces the warning of a Raft snapshot that cannot be built.
@@ -118,6 +121,7 @@ func New(environment *node.Environment, options store.MemberOptions) (*Manager, 
 	manager := &Manager{environment: environment, options: options, directory: dataDirectory(options.DataDirectory), checkpointInterval: checkpoint.DefaultInterval}
 	manager.options.GroupName = store.FormatGroupName(environment.GetShardNumber())
 	manager.configured, manager.lookUpHost = &environment.Config.Topology, net.DefaultResolver.LookupNetIP
+	manager.startFailure.Store(&clusterpb.GetStartFailureResponse{FailureId: rand.Text()})
 	manager.unusableWarning.Interval, manager.snapshotWarning.Interval = logInterval, logInterval
 	if manager.identity, err = computeIdentity(options); err != nil {
 		return nil, err
@@ -152,6 +156,9 @@ func (m *Manager) StartMember(ctx context.Context) (*store.Member, error) {
 	var dialed []config.GlobalController
 	closePeers, logTime := func() {}, time.Now().Add(logInterval)
 	defer func() { closePeers() }()
+	if m.firstStart != nil {
+		defer m.startAdditionRetries(ctx)()
+	}
 	for {
 		if current := listPeers(m.configured.GlobalControllers, m.directory.readRecordedPeers(), m.options.Name); !slices.Equal(current, dialed) {
 			newPeers, closeNewPeers, err := dialMembers(m.environment.Network, m.environment.GetShardNumber(), current)
@@ -179,6 +186,9 @@ func (m *Manager) StartMember(ctx context.Context) (*store.Member, error) {
 			m.recordStartedPeers(member)
 			m.restoreDiskReserve(member, mode)
 			return member, nil
+		}
+		if !errors.Is(err, errRestoreLacksQuorum) {
+			m.startFailure.Store(&clusterpb.GetStartFailureResponse{FailureId: rand.Text(), Reason: err.Error()})
 		}
 		if unresolvedErr := m.configured.CheckResolved(); unresolvedErr != nil {
 			err = fmt.Errorf("%w; %w", err, unresolvedErr)

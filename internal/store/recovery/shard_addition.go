@@ -3,6 +3,8 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -16,8 +18,8 @@ import (
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
-// AddShards adds each shard of the cluster file that the cluster lacks, and waits until it serves. The global
-// leader and the new members complete an addition that has begun, also if the caller ends.
+// AddShards adds each shard of the cluster file that the cluster lacks, and waits until it serves. The global leader and the
+// new members complete an addition that has begun, also if the caller ends. They cancel and repeat it if the members fail.
 func AddShards(ctx context.Context, environment *node.Environment, reportAdded func(shardNumber int)) error {
 	global, err := store.NewClusterClient(environment)
 	if err != nil {
@@ -25,44 +27,65 @@ func AddShards(ctx context.Context, environment *node.Environment, reportAdded f
 	}
 	defer global.Close()
 	var pendingNumber int
+	var timeoutErr error
 	for {
-		records, err := global.Read(ctx, store.ShardPrefix)
-		addition, additionErr := global.ReadEntry(ctx, store.ShardAdditionKey)
-		if ctx.Err() != nil && pendingNumber != 0 {
-			return fmt.Errorf("the addition of shard %d is not complete, and continues; see galemeet status and the logs of its members", pendingNumber)
+		layout, err := global.ReadShardLayout(ctx)
+		var canceled clusterpb.ShardRecord
+		if err == nil && layout.CanceledAddition.Version != 0 {
+			err = store.DecodeRecord(layout.CanceledAddition.Value, &canceled)
 		}
-		if err = cmp.Or(err, additionErr, compareShardRecords(ctx, global, environment.Config, records.Entries, 1)); err != nil {
+		err = cmp.Or(err, compareShardRecords(ctx, global, environment.Config, layout.Records, 1))
+		if ctx.Err() != nil && timeoutErr != nil {
+			return timeoutErr
+		} else if err != nil {
 			return err
 		}
-		switch shardCount := len(records.Entries); {
-		case addition.Version != 0:
+		switch shardCount := len(layout.Records); {
+		case layout.AdditionState != "":
 			pendingNumber = shardCount
+			timeoutErr = fmt.Errorf("the addition of shard %d is not complete, and continues; see galemeet status and the logs of its members", pendingNumber)
+			clock.Sleep(ctx, retryInterval)
+		case pendingNumber > shardCount && canceled.AttemptCount >= maxAdditionAttemptCount:
+			return fmt.Errorf("the addition of shard %d was canceled %d times, and its meetings stay in their groups; "+
+				"repair the cause in the global leader's log, and repeat the command", pendingNumber, canceled.AttemptCount)
+		case pendingNumber > shardCount:
+			timeoutErr = fmt.Errorf("the addition of shard %d was canceled, and its meetings stay in their groups; "+
+				"the global leader's log has the cause, and the addition begins again once all its members are ready", pendingNumber)
 			clock.Sleep(ctx, retryInterval)
 		case pendingNumber != 0:
 			reportAdded(pendingNumber)
-			pendingNumber = 0
+			pendingNumber, timeoutErr = 0, nil
 		case shardCount == len(environment.Config.Shards):
 			return nil
 		default:
-			pendingNumber = shardCount + 1
-			if err := beginAddition(ctx, environment, global, records.Entries); err != nil {
-				return fmt.Errorf("add shard %d: %w", pendingNumber, err)
+			if err := beginAddition(ctx, environment, global, layout, 1); err == nil {
+				pendingNumber = shardCount + 1
+			} else if !errors.Is(err, errLayoutChanged) {
+				return fmt.Errorf("add shard %d: %w", shardCount+1, err)
 			}
 		}
 	}
 }
 
-func encodeShardRecord(shard config.Shard) (string, error) {
+var errLayoutChanged = errors.New("another process has begun the addition")
+
+func listClientAddresses(shard config.Shard) (addresses []string) {
+	for _, member := range shard.Members {
+		addresses = append(addresses, member.StoreClientAddress)
+	}
+	slices.Sort(addresses)
+	return addresses
+}
+
+// encodeShardRecord returns the record of a shard that a restore, and no addition, writes.
+func encodeShardRecord(shard config.Shard) (string, error) { return encodeAdditionRecord(shard, "", 0) }
+
+func encodeAdditionRecord(shard config.Shard, additionID string, attemptCount uint32) (string, error) {
 	document, err := yaml.Marshal(shard)
 	if err != nil {
 		return "", err
 	}
-	record := &clusterpb.ShardRecord{Document: document}
-	for _, member := range shard.Members {
-		record.ClientAddresses = append(record.ClientAddresses, member.StoreClientAddress)
-	}
-	slices.Sort(record.ClientAddresses)
-	return store.EncodeRecord(record)
+	return store.EncodeRecord(&clusterpb.ShardRecord{ClientAddresses: listClientAddresses(shard), Document: document, AdditionId: additionID, AttemptCount: attemptCount})
 }
 
 // compareShardRecords returns an error unless the shards of cluster start with the stored ones. It compares members from firstNumber on.
@@ -92,14 +115,34 @@ func readStoredTopology(ctx context.Context, global *store.Client) (*config.Stor
 	return topology, cmp.Or(readErr, recordErr, err)
 }
 
-// beginAddition adds the shard after those of records. It first checks all that the copy needs, because meetings wait from this write until its end.
-func beginAddition(ctx context.Context, environment *node.Environment, global *store.Client, records []store.Entry) error {
-	shardNumber := len(records) + 1
+// beginAddition adds the shard after those of layout. It returns errLayoutChanged if another process has done so meanwhile.
+func beginAddition(ctx context.Context, environment *node.Environment, global *store.Client, layout store.ShardLayout, attemptCount uint32) error {
+	shardNumber := len(layout.Records) + 1
+	record, err := encodeAdditionRecord(environment.Config.Shards[shardNumber-1], rand.Text(), attemptCount)
+	if err != nil {
+		return err
+	}
+	if err = prepareAddition(ctx, environment, global, append(layout.Records, store.Entry{Key: store.GetShardKey(shardNumber), Value: []byte(record)})); err == nil {
+		// The second guard also keeps a delayed repetition of this write from undoing a cancellation.
+		guards := append(store.GuardShardCount(shardNumber-1), store.GuardVersion(store.CanceledAdditionKey, layout.CanceledAddition.Version)...)
+		// The write of LeaderKey ends the leader's term, which routes by the previous shard count.
+		return commitIf(ctx, global, guards, clientv3.OpPut(store.GetShardKey(shardNumber), record), clientv3.OpPut(store.ShardAdditionKey, store.AdditionCancelable),
+			clientv3.OpDelete(store.CanceledAdditionKey), clientv3.OpPut(store.LeaderKey, ""), clientv3.OpPut(store.BarrierKey, ""))
+	}
+	if later, _ := global.ReadShardLayout(ctx); len(later.Records) >= shardNumber {
+		return errLayoutChanged
+	}
+	return err
+}
+
+// prepareAddition checks all that the copy for the last of records needs, because meetings wait from the write of that record until its end.
+func prepareAddition(ctx context.Context, environment *node.Environment, global *store.Client, records []store.Entry) error {
+	shardNumber := len(records)
 	group := environment.SelectShardGroup(shardNumber)
 	if err := (&config.Topology{GlobalControllers: group.Config.GlobalControllers}).CheckResolved(); err != nil {
 		return err
 	}
-	if err := waitForEmptyMembers(ctx, group); err != nil {
+	if err := waitForEmptyMembers(ctx, global, group); err != nil {
 		return err
 	}
 	for number := range shardNumber {
@@ -107,27 +150,17 @@ func beginAddition(ctx context.Context, environment *node.Environment, global *s
 			return fmt.Errorf("shard %d: %w", number, err)
 		}
 	}
-	record, err := encodeShardRecord(environment.Config.Shards[shardNumber-1])
-	if err != nil {
-		return err
-	}
-	sources, err := listSeedSources(ctx, environment, global, append(records, store.Entry{Key: store.GetShardKey(shardNumber), Value: []byte(record)}))
+	sources, err := listSeedSources(ctx, environment, global, records)
 	if err != nil {
 		return err
 	}
 	if err := waitForAdditionCheck(ctx, environment, global, shardNumber, sources); err != nil {
 		return fmt.Errorf("nothing was changed, because %w", err)
 	}
-	return global.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
-		// The write of LeaderKey ends the leader's term, which routes by the previous shard count.
-		_, err := member.Txn(ctx).If(store.GuardShardCount(shardNumber-1)...).Then(
-			clientv3.OpPut(store.GetShardKey(shardNumber), record), clientv3.OpPut(store.ShardAdditionKey, store.AdditionCopying),
-			clientv3.OpPut(store.LeaderKey, ""), clientv3.OpPut(store.BarrierKey, "")).Commit()
-		return err
-	})
+	return nil
 }
 
-func waitForEmptyMembers(ctx context.Context, group *node.Environment) error {
+func waitForEmptyMembers(ctx context.Context, global *store.Client, group *node.Environment) error {
 	peers, closePeers, err := dialPeers(group, "")
 	if err != nil {
 		return err
@@ -136,6 +169,9 @@ func waitForEmptyMembers(ctx context.Context, group *node.Environment) error {
 	answerCount := 0
 	for isActive := true; isActive; isActive = clock.Sleep(ctx, retryInterval) {
 		statuses := collectStatuses(ctx, peers, &clusterpb.GetLogStatusRequest{})
+		if err := clearCanceledSeeds(ctx, global, group.GetShardNumber(), statuses); err != nil {
+			return err
+		}
 		for _, status := range statuses {
 			if status.hasLeader || status.isUnusable || status.last != (position{}) {
 				return fmt.Errorf("member %q already has a store; a new shard needs empty data directories", status.name)

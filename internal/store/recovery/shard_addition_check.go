@@ -23,15 +23,15 @@ import (
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
-// An addition cannot be canceled, and the moving meetings wait until the new shard serves. Its members first use their
-// ports, their disks and most of their paths during that wait, so the operator's command has them checked before it.
+// The moving meetings wait until the new shard serves, and an addition cannot be canceled once a member starts. The members
+// first use their ports, their disks and most of their paths during that wait, so they are checked before it.
 
 // pathCheckTimeout lets TCP repeat one lost SYN.
 const pathCheckTimeout = 2 * time.Second
 
 // CheckShardAddition implements clusterpb.StoreRecoveryServer.
 func (m *Manager) CheckShardAddition(ctx context.Context, request *clusterpb.CheckShardAdditionRequest) (*clusterpb.CheckShardAdditionResponse, error) {
-	if err := m.authorizeCaller(ctx, pki.RoleOperator); err != nil {
+	if err := m.authorizeCaller(ctx, pki.RoleOperator, pki.RoleGlobalController); err != nil {
 		return nil, err
 	}
 	if m.firstStart != nil {

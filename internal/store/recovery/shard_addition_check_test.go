@@ -10,18 +10,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/node/nodetest"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 func TestShardAdditionBeginsOnlyIfItsMembersCanStart(t *testing.T) {
 	s := startTestStore(t, 3)
-	members := nodetest.NewCluster(t, 3, "north").GlobalControllers
-	for index := range members {
-		members[index].Name = "shard-" + members[index].Name
-	}
-	s.cluster.Shards = []config.Shard{{Members: members}}
+	members := s.planShard()
 	first, _ := s.newShardMember(0)
 	s.newShardMember(1)
 	s.newShardMember(2)
@@ -50,8 +45,8 @@ func TestShardAdditionBeginsOnlyIfItsMembersCanStart(t *testing.T) {
 
 	// A failed member of a source prevents no addition.
 	s.killMembers(0)
-	require.NoError(t, beginAddition(s.ctx, s.operator, s.client, nil))
+	require.NoError(t, beginAddition(s.ctx, s.operator, s.client, store.ShardLayout{}, 1))
 	addition, err := s.client.ReadEntry(s.ctx, store.ShardAdditionKey)
 	require.NoError(t, err)
-	require.Equal(t, store.AdditionCopying, string(addition.Value))
+	require.Equal(t, store.AdditionCancelable, string(addition.Value))
 }

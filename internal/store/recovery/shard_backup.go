@@ -26,7 +26,8 @@ func WriteBackups(ctx context.Context, environment *node.Environment, path strin
 		return err
 	}
 	defer global.Close()
-	shardCount, err := readSettledShardCount(ctx, environment.Config, global)
+	layout, err := readSettledLayout(ctx, environment.Config, global)
+	shardCount := len(layout.Records)
 	if errors.Is(err, context.DeadlineExceeded) {
 		// The shards may outlive the global group, whose restore needs their backups.
 		shardCount = len(environment.Config.Shards)
@@ -35,12 +36,15 @@ func WriteBackups(ctx context.Context, environment *node.Environment, path strin
 	}
 	var errs []error
 	for number := 1; number <= shardCount; number++ {
+		if hasFurtherRecord(ctx, global, layout, number) {
+			return errAdditionInProgress
+		}
 		errs = append(errs, WriteBackup(ctx, environment.SelectShardGroup(number), fmt.Sprintf("%s.shard-%d", path, number), nil))
 	}
 	if err := errors.Join(append(errs, WriteBackup(ctx, environment, path, writeAttachment))...); err != nil {
 		return err
 	}
-	if laterCount, err := readSettledShardCount(ctx, environment.Config, global); err != nil || laterCount != shardCount {
+	if later, err := readSettledLayout(ctx, environment.Config, global); err != nil || len(later.Records) != shardCount || later.CanceledAddition.Version != layout.CanceledAddition.Version {
 		return cmp.Or(err, errAdditionInProgress)
 	}
 	return nil
@@ -48,15 +52,26 @@ func WriteBackups(ctx context.Context, environment *node.Environment, path strin
 
 var errAdditionInProgress = errors.New("a shard is being added; repeat the backup afterwards")
 
-func readSettledShardCount(ctx context.Context, cluster *config.Cluster, global *store.Client) (int, error) {
+func readSettledLayout(ctx context.Context, cluster *config.Cluster, global *store.Client) (store.ShardLayout, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	records, err := global.Read(ctx, store.ShardPrefix)
-	addition, additionErr := global.ReadEntry(ctx, store.ShardAdditionKey)
-	if addition.Version != 0 {
-		return 0, errAdditionInProgress
+	layout, err := global.ReadShardLayout(ctx)
+	if layout.AdditionState != "" {
+		return layout, errAdditionInProgress
 	}
-	return len(records.Entries), cmp.Or(err, additionErr, compareShardRecords(ctx, global, cluster, records.Entries, 1))
+	return layout, cmp.Or(err, compareShardRecords(ctx, global, cluster, layout.Records, 1))
+}
+
+// hasFurtherRecord reports whether shardNumber still has the record of the canceled addition of layout, for which a restore would refuse its backup.
+func hasFurtherRecord(ctx context.Context, global *store.Client, layout store.ShardLayout, shardNumber int) bool {
+	if layout.CanceledAddition.Version == 0 || global.GetShards().AddRecords(layout.Records) != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	// The backup of a shard that does not answer reports its own error.
+	shardCount, _ := global.GetShards().ReadGroupCount(ctx, shardNumber)
+	return shardCount > len(layout.Records)
 }
 
 // readRestoreGeneration returns the generation of the restored global group. Only that group's
@@ -94,6 +109,7 @@ func restoreShardRecords(ctx context.Context, keys mvcc.KV, cluster *config.Clus
 	}
 	write := keys.Write(traceutil.TODO())
 	defer write.End()
+	write.DeleteRange([]byte(store.CanceledAdditionKey), nil)
 	for index, shard := range cluster.Shards {
 		record, err := encodeShardRecord(shard)
 		if err != nil {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -96,8 +97,8 @@ func readShardSeed(ctx context.Context, environment *node.Environment, shardNumb
 	for _, record := range plan.records {
 		seed.addKey(record.Key, string(record.Value))
 	}
-	// The sources delete the moved keys only after that state has ended. No timeout discards the finished copy.
-	return seed, cmp.Or(err, requireCopying(ctx, global, shardNumber))
+	// No timeout discards the finished copy.
+	return seed, cmp.Or(err, registerSeed(ctx, global, shardNumber, plan.records[shardNumber-1], seed.version))
 }
 
 // seedPlan is what the global group says about the addition of a shard.
@@ -110,35 +111,39 @@ type seedPlan struct {
 }
 
 func planSeed(ctx context.Context, environment *node.Environment, global *store.Client, shardNumber int) (plan seedPlan, _ error) {
-	if !waitForShardRecord(ctx, global, shardNumber) {
+	if !waitForShardRecord(ctx, global, shardNumber, nil) {
 		return plan, fmt.Errorf("the global controllers do not answer, or shard %d has not been added; run galemeet shard add", shardNumber)
 	}
 	readContext, cancel := context.WithTimeout(ctx, transferIdleTimeout)
 	defer cancel()
 	generation, generationErr := global.IdentifyGeneration(readContext)
-	records, err := global.Read(readContext, store.ShardPrefix)
+	layout, err := global.ReadShardLayout(readContext)
 	// The moving meetings already wait, so outdated entries of earlier shards in the cluster file must not stop the copy.
-	if err = cmp.Or(generationErr, err, global.GetShards().AddRecords(records.Entries), requireCopying(readContext, global, shardNumber),
-		compareShardRecords(readContext, global, environment.Config, records.Entries, shardNumber)); err != nil {
+	if err = cmp.Or(generationErr, err, global.GetShards().AddRecords(layout.Records), requireCopying(layout, shardNumber),
+		compareShardRecords(readContext, global, environment.Config, layout.Records, shardNumber)); err != nil {
 		return plan, err
 	}
-	sources, err := listSeedSources(readContext, environment, global, records.Entries)
+	sources, err := listSeedSources(readContext, environment, global, layout.Records)
 	for _, source := range sources {
-		if !waitForShardRecord(ctx, global.GetShards().GetClient(source.shardNumber), shardNumber) {
+		if !waitForShardRecord(ctx, global.GetShards().GetClient(source.shardNumber), shardNumber, layout.Records[shardNumber-1].Value) {
 			return plan, fmt.Errorf("copy from shard %d: it does not answer, or the global leader has not fenced it yet", source.shardNumber)
 		}
 	}
-	return seedPlan{generation, records.Entries, sources}, err
+	return seedPlan{generation, layout.Records, sources}, err
 }
 
 // waitForShardRecord reports whether the group of client has the record of shardNumber within logInterval.
-func waitForShardRecord(ctx context.Context, client *store.Client, shardNumber int) (isStored bool) {
+// Unless expectedValue is nil, the record must equal it, because a later fence deletes that of a canceled addition.
+func waitForShardRecord(ctx context.Context, client *store.Client, shardNumber int, expectedValue []byte) (isStored bool) {
 	ctx, cancel := context.WithTimeout(ctx, logInterval)
 	defer cancel()
 	// Follow returns only the error of ctx.
 	_ = client.Follow(ctx, store.GetShardKey(shardNumber), func(update store.Update) error {
-		if isStored = len(update.Entries) > 0; isStored {
-			cancel()
+		for _, entry := range update.Entries {
+			if !entry.IsDeleted && (expectedValue == nil || bytes.Equal(entry.Value, expectedValue)) {
+				isStored = true
+				cancel()
+			}
 		}
 		return nil
 	})
@@ -146,13 +151,14 @@ func waitForShardRecord(ctx context.Context, client *store.Client, shardNumber i
 }
 
 // requireCopying keeps members that have lost their disks from replacing their shard with an empty one.
-func requireCopying(ctx context.Context, global *store.Client, shardNumber int) error {
-	addition, err := global.ReadEntry(ctx, store.ShardAdditionKey)
-	shardCount, countErr := global.GetShards().ReadCount(ctx)
-	if err = cmp.Or(err, countErr); err == nil && (string(addition.Value) != store.AdditionCopying || shardCount != shardNumber) {
+func requireCopying(layout store.ShardLayout, shardNumber int) error {
+	switch isCopying := layout.AdditionState == store.AdditionCancelable || layout.AdditionState == store.AdditionCopying; {
+	case len(layout.Records) < shardNumber:
+		return errSeedCanceled
+	case !isCopying || len(layout.Records) > shardNumber:
 		return fmt.Errorf("no member of shard %d has its store; mount their disks or run galemeet restore", shardNumber)
 	}
-	return err
+	return nil
 }
 
 func (s *shardSeed) addKey(key, value string) {
