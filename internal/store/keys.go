@@ -49,6 +49,8 @@ const (
 	SchoolPrefix = "schools/"
 	// CoursePrefix holds the LTI deployment ID that owns each course's meeting, by meeting ID.
 	CoursePrefix = "courses/"
+	// UnauditedCoursePrefix holds an empty key for each key of CoursePrefix whose audit record may be missing, by meeting ID.
+	UnauditedCoursePrefix = "unaudited-courses/"
 	// NoncePrefix, in every group, holds the used nonces of LTI launches. They never move.
 	NoncePrefix = "n/"
 

@@ -77,7 +77,7 @@ func (s *courseStore) claimMeetingID(ctx context.Context, school *admin.School, 
 	ctx, cancel := context.WithTimeout(ctx, admin.CallTimeout)
 	defer cancel()
 	shortKey, longKey := store.CoursePrefix+launched.shortID, store.CoursePrefix+launched.longID
-	for hasWritten := false; ; hasWritten = true {
+	for {
 		long, longErr := s.client.ReadEntry(ctx, longKey)
 		short, err := s.client.ReadEntry(ctx, shortKey)
 		ownerID := string(short.Value)
@@ -86,27 +86,42 @@ func (s *courseStore) claimMeetingID(ctx context.Context, school *admin.School, 
 			return "", err
 		case long.Version != 0:
 			return launched.longID, nil
-		case ownerID == launched.deploymentID && hasWritten:
-			return launched.shortID, s.audit.RecordChanges(ctx, school.NewCaller(school.GetNewestSecret()), admin.Change{MeetingID: launched.shortID, Action: claimActionPrefix + ownerID})
 		case ownerID == launched.deploymentID:
-			return launched.shortID, nil
+			return launched.shortID, s.auditClaim(ctx, school, launched)
 		case ownerID == "" && len(school.Lti.DeploymentIds) > 1:
 			if ownerID, err = s.findAuditedOwner(ctx, launched.shortID); err != nil {
 				return "", err
 			}
 		}
-		claimedKey := shortKey
+		writes := []clientv3.Op{clientv3.OpPut(shortKey, launched.deploymentID), clientv3.OpPut(store.UnauditedCoursePrefix+launched.shortID, "")}
 		if ownerID != launched.deploymentID && slices.Contains(school.Lti.DeploymentIds, ownerID) {
-			claimedKey = longKey
+			writes = []clientv3.Op{clientv3.OpPut(longKey, launched.deploymentID)}
 		}
-		err = s.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
-			_, err := member.Txn(ctx).If(store.GuardVersion(shortKey, short.Version)...).Then(clientv3.OpPut(claimedKey, launched.deploymentID)).Commit()
-			return err
-		})
-		if err != nil {
+		if err := s.writeIfUnchanged(ctx, shortKey, short.Version, writes...); err != nil {
 			return "", err
 		}
 	}
+}
+
+// auditClaim records that the deployment of launched owns its short ID, unless an earlier launch has done so.
+func (s *courseStore) auditClaim(ctx context.Context, school *admin.School, launched course) error {
+	marker, err := s.client.ReadEntry(ctx, store.UnauditedCoursePrefix+launched.shortID)
+	if err != nil || marker.Version == 0 {
+		return err
+	}
+	change := admin.Change{MeetingID: launched.shortID, Action: claimActionPrefix + launched.deploymentID}
+	if err := s.audit.RecordChanges(ctx, school.NewCaller(school.GetNewestSecret()), change); err != nil {
+		return err
+	}
+	return s.writeIfUnchanged(ctx, marker.Key, marker.Version, clientv3.OpDelete(marker.Key))
+}
+
+// writeIfUnchanged commits writes if key still has version.
+func (s *courseStore) writeIfUnchanged(ctx context.Context, key string, version uint64, writes ...clientv3.Op) error {
+	return s.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
+		_, err := member.Txn(ctx).If(store.GuardVersion(key, version)...).Then(writes...).Commit()
+		return err
+	})
 }
 
 // findAuditedOwner returns the last deployment that has claimed meetingID, or "". Only a restored store can lack that claim.
