@@ -128,13 +128,14 @@ func (h *handler) runOperation(selected operation, writer http.ResponseWriter, h
 	if caller != nil && request.isChange() {
 		defer func() { h.logChange(request, err) }()
 	}
+	// The slot comes first, because an authorization can read the store.
+	if err == nil {
+		err = h.slots.AssignSlot(httpRequest, caller)
+	}
 	if err == nil {
 		err = request.authorize(selected.scope)
 	}
 	if err != nil {
-		return nil, err
-	}
-	if err = h.slots.AssignSlot(httpRequest, caller); err != nil {
 		return nil, err
 	}
 	// After an error, the connection has ended or has no timeout.

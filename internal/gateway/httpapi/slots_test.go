@@ -9,11 +9,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/events/eventstest"
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
 	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 // blockedWriter calls whileBlocked before it takes the body of a successful response.
@@ -46,6 +48,25 @@ func TestUnreadResponseHoldsItsSlot(t *testing.T) {
 	sendUnreadRequest()
 	require.Equal(t, 103, unreadCount)
 	require.Equal(t, http.StatusOK, sendRequest(server, "GET /v1/audit", token, "").Code)
+}
+
+func TestCallerWithoutSlotCausesNoReadOfNestedSchools(t *testing.T) {
+	server := startTestServer(t)
+	eventstest.ApplyOperations(t, server.store, clientv3.OpPut(store.SchoolPrefix+"north-b", ""))
+	token := server.issueAPIToken(t, auth.Caller{ID: "office", Scopes: []auth.Scope{auth.ScopeRead}, MeetingIDPrefix: "north"})
+	// Only a read of the store can yield 403 for this meeting.
+	const nestedPattern = "GET /v1/meetings/north-b.math"
+	require.Equal(t, http.StatusForbidden, sendRequest(server, nestedPattern, token, "").Code)
+	var occupySlot func()
+	occupySlot = func() {
+		request, recorder := httptest.NewRequest(http.MethodGet, "/v1/attendance", nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+token)
+		if server.ServeHTTP(blockedWriter{recorder, occupySlot}, request); recorder.Code != http.StatusOK {
+			require.Equal(t, recorder.Body.String(), sendRequest(server, nestedPattern, token, "").Body.String())
+			require.Contains(t, recorder.Body.String(), errNoSlot.Message)
+		}
+	}
+	occupySlot()
 }
 
 func TestSlowReadersOfLargeListsBlockNoOtherList(t *testing.T) {
