@@ -762,8 +762,10 @@ type AssignedForwarder struct {
 	IsFallback bool `protobuf:"varint,6,opt,name=is_fallback,json=isFallback,proto3" json:"is_fallback,omitempty"`
 	// Implies leaving. The forwarder neither terminates nor lacks resources, so the move may take several seconds.
 	AllowsSlowMove bool `protobuf:"varint,7,opt,name=allows_slow_move,json=allowsSlowMove,proto3" json:"allows_slow_move,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The forwarder's members without media if they outnumber or equal the others, for a later leader that has no report of it. Otherwise zero.
+	SignalingOnlyCount uint32 `protobuf:"varint,8,opt,name=signaling_only_count,json=signalingOnlyCount,proto3" json:"signaling_only_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AssignedForwarder) Reset() {
@@ -836,6 +838,13 @@ func (x *AssignedForwarder) GetAllowsSlowMove() bool {
 		return x.AllowsSlowMove
 	}
 	return false
+}
+
+func (x *AssignedForwarder) GetSignalingOnlyCount() uint32 {
+	if x != nil {
+		return x.SignalingOnlyCount
+	}
+	return 0
 }
 
 // Refusal is an explicit negative answer that reaches the client unchanged.
@@ -1360,7 +1369,7 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\x13is_single_forwarder\x18\x04 \x01(\bR\x11isSingleForwarder\x12!\n" +
 	"\fleader_epoch\x18\n" +
 	" \x01(\x04R\vleaderEpoch\x12'\n" +
-	"\x0fsequence_number\x18\v \x01(\x04R\x0esequenceNumber\"\xf0\x01\n" +
+	"\x0fsequence_number\x18\v \x01(\x04R\x0esequenceNumber\"\xa2\x02\n" +
 	"\x11AssignedForwarder\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.galemeet.cluster.v1.NodeR\x04node\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12#\n" +
@@ -1368,7 +1377,8 @@ const file_galemeet_cluster_v1_common_proto_rawDesc = "" +
 	"\tabandoned\x18\x05 \x01(\bR\tabandoned\x12\x1f\n" +
 	"\vis_fallback\x18\x06 \x01(\bR\n" +
 	"isFallback\x12(\n" +
-	"\x10allows_slow_move\x18\a \x01(\bR\x0eallowsSlowMoveJ\x04\b\x04\x10\x05\"]\n" +
+	"\x10allows_slow_move\x18\a \x01(\bR\x0eallowsSlowMove\x120\n" +
+	"\x14signaling_only_count\x18\b \x01(\rR\x12signalingOnlyCountJ\x04\b\x04\x10\x05\"]\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +

@@ -62,7 +62,7 @@ type Share struct {
 	IsLeaving bool
 	// IsFallback marks a share of AddFallback. A search treats its forwarder as one that the meeting does not have.
 	IsFallback bool
-	// SignalingOnlyCount is the number of reported members without media.
+	// SignalingOnlyCount is the number of reported members without media. Until the first report, it is the stored one.
 	SignalingOnlyCount int
 	// RecorderCount is the number of reported members that are recorders.
 	RecorderCount int
@@ -151,6 +151,7 @@ func (f *Fleet) RestoreMeeting(assignment *clusterpb.Assignment, originZone *Zon
 			forwarder.removeUnrestoredLoad(meeting.ID)
 			share := f.attachShare(meeting, forwarder, int64(assigned.ReservedKbps))
 			share.IsLeaving, share.IsFallback, share.isAwaitingReport = assigned.Leaving, assigned.IsFallback, true
+			share.SignalingOnlyCount = int(assigned.SignalingOnlyCount)
 		} else if !assigned.Leaving {
 			meeting.unservedKbps += max(int64(assigned.ReservedKbps), 1)
 		}

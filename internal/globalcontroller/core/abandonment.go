@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/placement"
 )
 
@@ -75,6 +76,39 @@ func (l *Leader) countMembersOnSilentNodes(target *meeting) int {
 		}
 	}
 	return memberCount
+}
+
+// selectStoredSignalingOnlyCount returns AssignedForwarder.signaling_only_count. It is zero if the members with media are a majority
+// of all members anyway, or if there is none, so that most meetings need no write for it. A leader without a report preserves the stored value.
+func selectStoredSignalingOnlyCount(share *placement.Share) uint32 {
+	if mediaCount := share.GetReportedMemberCount() - share.SignalingOnlyCount; mediaCount == 0 || mediaCount > share.SignalingOnlyCount {
+		return 0
+	}
+	return uint32(share.SignalingOnlyCount)
+}
+
+// storeSignalingOnlyCounts commits each meeting of load whose stored count would mislead a later leader, which has no report from a lost zone:
+// one that is too high lets a minority move the meeting, and one that is too low by all members with media lets nobody.
+func (l *Leader) storeSignalingOnlyCounts(incarnation uint64, load *clusterpb.ForwarderLoad) {
+	for _, entry := range load.Meetings {
+		target := l.meetings[entry.MeetingId]
+		if target == nil || target.isEnding || target.inFlight != nil {
+			continue
+		}
+		for _, assigned := range target.committed.GetForwarders() {
+			if assigned.Node.GetIncarnation() != incarnation || assigned.SignalingOnlyCount == 0 && entry.SignalingOnlyCount == 0 {
+				continue
+			}
+			share, storedCount := target.placement.FindShare(incarnation), int(assigned.SignalingOnlyCount)
+			if share == nil {
+				continue
+			}
+			mediaCount := share.GetReportedMemberCount() - share.SignalingOnlyCount
+			if storedCount > share.SignalingOnlyCount || mediaCount > 0 && share.SignalingOnlyCount-storedCount >= mediaCount {
+				l.commitMeeting(target, nil)
+			}
+		}
+	}
 }
 
 // AbandonNodes moves all meetings off unavailable incarnations that are fenced and have not expired.

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 // zoneLossFixture has a meeting whose owner and forwarder are in zone north, and one idle node of each role in south.
@@ -99,19 +98,51 @@ func TestMembersWithoutMediaDoNotCountTowardTheMajority(t *testing.T) {
 	}
 }
 
-func TestNewLeaderOmitsMembersWithoutMediaFromTheMajority(t *testing.T) {
-	knownbug.ExpectFailure(t, "new-leader-counts-members-without-media", "the meeting waits for the zone's lease", func(t *testing.T) {
-		f := newZoneLossFixture(t)
-		f.reportReachability(f.oldForwarder, &clusterpb.ForwarderLoad{Meetings: []*clusterpb.MeetingLoad{{MeetingId: "math", MemberCount: 20, SignalingOnlyCount: 18}}})
-		f.startTerm()
-		f.SetMemberCount(f.now, "math", 20)
-		f.SetUnavailable(f.north)
-		f.SetUnresponsiveNodes(f.north)
-		for _, participantID := range []string{"teacher", "student"} {
-			f.ResolveMeeting(f.now, &clusterpb.ResolveMeetingRequest{MeetingId: "math", LookupOnly: true, SilentForwarder: f.oldForwarder, SilentParticipantId: participantID}, new(answer).receive)
+func (f *zoneLossFixture) reportSignalingOnlyCount(signalingOnlyCount uint32) {
+	f.reportReachability(f.oldForwarder, &clusterpb.ForwarderLoad{Meetings: []*clusterpb.MeetingLoad{{MeetingId: "math", MemberCount: 20, SignalingOnlyCount: signalingOnlyCount}}})
+}
+
+// countReportsUntilNewLeaderMoves returns how many of the 20 members must report silence, or 0 if all do not suffice.
+func (f *zoneLossFixture) countReportsUntilNewLeaderMoves() int {
+	f.startTerm()
+	f.SetMemberCount(f.now, "math", 20)
+	f.SetUnavailable(f.north)
+	f.SetUnresponsiveNodes(f.north)
+	for reportCount := 1; reportCount <= 20; reportCount++ {
+		f.ResolveMeeting(f.now, &clusterpb.ResolveMeetingRequest{MeetingId: "math", LookupOnly: true, SilentForwarder: f.oldForwarder, SilentParticipantId: fmt.Sprint(reportCount)}, new(answer).receive)
+		if f.commitAll() > 0 {
+			f.requireAbandoned()
+			return reportCount
 		}
-		require.Equal(t, 1, f.commitAll(), "the meeting waits for the zone's lease")
-	})
+	}
+	return 0
+}
+
+func TestNewLeaderOmitsMembersWithoutMediaFromTheMajority(t *testing.T) {
+	f := newZoneLossFixture(t)
+	f.reportSignalingOnlyCount(18)
+	require.Equal(t, 2, f.countReportsUntilNewLeaderMoves(), "the meeting waits for the zone's lease")
+}
+
+func TestNewLeaderCountsMembersWhoHaveStartedMedia(t *testing.T) {
+	for laterCount, expectedReportCount := range map[uint32]int{12: 5, 0: 11} {
+		f := newZoneLossFixture(t)
+		f.reportSignalingOnlyCount(18)
+		f.reportSignalingOnlyCount(laterCount)
+		require.Equal(t, expectedReportCount, f.countReportsUntilNewLeaderMoves())
+	}
+}
+
+func TestSignalingOnlyCountIsWrittenOnlyIfItDecidesTheMajority(t *testing.T) {
+	f := newZoneLossFixture(t)
+	for _, step := range []struct {
+		signalingOnlyCount uint32
+		isWritten          bool
+	}{{20, false}, {9, false}, {10, true}, {10, false}, {14, false}, {15, true}, {14, true}} {
+		previousEpoch := f.assignments["math"].Epoch
+		f.reportSignalingOnlyCount(step.signalingOnlyCount)
+		require.Equal(t, step.isWritten, f.assignments["math"].Epoch != previousEpoch, step)
+	}
 }
 
 func TestNewMemberMovesMeetingOnlyIfAtMostOneMemberHasNotReportedSilence(t *testing.T) {

@@ -142,7 +142,7 @@ func (l *Leader) buildAssignment(target *meeting) *clusterpb.Assignment {
 		assignment.Forwarders = append(assignment.Forwarders, &clusterpb.AssignedForwarder{
 			Node: l.nodes[share.Forwarder.Incarnation].registration, Leaving: share.IsLeaving, IsFallback: share.IsFallback,
 			ReservedKbps: uint64(share.AllottedKbps), Abandoned: slices.Contains(target.abandoned, share.Forwarder.Incarnation),
-			AllowsSlowMove: l.allowsSlowMove(share),
+			AllowsSlowMove: l.allowsSlowMove(share), SignalingOnlyCount: selectStoredSignalingOnlyCount(share),
 		})
 	}
 	return assignment

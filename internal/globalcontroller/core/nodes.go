@@ -219,6 +219,7 @@ func (l *Leader) ApplyLoad(now time.Duration, incarnation uint64, age time.Durat
 		reporter.hasReported = true
 		l.fleet.ApplyReport(now, reporter.forwarder, now-age, load)
 		l.applyReachability(now, reporter, load)
+		l.storeSignalingOnlyCounts(incarnation, load)
 	}
 	if load := report.GetGateway(); load != nil {
 		l.countJoins(reporter, load.JoinCount)
