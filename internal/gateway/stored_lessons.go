@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 	"github.com/galewood-learning/galemeet/internal/sharding"
 	"github.com/galewood-learning/galemeet/internal/store"
@@ -15,12 +16,15 @@ import (
 // The global leader acknowledges a schedule once the assignments are stored, whether or not their owners are notified.
 // An owner that has lost the leader still serves its meetings, so it takes their lessons from the store meanwhile.
 
-// silenceCheckInterval is one heartbeat of the global leader.
-const silenceCheckInterval = leaderSilenceTimeout / 4
+const (
+	// lessonWatchDelay is the silence of the global leader that starts the watch. It bounds the delay of an edit.
+	lessonWatchDelay     = 2 * clusternet.LeaderHeartbeatInterval
+	silenceCheckInterval = lessonWatchDelay / 10
+)
 
 // followLessonsWithoutLeader runs followStoredLessons for each shard while the global leader is silent, until ctx ends.
 func (g *gateway) followLessonsWithoutLeader(ctx context.Context) {
-	isNeeded := func() bool { return g.cluster.getLeaderSilence() > leaderSilenceTimeout && g.registry.getCount() > 0 }
+	isNeeded := func() bool { return g.cluster.getLeaderSilence() > lessonWatchDelay && g.registry.getCount() > 0 }
 	for clock.Sleep(ctx, silenceCheckInterval) {
 		if !isNeeded() {
 			continue

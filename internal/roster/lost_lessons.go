@@ -55,7 +55,8 @@ func (r *Roster) DeferRevivedJoin(wallTime time.Time, participantID string, join
 	case participant != nil && participant.IsAdmitted && computeElapsedTime(r.loadedUseUnixMs, wallTime) < maxRevivedLessonAge:
 		return false
 	}
-	r.isCloseRequested = r.isCloseRequested || refusal == nil && r.memberCount == 0
+	// Those who joined after the backup are not members, and need as long to return.
+	r.isCloseRequested = r.isCloseRequested || refusal == nil && r.memberCount == 0 && r.isReturnOverdue
 	return true
 }
 

@@ -68,7 +68,7 @@ func (d *draft) checkRecordingAction(request *Request) *signaling.Error {
 	case moderate.Action == signaling.ActionPauseRecording && recording.Status == "":
 		return errNoRecording
 	case moderate.Action != signaling.ActionStartRecording:
-	case d.isRecordingDisabled() || request.IsRecordingDisabled:
+	case d.isRecordingDisabled():
 		return errRecordingDisabled
 	case recording.Status != signaling.RecordingRunning:
 		return request.RecordingRefusal

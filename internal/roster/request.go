@@ -40,8 +40,6 @@ type Request struct {
 	IsExpired bool
 	// RecordingRefusal, unless it is nil, refuses a signaling.ActionStartRecording that needs a recorder.
 	RecordingRefusal *signaling.Error
-	// IsRecordingDisabled is the global leader's signaling.LessonPolicy.RecordingDisabled, which SetSchedule may not have yet.
-	IsRecordingDisabled bool
 	// OperatorID, if set, names a caller of the HTTP API, who needs no session.
 	OperatorID string
 	// OperatorLessonID, unless it is zero, is the only lesson to which that caller's request applies.

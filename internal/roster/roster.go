@@ -49,6 +49,9 @@ type Roster struct {
 	isEndRequested, isCloseRequested bool
 	// isRevived is the Lesson.IsRevived of the next commit.
 	isRevived bool
+	// isReturnOverdue is set while clients have been able to reach this owner, since loadTime, for the member timeout.
+	isReturnOverdue bool
+	loadTime        time.Duration
 	// loadedUseUnixMs is the start, the last join or the last chat message of the lesson that was running at the load.
 	loadedUseUnixMs int64
 	enforcement     enforcement
@@ -85,6 +88,7 @@ func New(state State, options Options, now time.Duration) *Roster {
 	options.MaxMemberCount = cmp.Or(options.MaxMemberCount, signaling.MaxMeetingSize)
 	r := &Roster{
 		options:   options,
+		loadTime:  now,
 		version:   state.Version,
 		head:      state.Head,
 		captions:  state.Captions,
@@ -208,6 +212,7 @@ func (r *Roster) Tick(now, availableSince time.Duration) []Outcome {
 		outcomes = append(outcomes, Outcome{Request: r.queue[0].request, Err: errUnavailable})
 		r.queue = r.queue[1:]
 	}
+	r.isReturnOverdue = max(r.loadTime, availableSince) <= now-r.options.MemberTimeout
 	r.presence.expiredIDs = listExpiredIDs(r.presence.disconnectTimes, now-r.options.MemberTimeout, availableSince)
 	r.lobby.expiredIDs = listExpiredIDs(r.lobby.disconnectTimes, now-r.options.MemberTimeout, availableSince)
 	return outcomes

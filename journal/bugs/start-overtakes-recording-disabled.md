@@ -6,8 +6,8 @@
 
 **Cause.** The global leader answers an edit before the lesson's owner has the new assignment.
 
-**Fix.** Before a start, the owner also reads the schedule from the leader. None of 20 starts was then acknowledged.
+**Fix.** Before a start, the owner reads the stored assignment. A first fix asked the leader, after which none of 20 starts was acknowledged, but [a cut-off owner](stale-owner-keeps-banned-member.md) got no answer.
 
-**Cost.** One more call to the leader per start or resumption, within the same 1.5 s. An owner that gets no answer still decides by its assignment, so that a lesson can be recorded without a leader.
+**Cost.** One read of the meeting's shard per start or resumption, within the same 1.5 s.
 
 **Test.** `TestStartRightAfterRecordingDisabledIsRefused`.

@@ -72,7 +72,7 @@ type Client struct {
 	hasWaited bool
 	// isRoutedToOpenLesson is set while the routing has decided that this lesson is open: until the first answer to a new join that names none.
 	isRoutedToOpenLesson bool
-	// routingEpoch is assignedLessons.epoch at that decision.
+	// routingEpoch is assignedLessons.epoch at that decision, until a read of the store has confirmed it. It is zero otherwise.
 	routingEpoch uint64
 	// acknowledgementTime is zero unless the connection's join, which was no resume, has been acknowledged.
 	acknowledgementTime time.Duration
@@ -109,8 +109,9 @@ func (m *Meeting) Attach(connection Connection, source Source, claims auth.Claim
 		source:     source,
 		claims:     claims,
 		origin:     roster.Origin{ParticipantID: claims.ParticipantID, SessionID: join.Join.SessionID, ConnectionSequence: join.Join.ConnectionSequence},
-
-		routingEpoch: m.lessons.Load().epoch,
+	}
+	if !join.Join.Resume && GetNamedLessonID(&claims, join.Join) == 0 {
+		client.isRoutedToOpenLesson, client.routingEpoch = true, m.lessons.Load().epoch
 	}
 	m.tasks.Push(func() {
 		if m.isRejecting.Load() {
@@ -119,7 +120,6 @@ func (m *Meeting) Attach(connection Connection, source Source, claims auth.Claim
 			return
 		}
 		m.attachCount++
-		client.isRoutedToOpenLesson = !join.Join.Resume && GetNamedLessonID(&claims, join.Join) == 0
 		client.number, client.firstJoinDeadline = m.attachCount, max(source.OpenTime+firstJoinTimeout, m.now+tickInterval)
 		m.clients[client], m.unjoined[client] = struct{}{}, struct{}{}
 		if newest := m.newestClients[claims.ParticipantID]; newest == nil || newest.source.OpenTime <= source.OpenTime {

@@ -2,6 +2,7 @@ package meeting
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
@@ -83,6 +84,12 @@ type TileDescription struct {
 func (m *Meeting) RunCall(call *Call) *Reply {
 	if m.isQueueFull() {
 		return &Reply{Error: AddRetryInterval(&signaling.Error{Code: signaling.CodeOverloaded, Message: "the meeting has too many queued messages"})}
+	}
+	if call.Moderate != nil {
+		// An earlier edit of the schedule must not apply after an action that lifts its restriction.
+		if err := m.refreshLessons(context.Background()); err != nil {
+			return &Reply{Error: AddRetryInterval(err)}
+		}
 	}
 	replies := make(chan *Reply, 1)
 	m.tasks.Push(func() {

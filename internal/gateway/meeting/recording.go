@@ -1,13 +1,11 @@
 package meeting
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
 	"time"
 
-	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/lesson"
@@ -59,17 +57,15 @@ func (m *Meeting) submitToRoster(request *roster.Request, handleError func(*sign
 		submitWithRefusal(errRecordingDisabled)
 	default:
 		meetingID, _ := lesson.ParseKey(m.id)
-		lessonID := cmp.Or(m.getScheduledID(), m.roster.GetLesson().ID)
 		m.services.System.StartTask(func() {
 			ctx, cancel := context.WithTimeout(m.ctx, startCheckTimeout)
 			defer cancel()
-			// An acknowledged edit reaches the assignment later. Without the leader's answer, the assignment's policy decides.
-			schedule, _ := m.services.Leader.GetSchedule(ctx, &clusterpb.GetScheduleRequest{MeetingId: meetingID, LessonId: lessonID})
+			if err := m.refreshLessons(ctx); err != nil {
+				m.queueTask(func() { handleError(err) })
+				return
+			}
 			refusal := m.services.Recorders.ReserveCapacity(ctx, meetingID)
-			m.queueTask(func() {
-				request.IsRecordingDisabled = schedule.GetPolicy().GetRecordingDisabled()
-				submitWithRefusal(refusal)
-			})
+			m.queueTask(func() { submitWithRefusal(refusal) })
 		})
 	}
 }

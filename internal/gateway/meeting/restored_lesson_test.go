@@ -76,6 +76,21 @@ func TestRevivedLessonGivesNextClassNoFinalRefusal(t *testing.T) {
 	}
 }
 
+func TestLatecomerEndsNoRevivedLessonThatWasEmptyAtBackup(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		teacher, revivedID := c.startRestrictedLesson()
+		require.NotNil(t, teacher.request(leave).Acknowledgement)
+		c.reviveLesson()
+		latecomer := c.newParticipant("latecomer", signaling.RoleStudent)
+		require.NotZero(t, latecomer.sendJoin().Error.RetryAfterMs)
+		c.advance(10 * time.Second)
+		student := c.newParticipant("student", signaling.RoleStudent)
+		student.join.LessonID = revivedID
+		require.Nil(t, student.sendJoin().Error, "the latecomer has ended the lesson")
+		require.Equal(t, revivedID, latecomer.sendJoin().Joined.LessonID)
+	})
+}
+
 func TestRevivedLessonContinuesWithItsMembers(t *testing.T) {
 	for name, returnTeacher := range map[string]func(*participant) *signaling.ServerMessage{"resume": (*participant).resume, "new join": (*participant).rejoin} {
 		runMeeting(t, func(t *testing.T, c *fakeCluster) {

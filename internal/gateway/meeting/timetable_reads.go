@@ -1,6 +1,7 @@
 package meeting
 
 import (
+	"context"
 	"maps"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
@@ -41,6 +42,27 @@ func (m *Meeting) startTimetableRead() {
 	})
 }
 
+// refreshLessons blocks until the tasks that are queued after its return have every schedule that was acknowledged before its call.
+// It must not run in a task.
+func (m *Meeting) refreshLessons(ctx context.Context) *signaling.Error {
+	if m.services.ReadAssignment == nil {
+		return nil
+	}
+	results := make(chan error, 1)
+	m.services.ReadAssignment(m.id, func(stored *clusterpb.Assignment, err error) {
+		m.SetStoredLessons(stored)
+		results <- err
+	})
+	select {
+	case err := <-results:
+		if err == nil {
+			return nil
+		}
+	case <-ctx.Done():
+	}
+	return errTimetableUnknown
+}
+
 // SetStoredLessons takes only the lessons from stored, which may be nil, unless the meeting has newer ones.
 func (m *Meeting) SetStoredLessons(stored *clusterpb.Assignment) {
 	m.queueTask(func() { m.applyStoredLessons(stored) })
@@ -69,9 +91,10 @@ func (m *Meeting) finishTimetableRead(stored *clusterpb.Assignment, err error) {
 			m.refuseJoin(client, errTimetableUnknown)
 		case err != nil && m.lobby.byParticipant[client.origin.ParticipantID] == m.findSession(client):
 			// The next tick's reviewLobby repeats the read.
-		case isNew && client.isRoutedToOpenLesson && client.routingEpoch != m.lessons.Load().epoch && !m.isOpen():
+		case isNew && client.routingEpoch != 0 && client.routingEpoch != m.lessons.Load().epoch && !m.isOpen():
 			m.redirectClient(client)
 		default:
+			client.routingEpoch = 0
 			m.bindJoin(client)
 		}
 	}
