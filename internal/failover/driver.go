@@ -163,7 +163,7 @@ func (d *Driver) Run(ctx context.Context) error {
 	}
 }
 
-// CheckControllerContact returns an error while too few zone controllers answer for any failover.
+// CheckControllerContact returns an error while too few zone controllers answer for any failover, after enough have answered once.
 func (d *Driver) CheckControllerContact() error {
 	if err := d.contactErr.Load(); err != nil {
 		return *err

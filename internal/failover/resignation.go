@@ -57,9 +57,10 @@ func (m *Machine) areForwardersLeasedByControllers(now time.Duration) bool {
 	return now-pool.lastPollAt < reportTimeout && now-pool.pollsResumedAt >= partitionSettlingPeriod && 2*len(pool.holderSeenAt) < len(pool.witnesses)
 }
 
-// checkControllerContact returns an error while too few zone controllers answer for any failover.
+// checkControllerContact returns an error while too few zone controllers answer for any failover, unless enough have never
+// answered in this term. An operator may wait for the global controllers' readiness before starting the zone controllers.
 func (m *Machine) checkControllerContact(now time.Duration) error {
-	if now-max(m.isolation.lastConnectedAt, m.resumedAt) < reportTimeout {
+	if m.isolation.lastConnectedAt == 0 || now-max(m.isolation.lastConnectedAt, m.resumedAt) < reportTimeout {
 		return nil
 	}
 	return fmt.Errorf("failover is suspended: only %d of the home zones' %d controllers answer the leader", countReports(now, m.zoneVoters, reportTimeout), len(m.zoneVoters))
