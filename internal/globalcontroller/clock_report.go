@@ -11,17 +11,53 @@ import (
 // clockReportInterval is also the time by which a deletion by age may be late.
 const clockReportInterval = 2 * time.Second
 
+// reportLimiter keeps a clock that is wrong from the start from deleting anything at once. Nothing on one host tells
+// that from a long downtime, so a report gains only one further second per second on the latest earlier one.
+type reportLimiter struct {
+	// peakTime is the latest time that the cluster has reported, or zero for a new store.
+	peakTime time.Time
+	// bootTime is that of the last call of limitReport, or of the start.
+	bootTime time.Duration
+}
+
+func (l *reportLimiter) limitReport(wallTime time.Time, bootTime time.Duration) time.Time {
+	if limit := l.peakTime.Add(2 * (bootTime - l.bootTime)); !l.peakTime.IsZero() && wallTime.After(limit) {
+		wallTime = limit
+	}
+	if l.bootTime = bootTime; wallTime.After(l.peakTime) {
+		l.peakTime = wallTime
+	}
+	return wallTime
+}
+
 // exchangeClocks reports this machine's wall time and deletes the expired schedules, until ctx ends.
 func (r *replica) exchangeClocks(ctx context.Context) error {
 	client, startTime, startBootTime := r.member.GetClient(), time.Now(), clock.ReadBootTime()
 	reportStep := sync.OnceFunc(func() {
 		r.environment.Logger.Warn("the wall clock has stepped forward; if it is right, restart this controller so that events and schedules expire by it")
 	})
+	storedTime, err := client.ReadPeakTime(ctx)
+	if err != nil {
+		return err
+	}
+	if !storedTime.IsZero() && time.Since(storedTime) > time.Hour {
+		r.environment.Logger.Warn("the wall clock is far ahead of the store's last time; if it is right, events, recordings and schedules expire late "+
+			"until the cluster has run for as long", "stored_time", storedTime)
+	}
+	limiter := reportLimiter{peakTime: storedTime, bootTime: startBootTime}
+	var recordedPeakTime time.Time
 	for isActive := true; isActive; isActive = clock.Sleep(ctx, clockReportInterval) {
 		// A forward step is not reported, because all controllers may share one machine or one time server.
 		wallTime := time.UnixMilli(min(time.Now().UnixMilli(), startTime.Add(clock.ReadBootTime()-startBootTime).UnixMilli()))
 		if time.Since(wallTime) > time.Minute {
 			reportStep()
+		}
+		// After a slow clock, the next start may return to the peak at once.
+		if wallTime = limiter.limitReport(wallTime, clock.ReadBootTime()); wallTime.Before(limiter.peakTime) && !limiter.peakTime.Equal(recordedPeakTime) {
+			if err := client.RecordPeakTime(ctx, limiter.peakTime); err != nil {
+				return err
+			}
+			recordedPeakTime = limiter.peakTime
 		}
 		if err := client.ReportClock(ctx, r.environment.Name, wallTime); err != nil {
 			return err

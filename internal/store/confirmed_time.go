@@ -14,10 +14,32 @@ import (
 // clockPrefix holds each global controller's last reported wall time, as a decimal number of Unix milliseconds.
 const clockPrefix = "clocks/"
 
+// peakTimeKey holds a time in the same form. It was reported before a clock went back.
+const peakTimeKey = "clock-peak"
+
+// RecordPeakTime keeps reportedTime for ReadPeakTime, before an earlier one replaces it. It retries until ctx ends.
+func (c *Client) RecordPeakTime(ctx context.Context, reportedTime time.Time) error {
+	return c.putTime(ctx, peakTimeKey, reportedTime)
+}
+
+// ReadPeakTime returns the later one of ReadReportedTime and the argument of RecordPeakTime.
+func (c *Client) ReadPeakTime(ctx context.Context) (time.Time, error) {
+	reportedTime, err := c.ReadReportedTime(ctx)
+	if err != nil {
+		return time.Time{}, err
+	}
+	peakTime, err := c.readSecondLatestTime(ctx, peakTimeKey)
+	return slices.MaxFunc([]time.Time{reportedTime, peakTime}, time.Time.Compare), err
+}
+
 // ReportClock stores the wall time of a global controller. It retries until ctx ends.
 func (c *Client) ReportClock(ctx context.Context, controllerName string, wallTime time.Time) error {
+	return c.putTime(ctx, clockPrefix+controllerName, wallTime)
+}
+
+func (c *Client) putTime(ctx context.Context, key string, wallTime time.Time) error {
 	return c.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
-		_, err := member.Put(ctx, clockPrefix+controllerName, strconv.FormatInt(wallTime.UnixMilli(), 10))
+		_, err := member.Put(ctx, key, strconv.FormatInt(wallTime.UnixMilli(), 10))
 		return err
 	})
 }
@@ -38,7 +60,12 @@ func (c *Client) ConfirmTime(ctx context.Context, wallTime time.Time) (time.Time
 // ReadReportedTime returns the latest time that two global controllers, or the only one, have reported as past,
 // or the zero time. They may share one wrong clock, so the result alone must delete nothing.
 func (c *Client) ReadReportedTime(ctx context.Context) (time.Time, error) {
-	reports, err := c.Read(ctx, clockPrefix)
+	return c.readSecondLatestTime(ctx, clockPrefix)
+}
+
+// readSecondLatestTime returns the only time below prefix if there is one, and the zero time if there is none.
+func (c *Client) readSecondLatestTime(ctx context.Context, prefix string) (time.Time, error) {
+	reports, err := c.Read(ctx, prefix)
 	if err != nil || len(reports.Entries) == 0 {
 		return time.Time{}, err
 	}

@@ -90,6 +90,9 @@ func (c *Client) Prune(ctx context.Context, caller *auth.Caller, retention time.
 	var command eventdb.Command
 	err = c.callHistory(ctx, func(ctx context.Context, _ *eventdb.Tables) error {
 		confirmedTime, err := c.store.ConfirmTime(ctx, time.Now())
+		if lag := time.Since(confirmedTime); err == nil && lag > time.Hour {
+			c.environment.Logger.Warn("the global controllers have not confirmed this host's time yet, so the prune keeps that much more", "lag", lag.Round(time.Minute).String())
+		}
 		command = eventdb.NewPruneCommand(confirmedTime.Add(-retention))
 		return err
 	})
