@@ -109,6 +109,7 @@ func newRestoreCommand() *cobra.Command {
 	flags.StringVar(&options.DataDirectory, "data-directory", "", "data directory of that global controller")
 	newGenerationFinder := addMinGenerationFlag(command)
 	skipsHistory := flags.Bool("skip-history", false, "restore only the store, and leave the history database as it is")
+	continuesHistory := flags.Bool("continue-history", false, "at other addresses than the backup's, confirm that no other cluster will use the history in PostgreSQL")
 	flags.BoolVar(&options.KeepsAPITokens, "keep-api-tokens", false, "keep earlier tokens valid; only the history database and running gateways know the revocations after the backup")
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	cobra.CheckErr(command.MarkFlagRequired("data-directory"))
@@ -119,6 +120,9 @@ func newRestoreCommand() *cobra.Command {
 		}
 		defer environment.Close()
 		options.BackupPath, options.FindMinGeneration = arguments[0], newGenerationFinder(environment.Config)
+		if !*continuesHistory {
+			options.CheckRelocation = func(ctx context.Context) error { return historybackup.RequireUnusedServer(ctx, environment.Config) }
+		}
 		var isHistoryWritten bool
 		if !*skipsHistory {
 			options.RestoreHistory = func(ctx context.Context, databaseID, snapshotPath string) (err error) {

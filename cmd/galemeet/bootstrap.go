@@ -20,7 +20,7 @@ func newBootstrapCommand() *cobra.Command {
 		Short: "Create the empty store of a new cluster",
 		Long: "Let the running global controllers of a new cluster create an empty store. It changes nothing if one of them has a store, even an unreadable one.\n" +
 			"Run it once, and never from a unit file. If a cluster has lost its disks, mount them again or run galemeet restore.\n" +
-			"If it has no backup either, this acts as the restore of an empty one: the history stays, and all earlier API tokens are revoked.",
+			"If it has no backup either, this acts as the restore of an empty one, and the history stays. It always revokes all earlier API tokens.",
 		Args: cobra.NoArgs,
 	}
 	configPath := addConfigFlag(command)

@@ -15,6 +15,8 @@ type Content struct {
 	DatabaseID string
 	// Positions is indexed by outbox ID.
 	Positions map[string]events.Position
+	// generationIDs has the Cursor.GenerationIDs by outbox ID.
+	generationIDs map[string]map[uint64]string
 	// gapActions has the audit actions of the periods whose events are missing in spite of Positions.
 	gapActions []string
 	// lastUnixMs is the time of the last insertion.
@@ -26,9 +28,10 @@ func (t *Tables) ReadContent(ctx context.Context) (Content, error) {
 	databaseID, err := database.QueryValue[string](ctx, t.database, "SELECT database_id FROM history_settings")
 	cursors, listErr := t.ReadCursors(ctx)
 	gapActions, gapErr := t.ListFleetActions(ctx, ActionGap)
-	content := Content{DatabaseID: databaseID, Positions: map[string]events.Position{}, gapActions: gapActions}
+	content := Content{DatabaseID: databaseID, Positions: map[string]events.Position{}, generationIDs: map[string]map[uint64]string{}, gapActions: gapActions}
 	for _, cursor := range cursors {
 		content.Positions[cursor.OutboxID] = cursor.Inserted.Position
+		content.generationIDs[cursor.OutboxID] = cursor.GenerationIDs
 		content.lastUnixMs = max(content.lastUnixMs, cursor.Inserted.UnixMs)
 	}
 	return content, cmp.Or(err, listErr, gapErr)
@@ -39,6 +42,11 @@ func (c Content) Contains(other Content) bool {
 	for outboxID, position := range other.Positions {
 		if c.DatabaseID != other.DatabaseID || !c.Positions[outboxID].ContainsAll(position) {
 			return false
+		}
+		for number, otherID := range other.generationIDs[outboxID] {
+			if id, isKnown := c.generationIDs[outboxID][number]; isKnown && id != otherID {
+				return false
+			}
 		}
 	}
 	return !slices.ContainsFunc(c.gapActions, func(action string) bool {

@@ -25,12 +25,21 @@ type Cursor struct {
 	CompleteUnixMs int64 `json:"complete_unix_ms,omitempty"`
 	// GenerationID is the store.Generation.ID of the last insertion.
 	GenerationID string `json:"generation_id,omitempty"`
+	// GenerationIDs has the values of GenerationID by their numbers, which restores on empty hosts can repeat. It may lack the early ones.
+	GenerationIDs map[uint64]string `json:"generation_ids,omitempty"`
 	// UncountedGapCount is the number of gaps that no process with metrics has counted yet.
 	UncountedGapCount int `json:"uncounted_gap_count,omitempty"`
 	// SourceVersions has, by outbox ID, the records that must precede the next commit of the cursor, which clears it.
 	SourceVersions map[string]uint64 `json:"-"`
 	// storedJSON is the stored form from which the cursor derives.
 	storedJSON string
+}
+
+// SetGeneration changes GenerationID and GenerationIDs. It does not change a copy of c.
+func (c *Cursor) SetGeneration(generation store.Generation) {
+	ids := map[uint64]string{}
+	maps.Copy(ids, c.GenerationIDs)
+	c.GenerationID, c.GenerationIDs, ids[generation.Number] = generation.ID, ids, generation.ID
 }
 
 // GetLastVersion returns the highest version of which the database may have an event.

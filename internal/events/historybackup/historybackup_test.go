@@ -14,6 +14,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/storetest"
 )
 
@@ -114,4 +115,23 @@ func TestRestoreRefusesNewerDatabaseWithGapThatBackupFills(t *testing.T) {
 	}
 	_, err := Restore(t.Context(), createWithGap(30, "2030-09-02T11:00:00Z/2030-09-02T14:00:00Z"), "id", snapshotPath)
 	require.ErrorContains(t, err, "each have events")
+}
+
+func TestRestoreRefusesDatabaseOfAnotherGenerationWithTheSameNumber(t *testing.T) {
+	t.Parallel()
+	createWithGenerations := func(position events.Position, generationIDs ...string) *config.Cluster {
+		created, cursor := createDatabase(t, "id", nil), &eventdb.Cursor{OutboxID: "outbox", Inserted: events.Watermark{Position: position}}
+		for index, generationID := range generationIDs {
+			cursor.SetGeneration(store.Generation{Number: uint64(index + 1), ID: generationID})
+		}
+		require.NoError(t, eventdb.New(created.opened).InsertEvents(t.Context(), cursor, nil))
+		return created.cluster
+	}
+	snapshotPath := createWithGenerations(events.Position{1: 5, 2: 20}, "first", "second").History.EmbeddedFile
+	for _, position := range []events.Position{{1: 5, 2: 10}, {1: 5, 2: 30}, {1: 5, 2: 30, 3: 40}} {
+		_, err := Restore(t.Context(), createWithGenerations(position, []string{"first", "repeated", "third"}[:len(position)]...), "id", snapshotPath)
+		require.ErrorContains(t, err, "each have events", position)
+		_, err = Restore(t.Context(), createWithGenerations(position, []string{"first", "second", "third"}[:len(position)]...), "id", snapshotPath)
+		require.NoError(t, err, position)
+	}
 }

@@ -42,8 +42,8 @@ func RequireUnusedServer(ctx context.Context, cluster *config.Cluster) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	if content, _ := readContent(ctx, cluster); len(content.Positions) > 0 {
-		return errors.New("the database in history.database_url_file has the history of an earlier store; give a new cluster its own database, " +
-			"or pass --continue-history if this cluster has lost that store")
+		return errors.New("the database in history.database_url_file has the history of an earlier store; give a new cluster or a rehearsal its own database, " +
+			"or pass --continue-history if this cluster has lost that store, or if the database is a copy")
 	}
 	return nil
 }

@@ -75,7 +75,7 @@ func (c *copier) copyRecords(ctx context.Context) error {
 // A restore that could not read the database may have repeated the number of an earlier generation.
 func (c *copier) adoptGeneration(ctx context.Context, version uint64) error {
 	lastVersion, isOtherID := c.cursor.GetLastVersion(), c.cursor.GenerationID != c.generation.ID
-	c.cursor.GenerationID = c.generation.ID
+	c.cursor.SetGeneration(c.generation)
 	if lastVersion <= version && (!isOtherID || store.GetGeneration(lastVersion) < c.generation.Number) {
 		return nil
 	}

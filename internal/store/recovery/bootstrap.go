@@ -37,20 +37,19 @@ func (m *Manager) allowsBootstrap() bool {
 	return isRequested && m.configured.CheckResolved() == nil
 }
 
-// restoreEmptyStore takes the place of a bootstrap beside the remains of an earlier store, whose
-// nodes and tokens must be fenced as after any restore. The member does not start afterwards.
+// restoreEmptyStore takes the place of a bootstrap by the operator. Even the first generation may follow a store that was lost without
+// remains, so it revokes that one's tokens and repeats none of its versions. The member does not start afterwards.
 func (m *Manager) restoreEmptyStore(ctx context.Context, generation uint64) error {
-	// etcd's first write has this revision.
-	const revision = 2
-	pair := &mvccpb.KeyValue{Key: []byte(store.GenerationKey), Value: []byte(store.FormatGeneration(store.FirstGeneration)), CreateRevision: revision, ModRevision: revision, Version: 1}
+	revision := max(computeRestoredRevision(time.Now()), 2) // etcd's first write has revision 2.
 	path, err := m.directory.createStaging()
 	if err == nil {
+		pair := &mvccpb.KeyValue{Key: []byte(store.GenerationKey), Value: []byte(store.FormatGeneration(generation)), CreateRevision: revision, ModRevision: revision, Version: 1}
 		err = buildDatabaseFromPairs(path, revision, slices.Values([]*mvccpb.KeyValue{pair}))
 	}
 	if err == nil {
 		err = editKeys(path, func(keys mvcc.KV, _ backend.Backend) error {
-			_, err := raiseGeneration(ctx, keys, generation, false)
-			return err
+			writeGeneration(keys, generation, false)
+			return nil
 		})
 	}
 	if err == nil {
@@ -101,8 +100,9 @@ func Bootstrap(ctx context.Context, environment *node.Environment, findMinGenera
 			}
 		}
 		if len(statuses) == len(peers) {
-			if err := allowBootstrap(ctx, peers, generation); err != nil {
-				return 0, err
+			// The restores of two members would conflict.
+			if _, err := peers[0].client.AllowBootstrap(ctx, &clusterpb.AllowBootstrapRequest{Generation: generation}); err != nil {
+				return 0, fmt.Errorf("global controller %q: %w", peers[0].name, err)
 			}
 		}
 		clock.Sleep(ctx, retryInterval)
@@ -111,17 +111,4 @@ func Bootstrap(ctx context.Context, environment *node.Environment, findMinGenera
 		return 0, errors.New("the new store has no leader yet; see the logs of the global controllers")
 	}
 	return 0, fmt.Errorf("no store was created: it needs all %d global controllers, and %d answer", len(peers), answerCount)
-}
-
-func allowBootstrap(ctx context.Context, peers []peer, generation uint64) error {
-	if generation > store.FirstGeneration {
-		// Two restores would conflict.
-		peers = peers[:1]
-	}
-	for _, target := range peers {
-		if _, err := target.client.AllowBootstrap(ctx, &clusterpb.AllowBootstrapRequest{Generation: generation}); err != nil {
-			return fmt.Errorf("global controller %q: %w", target.name, err)
-		}
-	}
-	return nil
 }

@@ -100,7 +100,7 @@ func (m *Manager) prepareDirectory(ctx context.Context, peers []peer) (store.Sta
 		return 0, err
 	case choice.action == actionBootstrap && m.readSeed != nil:
 		return 0, cmp.Or(m.installSeed(ctx), errRestoreLacksQuorum)
-	case choice.action == actionBootstrap && m.bootstrapGeneration.Load() > store.FirstGeneration:
+	case choice.action == actionBootstrap && m.bootstrapGeneration.Load() > 0:
 		return 0, cmp.Or(m.restoreEmptyStore(ctx, m.bootstrapGeneration.Load()), errRestoreLacksQuorum)
 	case choice.action == actionBootstrap:
 		return store.StartModeBootstrap, m.replaceDirectory(m.directory.renameMemberToReplaced)

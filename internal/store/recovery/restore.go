@@ -52,6 +52,9 @@ type RestoreOptions struct {
 	// KeepsAPITokens leaves the API tokens valid that the backup does not list as revoked. By default all
 	// earlier ones are revoked, because nothing records which of them were revoked after the backup.
 	KeepsAPITokens bool
+	// CheckRelocation, which may be nil, can refuse a restore that may be a copy of a cluster that still exists: no global controller
+	// has an address of the backup's, and neither the data directory nor a running zone controller has known a store.
+	CheckRelocation func(context.Context) error
 	// RestoreHistory, which may be nil, is the last step that can refuse the restore. databaseID names the database that the backup has attached.
 	// snapshotPath has the output of the backup's AttachmentWriter, or is empty.
 	RestoreHistory func(ctx context.Context, databaseID, snapshotPath string) error
@@ -111,8 +114,10 @@ func Restore(ctx context.Context, environment *node.Environment, options Restore
 		}
 	}
 	minGeneration := max(requestedGeneration, previous.currentTerm>>generationTermShift+1)
+	var mayBeCopy bool
 	if shardNumber == sharding.GlobalGroup {
-		minGeneration = max(minGeneration, findVoterGeneration(ctx, environment)+1)
+		voterGeneration := findVoterGeneration(ctx, environment)
+		minGeneration, mayBeCopy = max(minGeneration, voterGeneration+1), voterGeneration == 0 && previous.currentTerm == 0
 	}
 	if err := advanceRevision(directory.getDatabasePath(stagingDirectory), time.Now()); err != nil {
 		return 0, err
@@ -122,6 +127,11 @@ func Restore(ctx context.Context, environment *node.Environment, options Restore
 		backupRevision = keys.Rev()
 		if err := restoreShardRecords(ctx, keys, cluster, shardNumber); err != nil {
 			return err
+		}
+		if mayBeCopy && options.CheckRelocation != nil && hasOnlyOtherControllers(ctx, keys, &cluster.Topology) {
+			if err := options.CheckRelocation(ctx); err != nil {
+				return err
+			}
 		}
 		attached, err := keys.Range(ctx, []byte(events.DatabaseIDKey), nil, mvcc.RangeOptions{})
 		if err != nil {
@@ -253,14 +263,21 @@ func raiseGeneration(ctx context.Context, keys mvcc.KV, minGeneration uint64, ke
 	if err != nil || generation > store.MaxGeneration {
 		return 0, fmt.Errorf("generation %q cannot be raised to %d; the limit is %d", result.KVs[0].Value, generation, store.MaxGeneration)
 	}
+	writeGeneration(keys, generation, keepsAPITokens)
+	return generation, nil
+}
+
+func writeGeneration(keys mvcc.KV, generation uint64, keepsAPITokens bool) {
 	write := keys.Write(traceutil.TODO())
 	write.Put([]byte(store.GenerationKey), []byte(store.FormatGeneration(generation)), etcdlease.NoLease)
 	write.Put([]byte(store.GenerationIDKey), []byte(rand.Text()), etcdlease.NoLease)
-	write.Put([]byte(store.RestoreHoldKey), nil, etcdlease.NoLease)
+	// The first generation means that no running zone controller has known an earlier store.
+	if generation > store.FirstGeneration {
+		write.Put([]byte(store.RestoreHoldKey), nil, etcdlease.NoLease)
+	}
 	if !keepsAPITokens {
 		write.Put([]byte(store.TokenCutoffKey), strconv.AppendInt(nil, time.Now().Unix(), 10), etcdlease.NoLease)
 	}
 	write.End()
 	keys.Commit()
-	return generation, nil
 }

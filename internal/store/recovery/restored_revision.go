@@ -16,10 +16,14 @@ const (
 	maxRestoredRevision = 1 << 39
 )
 
+func computeRestoredRevision(restoreTime time.Time) int64 {
+	return min(restoreTime.UnixMilli()-revisionEpochUnixMs, maxRestoredRevision)
+}
+
 // advanceRevision raises the revision of the database at path to one per millisecond before restoreTime. A restore on an empty
 // host can repeat the generation of an earlier one. It then still repeats none of its versions, up to 1,000 transactions per second.
 func advanceRevision(path string, restoreTime time.Time) error {
-	revision := min(restoreTime.UnixMilli()-revisionEpochUnixMs, maxRestoredRevision)
+	revision := computeRestoredRevision(restoreTime)
 	return updateDatabase(path, func(database *bbolt.DB) error {
 		return database.Update(func(transaction *bbolt.Tx) error {
 			if revision <= checkpoint.NewView(transaction).LastRevision {

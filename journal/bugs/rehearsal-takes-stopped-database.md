@@ -1,0 +1,15 @@
+# A rehearsal's restore took the database of a stopped cluster
+
+**Found by** a model's review of the journal. A test then reproduced it.
+
+**How it showed.** A backup was restored on other machines with a copy of the cluster file, while the real cluster was stopped. The rehearsal then wrote to the real PostgreSQL database.
+
+**Cause.** `restore` refused only a database with a heartbeat.
+
+**Fix.** It also refuses a used one if no global controller has an address of the backup's, and neither the data directory nor a zone controller has known a store. `--continue-history` confirms a real move, or a copy of the database.
+
+**Limit.** A restore at the backup's own addresses is the documented replacement of lost machines, and nothing tells a rehearsal from it.
+
+**Cost.** One flag for a restore at other addresses.
+
+**Test.** `TestRestoreAtOtherAddressesRefusesDatabaseOfStoppedCluster`.
