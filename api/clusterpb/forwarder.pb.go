@@ -952,10 +952,10 @@ type Association struct {
 	Parameters        *TransportParameters `protobuf:"bytes,3,opt,name=parameters,proto3" json:"parameters,omitempty"`
 	// signaling.Adopt.PayloadTypes. It is empty for the transport that made the handshake.
 	UplinkPayloadTypes map[uint32]uint32 `protobuf:"bytes,8,rep,name=uplink_payload_types,json=uplinkPayloadTypes,proto3" json:"uplink_payload_types,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The IP address, in 4 or 16 bytes, that last consented to media. A successor sends there before its own consent check ends.
-	ConsentedIp   []byte `protobuf:"bytes,9,opt,name=consented_ip,json=consentedIp,proto3" json:"consented_ip,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// An address that has consented to media, as netip.AddrPort.MarshalBinary encodes it. A successor sends there without a consent check.
+	ConsentedAddress []byte `protobuf:"bytes,9,opt,name=consented_address,json=consentedAddress,proto3" json:"consented_address,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Association) Reset() {
@@ -1016,9 +1016,9 @@ func (x *Association) GetUplinkPayloadTypes() map[uint32]uint32 {
 	return nil
 }
 
-func (x *Association) GetConsentedIp() []byte {
+func (x *Association) GetConsentedAddress() []byte {
 	if x != nil {
-		return x.ConsentedIp
+		return x.ConsentedAddress
 	}
 	return nil
 }
@@ -2390,15 +2390,15 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x10red_payload_type\x18\r \x01(\rR\x0eredPayloadType\x12(\n" +
 	"\x10sends_audio_nack\x18\x0e \x01(\bR\x0esendsAudioNack\x120\n" +
 	"\x14omits_audio_feedback\x18\x0f \x01(\bR\x12omitsAudioFeedback\x123\n" +
-	"\x13remote_ice_password\x18\x10 \x01(\tB\x03\x80\x01\x01R\x11remoteIcePassword\"\x80\x03\n" +
+	"\x13remote_ice_password\x18\x10 \x01(\tB\x03\x80\x01\x01R\x11remoteIcePassword\"\x8a\x03\n" +
 	"\vAssociation\x12\x17\n" +
 	"\x04keys\x18\x01 \x01(\fB\x03\x80\x01\x01R\x04keys\x12-\n" +
 	"\x12transport_sequence\x18\x02 \x01(\rR\x11transportSequence\x12H\n" +
 	"\n" +
 	"parameters\x18\x03 \x01(\v2(.galemeet.cluster.v1.TransportParametersR\n" +
 	"parameters\x12j\n" +
-	"\x14uplink_payload_types\x18\b \x03(\v28.galemeet.cluster.v1.Association.UplinkPayloadTypesEntryR\x12uplinkPayloadTypes\x12&\n" +
-	"\fconsented_ip\x18\t \x01(\fB\x03\x80\x01\x01R\vconsentedIp\x1aE\n" +
+	"\x14uplink_payload_types\x18\b \x03(\v28.galemeet.cluster.v1.Association.UplinkPayloadTypesEntryR\x12uplinkPayloadTypes\x120\n" +
+	"\x11consented_address\x18\t \x01(\fB\x03\x80\x01\x01R\x10consentedAddress\x1aE\n" +
 	"\x17UplinkPayloadTypesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x04\x10\b\"\x94\x02\n" +

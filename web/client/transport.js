@@ -7,6 +7,7 @@ import { CameraEncoder } from './camera.js';
 import { LAYERS, SCALABILITY_MODES, selectEncodingBuilder, TOP_LAYER } from './camera_modes.js';
 import { FrameGate } from './frame_gate.js';
 import { startFrameRepetition } from './frame_repetition.js';
+import { appendRestartSuffix, createRestartSuffix } from './ice_restart.js';
 import { MAX_AUDIO_SLOT_COUNT } from './protocol.js';
 import { buildScreenEncoding, SCREEN_ENCODING, updateScreenEncoding } from './screen.js';
 import { SOURCE_KINDS } from './sources.js';
@@ -190,8 +191,10 @@ export class Transport {
     this.#answerSDP = answerSDP;
     this.#negotiation = this.#negotiation.then(async () => {
       if (this.#buildAnswer() === this.#appliedAnswerSDP && !isRestart) return;
-      await this.peerConnection.setLocalDescription(await this.peerConnection.createOffer({ iceRestart: isRestart || IS_FIREFOX }));
-      await this.#setAnswer();
+      const offer = await this.peerConnection.createOffer({ iceRestart: isRestart || IS_FIREFOX });
+      const restartSuffix = await createRestartSuffix(await this.offerSDP, offer.sdp ?? '');
+      await this.peerConnection.setLocalDescription(offer);
+      await this.#setAnswer(restartSuffix);
     });
     return this.#negotiation;
   }
@@ -200,9 +203,9 @@ export class Transport {
     return replaceUplinkPayloadTypes(this.#answerSDP, this.#payloadTypes);
   }
 
-  async #setAnswer() {
+  async #setAnswer(restartSuffix = '') {
     this.#appliedAnswerSDP = this.#buildAnswer();
-    await this.peerConnection.setRemoteDescription({ type: 'answer', sdp: this.#appliedAnswerSDP });
+    await this.peerConnection.setRemoteDescription({ type: 'answer', sdp: appendRestartSuffix(this.#appliedAnswerSDP, restartSuffix) });
     if (IS_FIREFOX) return;
     for (const candidate of listPendingCandidates(this.peerConnection.remoteDescription?.sdp ?? '')) {
       // It fails only if the connection has closed.

@@ -87,7 +87,7 @@ func (a *association) describeAssociation() *clusterpb.Association {
 	a.reportedSequence = s.bandwidth.controller.GetNextSequence()
 	return &clusterpb.Association{
 		Keys: a.keys, TransportSequence: uint32(a.reportedSequence), Parameters: s.config.Parameters,
-		UplinkPayloadTypes: s.config.Adopted.GetUplinkPayloadTypes(), ConsentedIp: s.connection.consent.getConsentedIP().AsSlice(),
+		UplinkPayloadTypes: s.config.Adopted.GetUplinkPayloadTypes(), ConsentedAddress: s.connection.encodeConsentedAddress(),
 	}
 }
 

@@ -23,12 +23,11 @@ const (
 type connection struct {
 	session *session
 	// addresses holds the authenticated origins, oldest first.
-	addresses         []netip.AddrPort
+	addresses         []*clientAddress
 	previousAddress   netip.AddrPort
 	addressChangeTime time.Duration
 	// addressChangeCount counts the new IP addresses that the client may not know of.
 	addressChangeCount uint32
-	consent            consentState
 	// relayedClients has the client's own address by that of each TURN server which has reported it.
 	relayedClients map[netip.Addr]netip.Addr
 
@@ -40,7 +39,7 @@ func (l *Loop) handleDatagram(datagram []byte, origin netip.AddrPort, arrivalTim
 	var isAccepted bool
 	session := l.sessions.findSession(origin)
 	if protocol := ice.ClassifyDatagram(datagram); protocol == ice.ProtocolSTUN {
-		isAccepted = l.handleBindingRequest(datagram, origin) || session != nil && session.connection.consent.handleConsentResponse(datagram)
+		isAccepted = l.handleBindingRequest(datagram, origin) || session != nil && session.connection.handleConsentResponse(datagram, origin)
 	} else if session != nil {
 		isAccepted = session.handleDatagram(protocol, datagram, origin, arrivalTime)
 	} else if protocol == ice.ProtocolRTCP {
@@ -77,33 +76,40 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 		return false
 	}
 	s := l.sessions.byFragment[string(request.LocalFragment)]
+	if s == nil {
+		return false
+	}
 	// A browser restarts ICE without signaling, which changes its own username fragment. The password authenticates it.
-	if s == nil || l.stunCodec.VerifyIntegrity(s.config.Credentials.Password) != nil {
+	password := s.config.Credentials.Password + string(request.RestartSuffix)
+	if l.stunCodec.VerifyIntegrity(password) != nil {
 		return false
 	}
 	// Without a response, a client that answers no consent check opens a new connection.
 	if origin != s.address || !s.isConsentOverdue() {
 		buffer := l.reserveMessage(maxSTUNResponseBytes)
-		l.commitMessage(l.stunCodec.AppendResponse(buffer, request.TransactionID, origin, s.config.Credentials.Password), origin, 0, 1)
+		l.commitMessage(l.stunCodec.AppendResponse(buffer, request.TransactionID, origin, password), origin, 0, 1)
 		// A client checks each of the forwarder's addresses, and accepts a response only from the one that it asked.
 		l.batch.messages[len(l.batch.messages)-1].Local = l.sessions.arrivalAddress
 	}
-	if consent := &s.connection.consent; consent.remoteFragment != string(request.RemoteFragment) {
-		consent.remoteFragment = string(request.RemoteFragment)
+	client := s.connection.registerAddress(origin)
+	if client.remoteFragment != string(request.RemoteFragment) || client.restartSuffix != string(request.RestartSuffix) {
+		client.remoteFragment, client.restartSuffix, client.nextCheckTime = string(request.RemoteFragment), string(request.RestartSuffix), 0
 	}
 	if relayedClient.IsValid() {
+		// One of the cluster's TURN servers confirms that the owner of the allocation at origin has sent the check.
+		s.connection.recordConsent(client)
 		if s.connection.relayedClients == nil {
 			s.connection.relayedClients = map[netip.Addr]netip.Addr{}
 		}
 		s.connection.relayedClients[origin.Addr()] = relayedClient
 	}
 
-	s.connection.registerAddress(origin)
 	isDelayed := origin == s.connection.previousAddress && l.now-s.connection.addressChangeTime < addressHoldTime
 	if !s.address.IsValid() || (request.Nominated && !isDelayed) {
 		s.followOrigin(origin)
-	} else if origin == s.address {
-		s.connection.consent.sendDueConsentCheck()
+	} else {
+		// The consent then arrives with the nomination.
+		s.connection.requestConsent(client)
 	}
 	s.noteActivity()
 	if !s.connection.isChecked {
@@ -117,19 +123,30 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 	return true
 }
 
-func (c *connection) registerAddress(address netip.AddrPort) {
+// findAddress returns nil if address is not registered.
+func (c *connection) findAddress(address netip.AddrPort) *clientAddress {
+	for _, client := range c.addresses {
+		if client.address == address {
+			return client
+		}
+	}
+	return nil
+}
+
+func (c *connection) registerAddress(address netip.AddrPort) *clientAddress {
 	s := c.session
 	s.loop.sessions.addAddress(s, address)
-	addresses := &c.addresses
-	if slices.Contains(*addresses, address) {
-		return
+	if client := c.findAddress(address); client != nil {
+		return client
 	}
-	if len(*addresses) == maxAddressCount {
-		oldest := slices.IndexFunc(*addresses, func(candidate netip.AddrPort) bool { return candidate != s.address })
-		s.loop.sessions.removeAddress(s, (*addresses)[oldest])
-		*addresses = slices.Delete(*addresses, oldest, oldest+1)
+	if len(c.addresses) == maxAddressCount {
+		oldest := slices.IndexFunc(c.addresses, func(client *clientAddress) bool { return client.address != s.address })
+		s.loop.sessions.removeAddress(s, c.addresses[oldest].address)
+		c.addresses = slices.Delete(c.addresses, oldest, oldest+1)
 	}
-	*addresses = append(*addresses, address)
+	client := c.createClientAddress(address)
+	c.addresses = append(c.addresses, client)
+	return client
 }
 
 // selectAddress makes address, which differs from the current one, the destination of everything that the session sends.

@@ -9,29 +9,55 @@ import (
 )
 
 // A client can forge the source address of its authentic packets. So an address that has not carried the DTLS
-// handshake must answer a STUN request with an unpredictable transaction ID (RFC 7675). Media waits for that
-// round trip, unless the client is known to receive at the IP address. Media to another port of that one is limited until it ends.
+// handshake gets media only after it has answered a STUN request with an unpredictable transaction ID (RFC 7675).
 
 const (
-	// consentTimeout is the total time for which a session sends to ports that do not answer.
-	// It is available again once the session has used none of it for consentRenewalInterval.
-	consentTimeout         = time.Second
-	consentRenewalInterval = 30 * time.Second
-	// consentCheckInterval separates the requests. Each follows an authentic datagram from the address.
+	// consentTimeout is the time after which a selected address without consent gets no more responses to its checks.
+	consentTimeout = time.Second
+	// consentCheckInterval separates the requests to one address. Each follows an authentic datagram from it.
 	consentCheckInterval = 100 * time.Millisecond
 )
 
-// consentState is what a session needs besides consentDeadline to validate its address.
-type consentState struct {
-	session *session
-	// address is the last one with consent that the session has left.
-	address       netip.AddrPort
-	transactionID ice.TransactionID
-	nextCheckTime time.Duration
-	// usedDuration is the part of consentTimeout that earlier addresses have used, the last of them until useTime.
-	usedDuration, useTime time.Duration
-	// remoteFragment is the client's username fragment in its last connectivity check.
-	remoteFragment string
+// clientAddress is an origin of authentic datagrams.
+type clientAddress struct {
+	address netip.AddrPort
+	// remoteFragment and restartSuffix are those of the last connectivity check from address.
+	// After an ICE restart, a browser uses its earlier and its new credentials on different ports.
+	remoteFragment, restartSuffix string
+	transactionID                 ice.TransactionID
+	nextCheckTime                 time.Duration
+	hasConsent                    bool
+}
+
+// createClientAddress assumes the ICE agent of the selected address, because a NAT's change of address is not visible to it.
+func (c *connection) createClientAddress(address netip.AddrPort) *clientAddress {
+	s := c.session
+	created := &clientAddress{address: address, hasConsent: address == c.getAdoptedAddress()}
+	if selected := c.findAddress(s.address); selected != nil {
+		created.remoteFragment, created.restartSuffix = selected.remoteFragment, selected.restartSuffix
+	}
+	// The ICE-TCP bridge has completed a TCP handshake with the client.
+	if findBridged := s.loop.config.FindBridgedClient; findBridged != nil && !created.hasConsent {
+		_, created.hasConsent = findBridged(address)
+	}
+	_, _ = rand.Read(created.transactionID[:]) // It never returns an error.
+	return created
+}
+
+// getAdoptedAddress returns the address that has consented to the predecessor, or the zero value, which equals no origin.
+func (c *connection) getAdoptedAddress() (address netip.AddrPort) {
+	_ = address.UnmarshalBinary(c.session.config.Adopted.GetConsentedAddress())
+	return address
+}
+
+// encodeConsentedAddress returns Association.consented_address.
+func (c *connection) encodeConsentedAddress() []byte {
+	s := c.session
+	if s.consentDeadline != 0 {
+		return s.config.Adopted.GetConsentedAddress()
+	}
+	encoded, _ := s.address.MarshalBinary() // It never returns an error.
+	return encoded
 }
 
 func (s *session) isConsentOverdue() bool {
@@ -43,85 +69,66 @@ func (s *session) followOrigin(origin netip.AddrPort) {
 	s.loop.sessions.recordLocalAddress(origin)
 	// Each RTCP packet comes here, and usually reads nothing of s.connection, which is not prefetched.
 	if origin != s.address {
-		s.connection.consent.resetConsent(origin)
-		s.connection.selectAddress(origin)
-		// Only the cluster's TURN servers and the ICE-TCP bridge name another client address, and they forge no source.
-		isKnownIP := origin.Addr() == s.connection.consent.getConsentedIP() || origin.Addr() != s.connection.findClientAddress()
-		s.isAwaitingConsent = s.consentDeadline != 0 && !isKnownIP
+		s.connection.changeAddress(origin)
 	}
 	if s.consentDeadline != 0 {
-		s.connection.consent.sendDueConsentCheck()
+		s.connection.requestConsent(s.connection.findAddress(origin))
 	}
 }
 
-// getConsentedIP returns the last IP address that has consented, to this session or to the one that it has adopted.
-func (c *consentState) getConsentedIP() netip.Addr {
+func (c *connection) changeAddress(origin netip.AddrPort) {
 	s := c.session
-	if s.consentDeadline == 0 {
-		return s.address.Addr()
+	// The first address needs no request: the session has no keys until the handshake has completed there.
+	carriesHandshake := !s.address.IsValid() && s.config.Adopted == nil
+	if s.isConnected() && s.consentDeadline == 0 {
+		c.findAddress(s.address).hasConsent = true
 	}
-	if c.address.IsValid() {
-		return c.address.Addr()
+	c.selectAddress(origin)
+	if carriesHandshake || c.findAddress(origin).hasConsent {
+		s.resumeSending()
+	} else {
+		s.consentDeadline = s.loop.now + consentTimeout
 	}
-	// An association without the field gives the zero value, which equals no origin.
-	adoptedIP, _ := netip.AddrFromSlice(s.config.Adopted.GetConsentedIp())
-	return adoptedIP
 }
 
-func (c *consentState) resetConsent(nextAddress netip.AddrPort) {
-	s, now := c.session, c.session.loop.now
+func (c *connection) recordConsent(client *clientAddress) {
+	if client.hasConsent = true; client.address == c.session.address {
+		c.session.resumeSending()
+	}
+}
+
+func (s *session) resumeSending() {
 	if s.consentDeadline != 0 {
-		c.usedDuration, c.useTime = consentTimeout-max(s.consentDeadline-now, 0), now
-	} else if now-c.useTime >= consentRenewalInterval {
-		c.usedDuration = 0
-	}
-	if !s.address.IsValid() && s.config.Adopted == nil {
-		// The session has no keys until the handshake has completed at this address, or another one was requested to consent.
-		return
-	}
-	if s.consentDeadline == 0 && s.sendContext != nil {
-		c.address = s.address
-	}
-	if nextAddress == c.address {
-		c.recordConsent()
-		return
-	}
-	s.consentDeadline, c.nextCheckTime = now+consentTimeout-c.usedDuration, now
-	_, _ = rand.Read(c.transactionID[:]) // It never returns an error.
-}
-
-func (c *consentState) recordConsent() {
-	s := c.session
-	if s.isAwaitingConsent || s.isConsentOverdue() {
+		s.consentDeadline = 0
 		s.scheduleService(s.loop.now)
 	}
-	s.consentDeadline, s.isAwaitingConsent = 0, false
 }
 
-func (c *consentState) sendDueConsentCheck() {
+func (c *connection) getRemotePassword(client *clientAddress) string {
+	return ice.DecryptRestartPassword(client.restartSuffix, client.remoteFragment, c.session.config.Parameters.RemoteIcePassword)
+}
+
+// requestConsent must follow an authentic datagram from client, whose destination becomes the request's source.
+func (c *connection) requestConsent(client *clientAddress) {
 	s, l := c.session, c.session.loop
-	if s.consentDeadline == 0 || l.now < c.nextCheckTime {
+	if client.hasConsent || client.address == s.address && s.consentDeadline == 0 || l.now < client.nextCheckTime {
 		return
 	}
-	c.nextCheckTime = l.now + consentCheckInterval
-	remote := ice.Credentials{UsernameFragment: c.remoteFragment, Password: s.config.Parameters.RemoteIcePassword}
-	l.queueDatagram(l.stunCodec.AppendConsentRequest(nil, c.transactionID, s.config.Credentials.UsernameFragment, remote), s.address)
+	client.nextCheckTime = l.now + consentCheckInterval
+	remote := ice.Credentials{UsernameFragment: client.remoteFragment, Password: c.getRemotePassword(client)}
+	l.queueDatagram(l.stunCodec.AppendConsentRequest(nil, client.transactionID, s.config.Credentials.UsernameFragment+client.restartSuffix, remote), client.address)
+	l.batch.messages[len(l.batch.messages)-1].Local = l.sessions.arrivalAddress
 }
 
-// handleConsentResponse reports whether datagram answers the pending request.
-func (c *consentState) handleConsentResponse(datagram []byte) bool {
-	s, codec := c.session, &c.session.loop.stunCodec
-	if s.consentDeadline == 0 {
+// handleConsentResponse reports whether datagram answers the request to origin.
+func (c *connection) handleConsentResponse(datagram []byte, origin netip.AddrPort) bool {
+	client := c.findAddress(origin)
+	if client == nil || client.hasConsent {
 		return false
 	}
-	id, err := codec.ParseResponse(datagram, s.config.Parameters.RemoteIcePassword)
-	if err != nil && c.remoteFragment != s.config.Parameters.RemoteIceUfrag {
-		// A browser that has restarted ICE without signaling has another password, so it can only refuse the request.
-		id, err = codec.ParseUnauthorizedResponse(datagram)
-	}
-	if err != nil || id != c.transactionID {
+	if id, err := c.session.loop.stunCodec.ParseResponse(datagram, c.getRemotePassword(client)); err != nil || id != client.transactionID {
 		return false
 	}
-	c.recordConsent()
+	c.recordConsent(client)
 	return true
 }

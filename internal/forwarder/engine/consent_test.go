@@ -9,17 +9,32 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
+	"github.com/galewood-learning/galemeet/internal/turn"
 )
 
-// consentFixture has a listener, and a second address that counts its audio packets.
+// testAgent is one generation of a client's ICE credentials.
+type testAgent struct{ fragment, password, restartSuffix string }
+
+var (
+	offeredAgent = testAgent{"offered", "password", ""}
+	// The browser client has computed this suffix, in web/test/ice_restart.test.js.
+	restartedAgent = testAgent{"restarted", "password/after+restart", "+rk+4J8S9YNaRaxJTXqBZr9+1CC909w"}
+)
+
+func (a testAgent) buildSuccess() []stun.Setter {
+	return []stun.Setter{stun.BindingSuccess, stun.NewShortTermIntegrity(a.password)}
+}
+
+// consentFixture has a listener, and a second address that counts its audio packets and consent requests.
 type consentFixture struct {
 	*wireMeeting
-	listener    *wireClient
-	newAddress  netip.AddrPort
-	packetCount int
+	listener                  *wireClient
+	newAddress                netip.AddrPort
+	packetCount, requestCount int
+	// lastRequest is the last consent request to newAddress.
+	lastRequest []byte
 }
 
 // newConsentFixture answers each request to newAddress with the attributes in response, unless it has none.
@@ -27,16 +42,19 @@ func newConsentFixture(t *testing.T, response ...stun.Setter) *consentFixture {
 	f := &consentFixture{wireMeeting: newWireMeeting(t, 1)}
 	f.addPublisher(signaling.SourceMicrophone, 1)
 	f.listener = f.addViewer(0, 0)
-	f.listener.parameters.RemoteIceUfrag, f.listener.parameters.RemoteIcePassword = "offered", "password"
+	f.listener.parameters.RemoteIceUfrag, f.listener.parameters.RemoteIcePassword = offeredAgent.fragment, offeredAgent.password
 	f.listener.onDatagram = func([]byte) {}
 	receiver := f.addClient()
 	f.newAddress = getWireAddress(receiver.index)
 	receiver.onDatagram = func(datagram []byte) {
 		if ice.ClassifyDatagram(datagram) == ice.ProtocolRTP {
 			f.packetCount++
-		} else if request, err := new(ice.Codec).ParseRequest(datagram); err == nil && response != nil {
-			message := stun.MustBuild(append([]stun.Setter{stun.NewTransactionIDSetter(request.TransactionID)}, response...)...)
-			f.loops[0].handleDatagram(message.Raw, f.newAddress, f.now)
+		} else if request, err := new(ice.Codec).ParseRequest(datagram); err == nil {
+			f.requestCount, f.lastRequest = f.requestCount+1, append([]byte(nil), datagram...)
+			if response != nil {
+				message := stun.MustBuild(append([]stun.Setter{stun.NewTransactionIDSetter(request.TransactionID)}, response...)...)
+				f.loops[0].handleDatagram(message.Raw, f.newAddress, f.now)
+			}
 		}
 	}
 	f.sendReport(getWireAddress(f.listener.index))
@@ -50,49 +68,17 @@ func (f *consentFixture) sendReport(origin netip.AddrPort) {
 	f.loops[0].handleDatagram(f.listener.cipher.SealRTCP(report, f.listener.rtcpIndex), origin, f.now)
 }
 
-func TestNewAddressGetsMediaOnlyWithConsent(t *testing.T) {
-	success, refusal := []stun.Setter{stun.BindingSuccess, stun.NewShortTermIntegrity("password")}, []stun.Setter{stun.BindingError, stun.CodeUnauthorized}
-	for name, testCase := range map[string]struct {
-		// checkFragment is the username fragment of the nominating checks. Without one, RTCP moves the session.
-		checkFragment string
-		response      []stun.Setter
-		expectsMedia  bool
-	}{
-		"RTCP, no response":         {"", nil, false},
-		"RTCP, success":             {"", success, true},
-		"check, no response":        {"offered", nil, false},
-		"check, success":            {"offered", success, true},
-		"unsigned success":          {"restarted", success[:1], false},
-		"other transaction":         {"offered", append([]stun.Setter{stun.TransactionID}, success...), false},
-		"refusal":                   {"offered", refusal, false},
-		"refusal after ICE restart": {"restarted", refusal, true},
-		"TURN server's challenge":   {"restarted", []stun.Setter{stun.BindingError, stun.CodeUnauthorized, stun.NewRealm("example.org"), stun.NewNonce("nonce")}, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newConsentFixture(t, testCase.response...)
-			for round := range 6 {
-				if f.packetCount = 0; testCase.checkFragment == "" {
-					f.sendReport(f.newAddress)
-				} else {
-					check := new(ice.Codec).AppendRequest(nil, ice.TransactionID{}, testCase.checkFragment, f.listener.getSession().config.Credentials)
-					f.loops[0].handleDatagram(check, f.newAddress, f.now)
-				}
-				f.advanceTime(600 * time.Millisecond)
-				require.Equal(t, testCase.expectsMedia || round < 2, f.packetCount > 0, "round %d", round)
-			}
-		})
+func (f *consentFixture) buildCheck(agent testAgent, isNominating bool) []byte {
+	forwarder := f.listener.getSession().config.Credentials
+	forwarder.UsernameFragment, forwarder.Password = forwarder.UsernameFragment+agent.restartSuffix, forwarder.Password+agent.restartSuffix
+	if isNominating {
+		return new(ice.Codec).AppendRequest(nil, ice.TransactionID{}, agent.fragment, forwarder)
 	}
+	return new(ice.Codec).AppendProbe(nil, ice.TransactionID{}, agent.fragment, forwarder)
 }
 
-func TestAlternatingAddressesShareOneConsentTimeout(t *testing.T) {
-	f := newConsentFixture(t)
-	for range 20 {
-		f.sendReport(f.newAddress)
-		f.advanceTime(500 * time.Millisecond)
-		f.sendReport(getWireAddress(f.listener.index))
-		require.True(t, f.listener.getSession().canSend())
-	}
-	require.InDelta(t, int(time.Second/audioFrameDuration), f.packetCount, 5)
+func (f *consentFixture) sendCheck(agent testAgent, isNominating bool, origin netip.AddrPort) {
+	f.loops[0].handleDatagram(f.buildCheck(agent, isNominating), origin, f.now)
 }
 
 // moveToOtherIP keeps the port, by which the fixture delivers datagrams.
@@ -100,24 +86,102 @@ func (f *consentFixture) moveToOtherIP() {
 	f.newAddress = netip.AddrPortFrom(netip.MustParseAddr("2001:db8::1"), f.newAddress.Port())
 }
 
-func TestOtherIPAddressGetsNoMediaBeforeItsConsent(t *testing.T) {
-	for name, response := range map[string][]stun.Setter{"no response": nil, "success": {stun.BindingSuccess, stun.NewShortTermIntegrity("password")}} {
-		t.Run(name, func(t *testing.T) {
-			f := newConsentFixture(t, response...)
-			f.moveToOtherIP()
-			f.sendReport(f.newAddress)
-			f.advanceTime(600 * time.Millisecond)
-			require.Equal(t, response != nil, f.packetCount > 0)
-			require.Equal(t, response != nil, f.listener.getSession().connection.consent.getConsentedIP() == f.newAddress.Addr())
-		})
+func TestNewAddressGetsMediaOnlyWithConsent(t *testing.T) {
+	success, refusal := offeredAgent.buildSuccess(), []stun.Setter{stun.BindingError, stun.CodeUnauthorized}
+	for name, testCase := range map[string]struct {
+		// agent sends nominating checks. Without one, RTCP moves the session.
+		agent        *testAgent
+		response     []stun.Setter
+		expectsMedia bool
+	}{
+		"RTCP, no response":            {nil, nil, false},
+		"RTCP, success":                {nil, success, true},
+		"check, no response":           {&offeredAgent, nil, false},
+		"check, success":               {&offeredAgent, success, true},
+		"success after ICE restart":    {&restartedAgent, restartedAgent.buildSuccess(), true},
+		"unsigned success":             {&restartedAgent, success[:1], false},
+		"other transaction":            {&offeredAgent, append([]stun.Setter{stun.TransactionID}, success...), false},
+		"refusal":                      {&offeredAgent, refusal, false},
+		"refusal of another ICE agent": {&testAgent{fragment: "restarted"}, refusal, false},
+		"refusal after ICE restart":    {&restartedAgent, refusal, false},
+		"malformed suffix":             {&testAgent{fragment: "restarted", restartSuffix: "+?"}, refusal, false},
+		"TURN server's challenge":      {&restartedAgent, []stun.Setter{stun.BindingError, stun.CodeUnauthorized, stun.NewRealm("example.org"), stun.NewNonce("nonce")}, false},
+	} {
+		for change, isOtherIP := range map[string]bool{"other port": false, "other IP": true} {
+			t.Run(name+", "+change, func(t *testing.T) {
+				f := newConsentFixture(t, testCase.response...)
+				if isOtherIP {
+					f.moveToOtherIP()
+				}
+				for round := range 6 {
+					if f.packetCount = 0; testCase.agent == nil {
+						f.sendReport(f.newAddress)
+					} else {
+						f.sendCheck(*testCase.agent, true, f.newAddress)
+					}
+					f.advanceTime(600 * time.Millisecond)
+					require.Equal(t, testCase.expectsMedia, f.packetCount > 0, "round %d", round)
+				}
+				require.Positive(t, f.requestCount)
+			})
+		}
 	}
 }
 
-func TestAdoptionSendsBeforeConsentOnlyToTheConsentedIP(t *testing.T) {
-	for name, isOtherIP := range map[string]bool{"consented IP": false, "other IP": true} {
-		t.Run(name, func(t *testing.T) {
+func TestAlternatingAddressesGiveNoMediaToTheOneWithoutConsent(t *testing.T) {
+	f := newConsentFixture(t)
+	for range 20 {
+		f.sendReport(f.newAddress)
+		f.advanceTime(500 * time.Millisecond)
+		f.sendReport(getWireAddress(f.listener.index))
+		require.True(t, f.listener.getSession().canSend())
+	}
+	require.Zero(t, f.packetCount)
+}
+
+func TestConsentPrecedesNomination(t *testing.T) {
+	f := newConsentFixture(t, offeredAgent.buildSuccess()...)
+	f.sendCheck(offeredAgent, false, f.newAddress)
+	f.advanceTime(100 * time.Millisecond)
+	require.Zero(t, f.packetCount)
+	f.sendCheck(offeredAgent, true, f.newAddress)
+	require.True(t, f.listener.getSession().canSend())
+}
+
+// The ports of the earlier generation continue their checks after an ICE restart.
+func TestConsentRequestHasTheCredentialsOfTheSelectedPath(t *testing.T) {
+	f := newConsentFixture(t)
+	selectedAddress := getWireAddress(f.listener.index)
+	f.sendCheck(restartedAgent, true, selectedAddress)
+	f.sendCheck(offeredAgent, false, netip.AddrPortFrom(netip.MustParseAddr("2001:db8::1"), selectedAddress.Port()))
+	f.sendReport(f.newAddress)
+	f.advanceTime(100 * time.Millisecond)
+	var request stun.Message
+	require.NoError(t, stun.Decode(f.lastRequest, &request))
+	require.NoError(t, stun.NewShortTermIntegrity(restartedAgent.password).Check(&request))
+	username, _ := request.Get(stun.AttrUsername)
+	require.Equal(t, "restarted:"+f.listener.getSession().config.Credentials.UsernameFragment+restartedAgent.restartSuffix, string(username))
+}
+
+func TestTURNServerConfirmsOnlyTheAllocationThatSentTheCheck(t *testing.T) {
+	f, key := newConsentFixture(t), turn.DeriveAddressKey([]byte("cluster"))
+	f.loops[0].config.TURNAddressKey = key
+	allocation := netip.AddrPortFrom(f.newAddress.Addr(), getWireAddress(f.addClient().index).Port())
+	f.loops[0].handleDatagram(key.AppendTrailer(f.buildCheck(offeredAgent, true), netip.MustParseAddr("198.51.100.7")), allocation, f.now)
+	require.Equal(t, allocation, f.listener.getSession().address)
+	require.True(t, f.listener.getSession().canSend())
+	f.sendReport(f.newAddress)
+	require.False(t, f.listener.getSession().canSend())
+}
+
+func TestAdoptionSendsWithoutConsentCheckOnlyToTheConsentedAddress(t *testing.T) {
+	for _, change := range []string{"none", "other port", "other IP"} {
+		t.Run(change, func(t *testing.T) {
 			f := newConsentFixture(t)
-			if isOtherIP {
+			switch change {
+			case "none":
+				f.newAddress = getWireAddress(f.listener.index)
+			case "other IP":
 				f.moveToOtherIP()
 			}
 			config := f.listener.getSession().config
@@ -128,19 +192,8 @@ func TestAdoptionSendsBeforeConsentOnlyToTheConsentedIP(t *testing.T) {
 			f.loops[0].handleDatagram(new(ice.Codec).AppendRequest(nil, ice.TransactionID{}, "offered", config.Credentials), f.newAddress, f.now)
 			successor := owner.sessions[config.Key]
 			require.True(t, successor.isConnected())
-			require.Equal(t, !isOtherIP, successor.canSend())
+			require.Equal(t, change == "none", successor.canSend())
+			require.Equal(t, config.Adopted.ConsentedAddress, successor.connection.encodeConsentedAddress(), "the next successor")
 		})
 	}
-}
-
-// An ICE agent of another application refuses the request as a browser does after an ICE restart.
-func TestRefusalOfAnotherICEAgentIsNoConsent(t *testing.T) {
-	knownbug.ExpectFailure(t, "rebinding-lacks-consent", "the other agent received media", func(t *testing.T) {
-		f := newConsentFixture(t, stun.BindingError, stun.CodeUnauthorized)
-		f.moveToOtherIP()
-		check := new(ice.Codec).AppendRequest(nil, ice.TransactionID{}, "restarted", f.listener.getSession().config.Credentials)
-		f.loops[0].handleDatagram(check, f.newAddress, f.now)
-		f.advanceTime(600 * time.Millisecond)
-		require.Zero(t, f.packetCount, "the other agent received media")
-	})
 }

@@ -39,10 +39,8 @@ type session struct {
 	// sendContext is nil until the handshake completes.
 	sendContext *srtp.Context
 	address     netip.AddrPort
-	// consentDeadline is when sending stops unless address consents, or zero if it has.
+	// consentDeadline is zero unless sending waits for the consent of address.
 	consentDeadline time.Duration
-	// isAwaitingConsent stops sending before consentDeadline too.
-	isAwaitingConsent bool
 
 	packetFormat
 	// isCommitted means that the member's roster entry is durable.
@@ -103,7 +101,7 @@ func (m *meeting) addSession(config SessionConfig) {
 
 func (s *session) initializeComponents() {
 	s.sendQueue = sendQueue{session: s}
-	s.connection.session, s.connection.consent.session, s.association.session, s.rtcp.session = s, s, s, s
+	s.connection.session, s.association.session, s.rtcp.session = s, s, s
 	s.viewing.session, s.succession.session, s.status.session, s.feedbackMonitor.session = s, s, s, s
 	s.batching.session, s.bandwidth.session, s.repair.session, s.slotStatus.session = s, s, s, s
 }
@@ -163,7 +161,7 @@ func (s *session) setSilent(isSilent bool) {
 }
 
 func (s *session) canSend() bool {
-	return s.isConnected() && !s.isAwaitingConsent && !s.isConsentOverdue()
+	return s.isConnected() && s.consentDeadline == 0
 }
 
 func (s *session) reportTransportState() {

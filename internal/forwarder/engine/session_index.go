@@ -98,8 +98,8 @@ func (i *sessionIndex) removeAddress(s *session, address netip.AddrPort) {
 }
 
 func (i *sessionIndex) removeSession(s *session) {
-	for _, address := range s.connection.addresses {
-		i.removeAddress(s, address)
+	for _, client := range s.connection.addresses {
+		i.removeAddress(s, client.address)
 	}
 	delete(i.byFragment, s.config.Credentials.UsernameFragment)
 }

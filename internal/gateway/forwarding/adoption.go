@@ -82,7 +82,7 @@ func (c *Coordinator) startAdoption(now time.Duration, m *member) bool {
 			Keys:               association.Keys,
 			TransportSequence:  association.TransportSequence,
 			UplinkPayloadTypes: payloadTypes,
-			ConsentedIp:        association.ConsentedIp,
+			ConsentedAddress:   association.ConsentedAddress,
 		},
 	})
 	t.isAdopted, t.payloadTypes = true, payloadTypes

@@ -62,6 +62,8 @@ type Request struct {
 	TransactionID TransactionID
 	// LocalFragment and RemoteFragment are the username fragments of the receiver and the sender.
 	LocalFragment, RemoteFragment []byte
+	// RestartSuffix follows LocalFragment in the message, and the receiver's password in the key of its integrity.
+	RestartSuffix []byte
 	// Nominated reports the USE-CANDIDATE attribute.
 	Nominated bool
 }
@@ -121,10 +123,15 @@ func (c *Codec) ParseRequest(datagram []byte) (Request, error) {
 	if !found {
 		return Request{}, errors.New("ice: USERNAME is missing or has no colon")
 	}
+	local, suffix := splitRestartSuffix(local)
+	if len(suffix) > maxRestartSuffixBytes {
+		return Request{}, fmt.Errorf("ice: the restart suffix has %d bytes, expected at most %d", len(suffix), maxRestartSuffixBytes)
+	}
 	return Request{
 		TransactionID:  c.incoming.TransactionID,
 		LocalFragment:  local,
 		RemoteFragment: remote,
+		RestartSuffix:  suffix,
 		Nominated:      c.incoming.Contains(stun.AttrUseCandidate),
 	}, nil
 }
@@ -145,22 +152,6 @@ func (c *Codec) ParseResponse(datagram []byte, remotePassword string) (Transacti
 		return TransactionID{}, err
 	}
 	return c.incoming.TransactionID, c.VerifyIntegrity(remotePassword)
-}
-
-// ParseUnauthorizedResponse decodes a binding error response with code 401, and returns its transaction ID.
-// It rejects the challenge for long-term credentials (RFC 8489 section 9.2.4), which comes from a TURN server and from no ICE agent.
-func (c *Codec) ParseUnauthorizedResponse(datagram []byte) (TransactionID, error) {
-	if err := c.decodeMessage(datagram, stun.BindingError); err != nil {
-		return TransactionID{}, err
-	}
-	var attribute stun.ErrorCodeAttribute
-	if attribute.GetFrom(&c.incoming) != nil || attribute.Code != stun.CodeUnauthorized {
-		return TransactionID{}, fmt.Errorf("ice: ERROR-CODE is %d, expected %d", attribute.Code, stun.CodeUnauthorized)
-	}
-	if c.incoming.Contains(stun.AttrRealm) {
-		return TransactionID{}, errors.New("ice: the error response has REALM, expected short-term credentials")
-	}
-	return c.incoming.TransactionID, nil
 }
 
 func (c *Codec) decodeMessage(datagram []byte, expected stun.MessageType) error {
