@@ -150,7 +150,7 @@ type EncoderTarget struct {
 	// LayerCount is the number of demanded layers that the uplink can carry, and at least 1.
 	LayerCount int
 	// UplinkKbps is the estimated IP rate of the uplink, for all sources together. It is at most the forwarder's
-	// rate limit, once a source has exceeded that. The forwarder pauses a source that continues to.
+	// rate limit, once this source has exceeded that on the current transport. The forwarder pauses a source that continues to.
 	UplinkKbps int
 	// QueueDelay is the time that the packets in the pacer need at the estimated rate, or the age of the oldest if that is more.
 	QueueDelay time.Duration

@@ -63,6 +63,8 @@ type videoStream struct {
 	// layerCount is the number of layers of the previous picture. It is zero before the first keyframe.
 	layerCount          int
 	isKeyframeRequested bool
+	// rateLimitKbps is that of the forwarder's last REMB message for this stream, or zero.
+	rateLimitKbps int
 }
 
 // enqueuePicture packetizes a picture and returns the IP size of its packets.

@@ -32,8 +32,6 @@ type publisherState struct {
 	sources [videoSourceCount]publishedSource
 	// uplinkKbps is the latest estimate, with which an adopted transport starts.
 	uplinkKbps int
-	// rateLimitKbps is that of a forwarder's last REMB message, or zero.
-	rateLimitKbps int
 }
 
 type publishedSource struct {
@@ -105,8 +103,8 @@ func (e *Engine) GetEncoderTarget(now time.Duration, kind signaling.SourceKind) 
 	target.MaxKeyframeBytes = sender.computeMaxKeyframeBytes(now)
 	target.QueueDelay = time.Duration(sender.queuedBytes*8) * time.Millisecond / time.Duration(target.UplinkKbps)
 	target.QueueDelay = max(target.QueueDelay, stream.measureQueueAge(now))
-	if limitKbps := e.media.publisher.rateLimitKbps; limitKbps > 0 {
-		target.UplinkKbps = min(target.UplinkKbps, limitKbps)
+	if stream.rateLimitKbps > 0 {
+		target.UplinkKbps = min(target.UplinkKbps, stream.rateLimitKbps)
 	}
 	return target
 }

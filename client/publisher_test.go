@@ -212,3 +212,21 @@ func TestPassRateLimitToEncoder(t *testing.T) {
 	forwarder.sendRTCP(new(rtcp.RawPacket(rtcppacket.AppendRateLimit(nil, 1, getUplinkSSRC(signaling.SourceCamera), limitKbps))))
 	require.InEpsilon(t, limitKbps, h.getCameraTarget().UplinkKbps, 0.01)
 }
+
+func TestRateLimitEndsWithItsTransport(t *testing.T) {
+	const limitKbps = initialUplinkKbps / 2
+	h, forwarder := startConnected(t)
+	h.raiseUplinkEstimate()
+	forwarder.sendRTCP(new(rtcp.RawPacket(rtcppacket.AppendRateLimit(nil, 1, getUplinkSSRC(signaling.SourceCamera), limitKbps))))
+	h.rehome(1, buildAssignment(2, 1, 2), true)
+	require.GreaterOrEqual(t, h.getCameraTarget().UplinkKbps, initialUplinkKbps)
+}
+
+func TestRateLimitOfOneSourceLeavesTheOthers(t *testing.T) {
+	h, forwarder := startConnected(t)
+	h.raiseUplinkEstimate()
+	for _, kind := range []signaling.SourceKind{signaling.SourceMicrophone, signaling.SourceScreen} {
+		forwarder.sendRTCP(new(rtcp.RawPacket(rtcppacket.AppendRateLimit(nil, 1, getUplinkSSRC(kind), measuredUplinkKbps/2))))
+		require.Equal(t, measuredUplinkKbps, h.getCameraTarget().UplinkKbps, "after the limit of %v", kind)
+	}
+}

@@ -110,7 +110,11 @@ func (s *sender) handleRTCPPacket(now time.Duration, packet []byte) {
 			stream.isKeyframeRequested = true
 		}
 	case *rtcp.ReceiverEstimatedMaximumBitrate:
-		s.transport.media.publisher.rateLimitKbps = max(int(feedback.Bitrate/1000), 1)
+		for _, ssrc := range feedback.SSRCs {
+			if stream := s.findVideoStream(ssrc); stream != nil {
+				stream.rateLimitKbps = max(int(feedback.Bitrate/1000), 1)
+			}
+		}
 	case *rtcp.TransportLayerNack:
 		stream := s.findVideoStream(feedback.MediaSSRC)
 		for _, pair := range feedback.Nacks {
