@@ -10,7 +10,8 @@ import { PathProber, RefusalError } from './path_prober.js';
 
 /** @typedef {'good' | 'warning' | 'bad' | 'pending'} State */
 /** @typedef {{purpose: keyof typeof PURPOSE_TEXTS, ports: string, hosts: string[]}} FirewallRule */
-/** @typedef {{token: string, rules: FirewallRule[], down_turn_urls?: string[]}} Run */
+/** @typedef {{token: string, rules: FirewallRule[], down_turn_urls?: string[], unreachable_turn_urls?: string[]}} Run */
+/** @typedef {'blocked' | 'unavailable' | 'undecided'} Failure The fault of the network, of the service, or of either. */
 
 const NETWORK_CHECKS = ['gateway', 'udp', 'tcp', 'turn', 'bandwidth'];
 const PURPOSE_TEXTS = defineMessages({ gateway: 'Sign-in and chat (WebSocket)', udp: 'Media over UDP', tcp: 'Media over TCP', turn: 'Media over TLS' });
@@ -20,6 +21,7 @@ const VERDICT_TEXTS = defineMessages({
   narrow: 'Classes work here, but the line is too slow for full video quality.',
   unmeasured: 'Classes can connect, but the bandwidth could not be measured.',
   blocked: 'This network blocks classes. Allow the connections below in the firewall.',
+  undecided: 'Classes cannot connect from here. Allow the connections below in the firewall. If they are allowed, tell the operator of the service.',
   invalidLink: 'This link is incomplete or has expired. Ask the operator of the service for a new one.',
   unavailable: 'The service cannot run the test now. Try again in a minute.',
 });
@@ -83,21 +85,30 @@ async function checkDirectPath(prober, protocol) {
 /**
  * @param {PathProber} prober
  * @param {string} token That of the link.
- * @returns {Promise<boolean | undefined>} Undefined if all the service's TURN servers are down.
+ * @returns {Promise<'works' | Failure>}
  */
 async function checkTURN(prober, token) {
   if (!prober.turn) {
     renderCheck('turn', 'warning', translate('The service has no TURN server.'));
-    return false;
+    return 'blocked';
   }
   renderCheck('turn', 'pending', translate('Testing…'));
   const probes = [];
   for (const url of prober.turn.urls) probes.push({ url, result: await prober.probePath('udp', url) });
-  const { down_turn_urls: downURLs = [] } = probes.every(({ result }) => result) ? {} : await startRun(token, true);
-  const results = probes.filter(({ url, result }) => result || !downURLs.includes(url)).map(({ result }) => result);
-  if (results.length > 0) return renderPath('turn', results);
+  const { down_turn_urls: downURLs = [], unreachable_turn_urls: unreachableURLs = [] } = probes.every(({ result }) => result) ? {} : await startRun(token, true);
+  const omittedURLs = [...downURLs, ...unreachableURLs, ...prober.answeringTURNURLs];
+  const results = probes.filter(({ url, result }) => result || !omittedURLs.includes(url)).map(({ result }) => result);
+  if (results.length > 0) return renderPath('turn', results) ? 'works' : 'blocked';
+  if (prober.answeringTURNURLs.size > 0) {
+    renderCheck('turn', 'warning', translate('The service’s TURN servers answer, but do not relay media.'));
+    return 'unavailable';
+  }
+  if (probes.some(({ url }) => unreachableURLs.includes(url))) {
+    renderCheck('turn', 'warning', translate('Either the service’s TURN servers are down, or this network blocks them.'));
+    return 'undecided';
+  }
   renderCheck('turn', 'warning', translate('Not tested, because the service’s TURN servers are down.'));
-  return undefined;
+  return 'unavailable';
 }
 
 /**
@@ -116,7 +127,7 @@ function renderPath(id, results) {
 /**
  * @param {string} token That of the link.
  * @param {number} [attemptCount] A gateway that restarts or stalls also closes its WebSockets.
- * @returns {Promise<'udp' | 'other' | 'unknown' | null>} The best path that works. Rejected after a failure of the service.
+ * @returns {Promise<'udp' | 'other' | Failure>} The best path that works, or why none does. Rejected after a failure of the service.
  */
 async function checkPaths(token, attemptCount = MAX_ATTEMPT_COUNT) {
   const run = await startRun(token);
@@ -127,17 +138,16 @@ async function checkPaths(token, attemptCount = MAX_ATTEMPT_COUNT) {
     renderCheck('gateway', 'good', translate('Works'));
     const hasUDP = await checkDirectPath(prober, 'udp');
     const hasTCP = await checkDirectPath(prober, 'tcp');
-    const hasTURN = await checkTURN(prober, token);
+    const turnResult = await checkTURN(prober, token);
     if (hasUDP) return 'udp';
-    if (hasTCP || hasTURN) return 'other';
-    return hasTURN === undefined ? 'unknown' : null;
+    return hasTCP || turnResult === 'works' ? 'other' : turnResult;
   } catch (error) {
     if (attemptCount > 1) return sleep(RETRY_DELAY_MS).then(() => checkPaths(token, attemptCount - 1));
     if (error instanceof RefusalError) throw error;
     // Only a gateway that still answers over HTTP shows that the network blocks its WebSocket.
     await startRun(token);
     renderCheck('gateway', 'bad', translate('Blocked'));
-    return null;
+    return 'blocked';
   } finally {
     prober.leave();
   }
@@ -167,9 +177,9 @@ async function checkBandwidth(token) {
  */
 async function checkNetwork(token) {
   const bestPath = await checkPaths(token);
-  if (bestPath === 'unknown') return ['bad', 'unavailable'];
+  if (bestPath === 'unavailable') return ['bad', 'unavailable'];
   const studentCount = await checkBandwidth(token);
-  if (!bestPath) return ['bad', 'blocked'];
+  if (bestPath === 'blocked' || bestPath === 'undecided') return ['bad', bestPath];
   if (bestPath !== 'udp') return ['warning', 'withoutUDP'];
   if (studentCount === null) return ['warning', 'unmeasured'];
   return studentCount > 0 ? ['good', 'good'] : ['warning', 'narrow'];

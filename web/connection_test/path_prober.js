@@ -5,6 +5,8 @@ import { PATH, SUBPROTOCOL } from '../client/protocol.js';
 const REQUEST_TIMEOUT_MS = 15_000;
 /** Covers TLS, an allocation, ICE and DTLS at a round trip of 500 ms. */
 const CONNECT_TIMEOUT_MS = 6000;
+/** A browser reports its own failures to gather a candidate with codes outside this range. */
+const [MIN_STUN_ERROR_CODE, MAX_STUN_ERROR_CODE] = [300, 699];
 
 /** The gateway has answered with an error, so the network is not at fault. */
 export class RefusalError extends Error {}
@@ -13,6 +15,8 @@ export class RefusalError extends Error {}
 export class PathProber {
   /** @type {NonNullable<ServerMessage['joined']>['turn']} */
   turn;
+  /** @type {Set<string>} The TURN servers that have granted or refused an allocation, and so are not blocked. */
+  answeringTURNURLs = new Set();
   #socket = new WebSocket(`${location.origin.replace(/^http/, 'ws')}${PATH}`, SUBPROTOCOL);
   #lastRequestID = 0;
   #lastTransportID = 0;
@@ -49,6 +53,10 @@ export class PathProber {
    */
   async #runProbe(protocol, turnURL, failedForwarder) {
     const peerConnection = new RTCPeerConnection(turnURL ? { iceTransportPolicy: 'relay', iceServers: [{ ...this.turn, urls: turnURL }] } : {});
+    if (turnURL) {
+      peerConnection.onicecandidate = ({ candidate }) => candidate?.type === 'relay' && this.answeringTURNURLs.add(turnURL);
+      peerConnection.onicecandidateerror = ({ errorCode }) => errorCode >= MIN_STUN_ERROR_CODE && errorCode <= MAX_STUN_ERROR_CODE && this.answeringTURNURLs.add(turnURL);
+    }
     try {
       peerConnection.addTransceiver('audio', { direction: 'recvonly' });
       await peerConnection.setLocalDescription();

@@ -54,8 +54,10 @@ type Run struct {
 	Token string         `json:"token"`
 	Rules []FirewallRule `json:"rules"`
 	// DownTURNURLs has the cluster's own TURN servers that do not report to the leader. Rules omits them.
-	// With the parameter probe_turn, it also has the external ones that do not answer the gateway.
 	DownTURNURLs []string `json:"down_turn_urls,omitempty"`
+	// UnreachableTURNURLs needs the parameter probe_turn. It has the external servers that do not answer the gateway,
+	// which may be down, or blocked by the gateway's own firewall.
+	UnreachableTURNURLs []string `json:"unreachable_turn_urls,omitempty"`
 }
 
 // FirewallRule lists the destinations of one role that have the same ports.
@@ -136,7 +138,7 @@ func (h *handler) startRun(writer http.ResponseWriter, request *http.Request) {
 		}
 	}
 	if request.URL.Query().Has("probe_turn") {
-		run.DownTURNURLs = append(run.DownTURNURLs, listDownExternalURLs(request.Context(), h.TURNServers)...)
+		run.UnreachableTURNURLs = listUnreachableExternalURLs(request.Context(), h.TURNServers)
 	}
 	run.Rules = buildRules(h.ListGatewayURLs(), directory.GetForwarders(), turnServers)
 	writer.Header().Set("Content-Type", "application/json")

@@ -3,7 +3,6 @@ package connectiontest
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"io"
 	"net"
@@ -23,8 +22,8 @@ const (
 	stunHeaderBytes  = 20
 )
 
-// listDownExternalURLs returns the URLs of the external servers that do not answer this gateway.
-func listDownExternalURLs(ctx context.Context, servers []config.TURNServer) []string {
+// listUnreachableExternalURLs returns the URLs of the external servers that do not answer this gateway.
+func listUnreachableExternalURLs(ctx context.Context, servers []config.TURNServer) []string {
 	ctx, cancel := context.WithTimeout(ctx, turnProbeTimeout)
 	defer cancel()
 	urls := make([]string, len(servers))
@@ -32,8 +31,7 @@ func listDownExternalURLs(ctx context.Context, servers []config.TURNServer) []st
 	for index, server := range servers {
 		if server.Name == "" {
 			probes.Go(func() {
-				// Browsers may trust an authority that this host does not know.
-				if err := probeTURNServer(ctx, server); err != nil && !errors.As(err, new(x509.UnknownAuthorityError)) {
+				if probeTURNServer(ctx, server) != nil {
 					urls[index] = server.URL
 				}
 			})

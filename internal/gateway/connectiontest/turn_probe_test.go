@@ -29,9 +29,9 @@ func TestListOnlyExternalTURNServersWithoutSTUNResponse(t *testing.T) {
 	}
 	untrusted := httptest.NewTLSServer(http.NotFoundHandler())
 	defer untrusted.Close()
-	downURLs := []string{startServer(nil), startServer([]byte("HTTP/1.1 400 Bad Request\r\n\r\n"))}
-	require.Equal(t, downURLs, listDownExternalURLs(t.Context(), []config.TURNServer{
-		{URL: downURLs[0]}, {URL: downURLs[1]}, {URL: startServer(nil), Name: "own"}, {URL: "turns:" + untrusted.Listener.Addr().String()},
+	downURLs := []string{startServer(nil), startServer([]byte("HTTP/1.1 400 Bad Request\r\n\r\n")), "turns:" + untrusted.Listener.Addr().String()}
+	require.Equal(t, downURLs, listUnreachableExternalURLs(t.Context(), []config.TURNServer{
+		{URL: downURLs[0]}, {URL: downURLs[1]}, {URL: startServer(nil), Name: "own"}, {URL: downURLs[2]},
 		{URL: startServer(stun.MustBuild(stun.TransactionID, stun.NewType(stun.MethodAllocate, stun.ClassErrorResponse), stun.CodeUnauthorized).Raw)},
 	}))
 }
