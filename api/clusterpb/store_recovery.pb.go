@@ -1142,7 +1142,9 @@ const file_galemeet_cluster_v1_store_recovery_proto_rawDesc = "" +
 	"\x0eAllowBootstrap\x12*.galemeet.cluster.v1.AllowBootstrapRequest\x1a+.galemeet.cluster.v1.AllowBootstrapResponse\x12x\n" +
 	"\x13HashUnmigratedStore\x12/.galemeet.cluster.v1.HashUnmigratedStoreRequest\x1a0.galemeet.cluster.v1.HashUnmigratedStoreResponse\x12u\n" +
 	"\x12CheckShardAddition\x12..galemeet.cluster.v1.CheckShardAdditionRequest\x1a/.galemeet.cluster.v1.CheckShardAdditionResponse\x12l\n" +
-	"\x0fGetStartFailure\x12+.galemeet.cluster.v1.GetStartFailureRequest\x1a,.galemeet.cluster.v1.GetStartFailureResponseB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
+	"\x0fGetStartFailure\x12+.galemeet.cluster.v1.GetStartFailureRequest\x1a,.galemeet.cluster.v1.GetStartFailureResponse2\x85\x01\n" +
+	"\fGatewayPaths\x12u\n" +
+	"\x12CheckShardAddition\x12..galemeet.cluster.v1.CheckShardAdditionRequest\x1a/.galemeet.cluster.v1.CheckShardAdditionResponseB5Z3github.com/galewood-learning/galemeet/api/clusterpbb\x06proto3"
 
 var (
 	file_galemeet_cluster_v1_store_recovery_proto_rawDescOnce sync.Once
@@ -1189,14 +1191,16 @@ var file_galemeet_cluster_v1_store_recovery_proto_depIdxs = []int32{
 	7,  // 9: galemeet.cluster.v1.StoreRecovery.HashUnmigratedStore:input_type -> galemeet.cluster.v1.HashUnmigratedStoreRequest
 	2,  // 10: galemeet.cluster.v1.StoreRecovery.CheckShardAddition:input_type -> galemeet.cluster.v1.CheckShardAdditionRequest
 	0,  // 11: galemeet.cluster.v1.StoreRecovery.GetStartFailure:input_type -> galemeet.cluster.v1.GetStartFailureRequest
-	12, // 12: galemeet.cluster.v1.StoreRecovery.GetLogStatus:output_type -> galemeet.cluster.v1.GetLogStatusResponse
-	14, // 13: galemeet.cluster.v1.StoreRecovery.ExportState:output_type -> galemeet.cluster.v1.ExportStateResponse
-	10, // 14: galemeet.cluster.v1.StoreRecovery.AllowBootstrap:output_type -> galemeet.cluster.v1.AllowBootstrapResponse
-	8,  // 15: galemeet.cluster.v1.StoreRecovery.HashUnmigratedStore:output_type -> galemeet.cluster.v1.HashUnmigratedStoreResponse
-	3,  // 16: galemeet.cluster.v1.StoreRecovery.CheckShardAddition:output_type -> galemeet.cluster.v1.CheckShardAdditionResponse
-	1,  // 17: galemeet.cluster.v1.StoreRecovery.GetStartFailure:output_type -> galemeet.cluster.v1.GetStartFailureResponse
-	12, // [12:18] is the sub-list for method output_type
-	6,  // [6:12] is the sub-list for method input_type
+	2,  // 12: galemeet.cluster.v1.GatewayPaths.CheckShardAddition:input_type -> galemeet.cluster.v1.CheckShardAdditionRequest
+	12, // 13: galemeet.cluster.v1.StoreRecovery.GetLogStatus:output_type -> galemeet.cluster.v1.GetLogStatusResponse
+	14, // 14: galemeet.cluster.v1.StoreRecovery.ExportState:output_type -> galemeet.cluster.v1.ExportStateResponse
+	10, // 15: galemeet.cluster.v1.StoreRecovery.AllowBootstrap:output_type -> galemeet.cluster.v1.AllowBootstrapResponse
+	8,  // 16: galemeet.cluster.v1.StoreRecovery.HashUnmigratedStore:output_type -> galemeet.cluster.v1.HashUnmigratedStoreResponse
+	3,  // 17: galemeet.cluster.v1.StoreRecovery.CheckShardAddition:output_type -> galemeet.cluster.v1.CheckShardAdditionResponse
+	1,  // 18: galemeet.cluster.v1.StoreRecovery.GetStartFailure:output_type -> galemeet.cluster.v1.GetStartFailureResponse
+	3,  // 19: galemeet.cluster.v1.GatewayPaths.CheckShardAddition:output_type -> galemeet.cluster.v1.CheckShardAdditionResponse
+	13, // [13:20] is the sub-list for method output_type
+	6,  // [6:13] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -1216,7 +1220,7 @@ func file_galemeet_cluster_v1_store_recovery_proto_init() {
 			NumEnums:      0,
 			NumMessages:   17,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_galemeet_cluster_v1_store_recovery_proto_goTypes,
 		DependencyIndexes: file_galemeet_cluster_v1_store_recovery_proto_depIdxs,

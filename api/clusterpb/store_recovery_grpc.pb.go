@@ -329,3 +329,111 @@ var StoreRecovery_ServiceDesc = grpc.ServiceDesc{
 	},
 	Metadata: "galemeet/cluster/v1/store_recovery.proto",
 }
+
+const (
+	GatewayPaths_CheckShardAddition_FullMethodName = "/galemeet.cluster.v1.GatewayPaths/CheckShardAddition"
+)
+
+// GatewayPathsClient is the client API for GatewayPaths service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// GatewayPaths is served by every gateway.
+type GatewayPathsClient interface {
+	// Checks, before any meeting waits, the gateway's paths to a new shard.
+	CheckShardAddition(ctx context.Context, in *CheckShardAdditionRequest, opts ...grpc.CallOption) (*CheckShardAdditionResponse, error)
+}
+
+type gatewayPathsClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewGatewayPathsClient(cc grpc.ClientConnInterface) GatewayPathsClient {
+	return &gatewayPathsClient{cc}
+}
+
+func (c *gatewayPathsClient) CheckShardAddition(ctx context.Context, in *CheckShardAdditionRequest, opts ...grpc.CallOption) (*CheckShardAdditionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckShardAdditionResponse)
+	err := c.cc.Invoke(ctx, GatewayPaths_CheckShardAddition_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// GatewayPathsServer is the server API for GatewayPaths service.
+// All implementations must embed UnimplementedGatewayPathsServer
+// for forward compatibility.
+//
+// GatewayPaths is served by every gateway.
+type GatewayPathsServer interface {
+	// Checks, before any meeting waits, the gateway's paths to a new shard.
+	CheckShardAddition(context.Context, *CheckShardAdditionRequest) (*CheckShardAdditionResponse, error)
+	mustEmbedUnimplementedGatewayPathsServer()
+}
+
+// UnimplementedGatewayPathsServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedGatewayPathsServer struct{}
+
+func (UnimplementedGatewayPathsServer) CheckShardAddition(context.Context, *CheckShardAdditionRequest) (*CheckShardAdditionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckShardAddition not implemented")
+}
+func (UnimplementedGatewayPathsServer) mustEmbedUnimplementedGatewayPathsServer() {}
+func (UnimplementedGatewayPathsServer) testEmbeddedByValue()                      {}
+
+// UnsafeGatewayPathsServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to GatewayPathsServer will
+// result in compilation errors.
+type UnsafeGatewayPathsServer interface {
+	mustEmbedUnimplementedGatewayPathsServer()
+}
+
+func RegisterGatewayPathsServer(s grpc.ServiceRegistrar, srv GatewayPathsServer) {
+	// If the following call panics, it indicates UnimplementedGatewayPathsServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&GatewayPaths_ServiceDesc, srv)
+}
+
+func _GatewayPaths_CheckShardAddition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckShardAdditionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GatewayPathsServer).CheckShardAddition(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: GatewayPaths_CheckShardAddition_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GatewayPathsServer).CheckShardAddition(ctx, req.(*CheckShardAdditionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// GatewayPaths_ServiceDesc is the grpc.ServiceDesc for GatewayPaths service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var GatewayPaths_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "galemeet.cluster.v1.GatewayPaths",
+	HandlerType: (*GatewayPathsServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "CheckShardAddition",
+			Handler:    _GatewayPaths_CheckShardAddition_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "galemeet/cluster/v1/store_recovery.proto",
+}

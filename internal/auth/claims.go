@@ -45,6 +45,8 @@ type Claims struct {
 	LessonID int64
 	// IssuerTokenID, if set, is the ID of the API token whose revocation also revokes this token.
 	IssuerTokenID string
+	// RequiresUnregisteredSchool revokes the token once the ParseSchoolName of MeetingID is registered, which its issuer does not cover.
+	RequiresUnregisteredSchool bool
 }
 
 // Validate returns an error that names the first invalid field.

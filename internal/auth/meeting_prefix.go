@@ -56,3 +56,8 @@ func IsSchoolMeeting(meetingID string, sortedNames []string) bool {
 }
 
 func isIDSeparator(character byte) bool { return strings.IndexByte(IDSeparators, character) >= 0 }
+
+// IsInNestedName reports whether a token with prefix, which must match meetingID, covers it only while its school's name is unregistered.
+func IsInNestedName(meetingID, prefix string) bool {
+	return prefix != "" && len(ParseSchoolName(meetingID)) > len(prefix)
+}

@@ -45,7 +45,8 @@ type payload struct {
 	SkipsLobby   bool           `json:"skips_lobby,omitempty"`
 	LessonID     int64          `json:"lesson,omitempty"`
 	// IssuerTokenID is not the registered claim iss, to which portals may give any value.
-	IssuerTokenID string `json:"issuer_token_id,omitempty"`
+	IssuerTokenID              string `json:"issuer_token_id,omitempty"`
+	RequiresUnregisteredSchool bool   `json:"unregistered_school,omitempty"`
 	// The remaining claims belong to API tokens.
 	Scopes          []Scope `json:"scopes,omitempty"`
 	MeetingIDPrefix string  `json:"meeting_prefix,omitempty"`
@@ -66,6 +67,8 @@ func (k *Keyring) IssueToken(claims Claims) (string, error) {
 		SkipsLobby:    claims.SkipsLobby,
 		LessonID:      claims.LessonID,
 		IssuerTokenID: claims.IssuerTokenID,
+
+		RequiresUnregisteredSchool: claims.RequiresUnregisteredSchool,
 	}
 	if !claims.NotBefore.IsZero() {
 		content.NotBefore = jwt.NewNumericDate(claims.NotBefore)
@@ -92,6 +95,8 @@ func (k *Keyring) VerifyToken(token string, now time.Time) (Claims, error) {
 		SkipsLobby:    content.SkipsLobby,
 		LessonID:      content.LessonID,
 		IssuerTokenID: content.IssuerTokenID,
+
+		RequiresUnregisteredSchool: content.RequiresUnregisteredSchool,
 	}
 	claims.TokenID = GetTokenID(token)
 	if content.IssuedAt != nil {

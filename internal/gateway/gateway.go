@@ -18,6 +18,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/captions"
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/gateway/admin"
 	"github.com/galewood-learning/galemeet/internal/gateway/connectiontest"
 	"github.com/galewood-learning/galemeet/internal/gateway/forwarderlink"
@@ -132,6 +133,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	endpoint := &signalEndpoint{hub: socket.NewHub(clientListener.gate.IsCongested), metrics: counters, refusals: refusals, slots: &connectionSlots{limits: limits}}
 	g := newGateway(environment, options, keyring, endpoint, rosterstore.New(committer))
 	g.store, g.cluster.shards = storeClient, storeClient.GetShards()
+	g.revocations.CheckSchoolUnregistered = g.schools.CheckUnregistered
 	g.registry.services.TURN = turn.Issuer{Servers: environment.Config.TURN.Servers, Secret: turnSecret}
 	g.nonces = &lti.NonceStore{Client: storeClient, Committer: committer}
 	environment.SetReadinessCheck(g.checkStoreIsolation)
@@ -233,6 +235,7 @@ func (g *gateway) serve(ctx context.Context, clientListener, controlListener net
 	})
 	controlServer := g.environment.Network.NewServer(pki.RoleGateway, pki.RoleOperator)
 	clusterpb.RegisterGatewayServer(controlServer, g.service)
+	clusterpb.RegisterGatewayPathsServer(controlServer, clusternet.GatewayPathsServer{Network: g.environment.Network})
 	providers := providerexchange.NewMonitor(g.environment)
 	defer providers.Close()
 	publicServer := newPublicServer(g.newHandler(providers), g.environment.Logger, g.metrics.httpErrors, g.endpoint.slots.limits.maxQueueLength/2)

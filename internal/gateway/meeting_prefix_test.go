@@ -1,14 +1,17 @@
 package gateway_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/client"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
 )
 
@@ -32,7 +35,26 @@ func TestPrefixOmitsOnlyRegisteredSchoolOnRealCluster(t *testing.T) {
 		}, stepTimeout, pollInterval, path)
 	}
 
+	earlierTokens := map[string]string{}
+	for _, meetingID := range []string{ownID, registeredID} {
+		var issued struct{ Token string }
+		require.NoError(t, json.Unmarshal([]byte(c.callAPI(t, http.StatusOK, http.MethodPost, "/v1/tokens", formatTokenRequest(meetingID))), &issued))
+		earlierTokens[meetingID] = issued.Token
+	}
+	joinWithEarlierToken := func(meetingID string) error {
+		member, err := client.Join(t.Context(), client.Config{GatewayURLs: c.GetGatewayURLs(""), Token: earlierTokens[meetingID], DisableMedia: true, JoinTimeout: stepTimeout}, c.httpClient)
+		if err == nil {
+			member.Close()
+		}
+		return err
+	}
+	require.NoError(t, joinWithEarlierToken(registeredID))
+
 	c.registerSchool(t, "district-b")
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		assert.ErrorContains(collector, joinWithEarlierToken(registeredID), `before "district-b" was registered`)
+	}, stepTimeout, pollInterval)
+	require.NoError(t, joinWithEarlierToken(ownID))
 	for _, path := range listPaths {
 		body := c.callAPI(t, http.StatusOK, http.MethodGet, path, "")
 		require.Contains(t, body, ownID, path)

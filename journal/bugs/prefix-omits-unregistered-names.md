@@ -12,4 +12,6 @@
 
 **Cost.** Up to two reads of the global group for a token whose prefix is a valid school name: in each list across meetings, and for an ID with a longer name before its period. Not measured. Two portals that have only tokens for `school-1` and `school-1-b` nest again, as in b5090c41 and as their IDs without a period always did; the prefix `school-1.` separates them. So does a school whose registration a restore has lost, until it is registered again.
 
+**Why unregistered prefixes must nest.** A district's token with the prefix `school-1` beside a school's with `school-1-b` is the released manual's use, and has the same claims and requests as two unrelated schools with those names. The command that issues a token does not contact the cluster either. So no rule separates the second pair without breaking the first. The operator states the difference, by registering `school-1-b` or by ending each prefix with a period.
+
 **Test.** `TestPrefixOmitsOnlyRegisteredSchoolOnRealCluster`, `TestPrefixCoversIDWhosePeriodFollowsNoSchoolName`, `TestPrefixSelectsTheMeetingsOfItsToken`.

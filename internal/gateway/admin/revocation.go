@@ -97,6 +97,8 @@ func parseRevocationKey(key string) revocation {
 
 // Revocations is a gateway's copy of the revocations of tokens. It is safe for concurrent use.
 type Revocations struct {
+	// CheckSchoolUnregistered, if set before the first use, returns an error unless it is known that no school has name.
+	CheckSchoolUnregistered func(name string) *signaling.Error
 	// current is nil until the store has been read.
 	current atomic.Pointer[revocationSet]
 	// needsRepair is set by each snapshot, which may be that of a restored store.
@@ -225,6 +227,11 @@ func (r *Revocations) checkRecentCopy(check func(*revocationSet) *signaling.Erro
 //
 // The cutoff of a restore does not apply to a token without the optional iat claim, because it would refuse all later tokens of that portal too.
 func (r *Revocations) CheckSessionToken(claims *auth.Claims) *signaling.Error {
+	if claims.RequiresUnregisteredSchool && r.CheckSchoolUnregistered != nil {
+		if refusal := r.CheckSchoolUnregistered(auth.ParseSchoolName(claims.MeetingID)); refusal != nil {
+			return refusal
+		}
+	}
 	switch current := r.current.Load(); {
 	case current == nil:
 		return errRevocationsUnknown

@@ -87,7 +87,7 @@ func (i TokenIssuer) IssueTokens(ctx context.Context, caller *auth.Caller, meeti
 	if err != nil {
 		return nil, err
 	}
-	claims.IssuerTokenID = caller.TokenID
+	claims.IssuerTokenID, claims.RequiresUnregisteredSchool = caller.TokenID, auth.IsInNestedName(meetingID, caller.MeetingIDPrefix)
 	tokens, changes, indexesByID := make([]IssuedToken, len(participants)), []Change{}, map[string]int{}
 	for index, participant := range participants {
 		participant.Role = cmp.Or(participant.Role, signaling.RoleStudent)

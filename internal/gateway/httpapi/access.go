@@ -62,7 +62,7 @@ func (r *apiRequest) authorizeMeeting(meetingID string) error {
 		return forbid("the token permits only meeting IDs whose prefix %q ends at one of %s", r.caller.MeetingIDPrefix, auth.IDSeparators)
 	}
 	// Other IDs are in no nested school, so they need no read of the store.
-	if len(auth.ParseSchoolName(meetingID)) <= len(r.caller.MeetingIDPrefix) {
+	if !auth.IsInNestedName(meetingID, r.caller.MeetingIDPrefix) {
 		return nil
 	}
 	names, err := r.listNestedSchoolNames()

@@ -48,6 +48,17 @@ func (s *Schools) Follow(ctx context.Context, client *store.Client, logger *slog
 	})
 }
 
+// CheckUnregistered is admin.Revocations.CheckSchoolUnregistered.
+func (s *Schools) CheckUnregistered(name string) *signaling.Error {
+	switch records := s.recordsByKey.Load(); {
+	case records == nil:
+		return errSchoolsUnknown
+	case (*records)[store.SchoolPrefix+name] != nil:
+		return &signaling.Error{Code: signaling.CodeInvalidToken, Message: fmt.Sprintf("the token was issued for another school, before %q was registered; issue a new one", name)}
+	}
+	return nil
+}
+
 // Services is what the adapters use of their gateway.
 type Services struct {
 	admin.TokenIssuer

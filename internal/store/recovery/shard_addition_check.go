@@ -11,11 +11,13 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
@@ -25,9 +27,6 @@ import (
 
 // The moving meetings wait until the new shard serves, and an addition cannot be canceled once a member starts. The members
 // first use their ports, their disks and most of their paths during that wait, so they are checked before it.
-
-// pathCheckTimeout lets TCP repeat one lost SYN.
-const pathCheckTimeout = 2 * time.Second
 
 // CheckShardAddition implements clusterpb.StoreRecoveryServer.
 func (m *Manager) CheckShardAddition(ctx context.Context, request *clusterpb.CheckShardAdditionRequest) (*clusterpb.CheckShardAdditionResponse, error) {
@@ -39,20 +38,7 @@ func (m *Manager) CheckShardAddition(ctx context.Context, request *clusterpb.Che
 			return nil, status.Error(codes.FailedPrecondition, err.Error())
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, pathCheckTimeout)
-	defer cancel()
-	reachedAddresses := make([]string, len(request.GetAddresses()))
-	var dials sync.WaitGroup
-	for index, address := range request.GetAddresses() {
-		dials.Go(func() {
-			if connection, err := m.environment.Network.DialTCP(ctx, address); err == nil {
-				reachedAddresses[index] = address
-				_ = connection.Close() // It has carried no data.
-			}
-		})
-	}
-	dials.Wait()
-	return &clusterpb.CheckShardAdditionResponse{ReachedAddresses: slices.DeleteFunc(reachedAddresses, func(address string) bool { return address == "" })}, nil
+	return m.environment.Network.CheckPaths(ctx, request), nil
 }
 
 func (m *Manager) checkNewShardMember(ctx context.Context, databaseBytes int64) error {
@@ -67,7 +53,7 @@ func (m *Manager) checkNewShardMember(ctx context.Context, databaseBytes int64) 
 		return err
 	}
 	defer global.Close()
-	ctx, cancel := context.WithTimeout(ctx, pathCheckTimeout)
+	ctx, cancel := context.WithTimeout(ctx, clusternet.PathCheckTimeout)
 	defer cancel()
 	if _, err := global.ReadEntry(ctx, store.ShardAdditionKey); err != nil {
 		return fmt.Errorf("it cannot read from the global controllers of its cluster file: %w", err)
@@ -151,7 +137,46 @@ func checkAddition(ctx context.Context, environment *node.Environment, global *s
 	if errs := checkMembers(ctx, environment, sharding.GlobalGroup, controllers, globalTargets, 0); len(controllers)-len(errs) <= len(controllers)/2 {
 		return errs[0]
 	}
-	return nil
+	// Gateways accept no connection from a member that repeats a canceled addition.
+	if environment.Role != pki.RoleOperator {
+		return nil
+	}
+	return checkGateways(ctx, environment, global, slices.Concat(globalTargets...))
+}
+
+// checkGateways returns an error if a registered gateway reports that it does not reach all of addresses. One that does not answer may have failed.
+func checkGateways(ctx context.Context, environment *node.Environment, global *store.Client, addresses []string) error {
+	registrations, err := global.Read(ctx, store.NodePrefix)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	var checks errgroup.Group
+	for _, entry := range registrations.Entries {
+		checks.Go(func() error {
+			var record clusterpb.NodeRecord
+			if err := store.DecodeRecord(entry.Value, &record); err != nil || record.Node.GetRole() != clusterpb.NodeRole_NODE_ROLE_GATEWAY {
+				return err
+			}
+			connection, err := environment.Network.Dial(record.Node.ControlAddress, pki.RoleGateway)
+			if err != nil {
+				return err
+			}
+			defer connection.Close()
+			response, err := clusterpb.NewGatewayPathsClient(connection).CheckShardAddition(ctx, &clusterpb.CheckShardAdditionRequest{Addresses: addresses})
+			missed := slices.IndexFunc(addresses, func(address string) bool { return !slices.Contains(response.GetReachedAddresses(), address) })
+			switch code := status.Code(err); {
+			case code == codes.Unavailable || code == codes.DeadlineExceeded:
+			case err != nil:
+				return fmt.Errorf("gateway %q: %w", record.Node.Name, err)
+			case missed >= 0:
+				return fmt.Errorf("gateway %q cannot connect to %s; check the firewalls", record.Node.Name, addresses[missed])
+			}
+			return nil
+		})
+	}
+	return checks.Wait()
 }
 
 func readDatabaseBytes(ctx context.Context, client *store.Client) (databaseBytes int64, _ error) {

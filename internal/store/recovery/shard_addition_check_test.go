@@ -4,13 +4,18 @@ import (
 	"context"
 	"math"
 	"net"
+	"net/netip"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/node/nodetest"
+	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -28,7 +33,7 @@ func TestShardAdditionBeginsOnlyIfItsMembersCanStart(t *testing.T) {
 
 	occupant, err := net.Listen("tcp", members[1].StorePeerAddress)
 	require.NoError(t, err)
-	ctx, cancel := context.WithTimeout(s.ctx, pathCheckTimeout)
+	ctx, cancel := context.WithTimeout(s.ctx, clusternet.PathCheckTimeout)
 	defer cancel()
 	require.Error(t, AddShards(ctx, s.operator, func(int) {}))
 	shardCount, err := s.client.GetShards().ReadCount(s.ctx)
@@ -49,4 +54,42 @@ func TestShardAdditionBeginsOnlyIfItsMembersCanStart(t *testing.T) {
 	addition, err := s.client.ReadEntry(s.ctx, store.ShardAdditionKey)
 	require.NoError(t, err)
 	require.Equal(t, store.AdditionCancelable, string(addition.Value))
+}
+
+// isolatedGateway reaches no address.
+type isolatedGateway struct {
+	clusterpb.UnimplementedGatewayPathsServer
+}
+
+func (isolatedGateway) CheckShardAddition(context.Context, *clusterpb.CheckShardAdditionRequest) (*clusterpb.CheckShardAdditionResponse, error) {
+	return &clusterpb.CheckShardAdditionResponse{}, nil
+}
+
+func TestShardAdditionNeedsThePathsOfEachRunningGateway(t *testing.T) {
+	s := startTestStore(t, 3)
+	members := s.planShard()
+	for index := range members {
+		s.newShardMember(index)
+	}
+	secrets, err := pki.Load(s.cluster.ResolvePath(s.cluster.SecretsDirectory), pki.RoleGateway)
+	require.NoError(t, err)
+	network := clusternet.New(netip.MustParseAddr("127.0.0.1"), secrets, nil)
+	listener, err := network.Listen(network.FormatAddress(0))
+	require.NoError(t, err)
+	server := network.NewServer(pki.RoleOperator)
+	defer server.Stop()
+	clusterpb.RegisterGatewayPathsServer(server, isolatedGateway{})
+	go func() { _ = server.Serve(listener) }()
+	registration, err := store.EncodeRecord(&clusterpb.NodeRecord{Node: &clusterpb.Node{Role: clusterpb.NodeRole_NODE_ROLE_GATEWAY, Name: "north-gateway", ControlAddress: listener.Addr().String()}})
+	require.NoError(t, err)
+	s.applyOperations(clientv3.OpPut(store.NodePrefix+"north-gateway", registration))
+	runCheck := func() error {
+		return checkAddition(s.ctx, s.operator, s.client, 1, []seedSource{{members: s.cluster.GlobalControllers}})
+	}
+
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		assert.ErrorContains(c, runCheck(), `gateway "north-gateway" cannot connect to `+members[0].StoreClientAddress)
+	}, testTimeout, retryInterval)
+	server.Stop()
+	require.EventuallyWithT(t, func(c *assert.CollectT) { assert.NoError(c, runCheck()) }, testTimeout, retryInterval)
 }
