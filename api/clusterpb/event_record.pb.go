@@ -225,8 +225,11 @@ type EventsRecord_Event struct {
 	Index         *uint32 `protobuf:"varint,11,opt,name=index,proto3,oneof" json:"index,omitempty"`
 	RosterVersion uint64  `protobuf:"varint,12,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	RosterKey     string  `protobuf:"bytes,13,opt,name=roster_key,json=rosterKey,proto3" json:"roster_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// These are the fields of events.ErasureScope.
+	ErasedUntilUnixMs int64    `protobuf:"varint,14,opt,name=erased_until_unix_ms,json=erasedUntilUnixMs,proto3" json:"erased_until_unix_ms,omitempty"`
+	ErasedVersions    []uint64 `protobuf:"varint,15,rep,packed,name=erased_versions,json=erasedVersions,proto3" json:"erased_versions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *EventsRecord_Event) Reset() {
@@ -350,18 +353,32 @@ func (x *EventsRecord_Event) GetRosterKey() string {
 	return ""
 }
 
+func (x *EventsRecord_Event) GetErasedUntilUnixMs() int64 {
+	if x != nil {
+		return x.ErasedUntilUnixMs
+	}
+	return 0
+}
+
+func (x *EventsRecord_Event) GetErasedVersions() []uint64 {
+	if x != nil {
+		return x.ErasedVersions
+	}
+	return nil
+}
+
 var File_galemeet_cluster_v1_event_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_event_record_proto_rawDesc = "" +
 	"\n" +
-	"&galemeet/cluster/v1/event_record.proto\x12\x13galemeet.cluster.v1\"\x88\x05\n" +
+	"&galemeet/cluster/v1/event_record.proto\x12\x13galemeet.cluster.v1\"\xe2\x05\n" +
 	"\fEventsRecord\x12\x1d\n" +
 	"\n" +
 	"roster_key\x18\x01 \x01(\tR\trosterKey\x12?\n" +
 	"\x06events\x18\x02 \x03(\v2'.galemeet.cluster.v1.EventsRecord.EventR\x06events\x127\n" +
 	"\x06blocks\x18\x03 \x03(\v2\x1f.galemeet.cluster.v1.EventBlockR\x06blocks\x128\n" +
 	"\x06origin\x18\x04 \x01(\x0e2 .galemeet.cluster.v1.EventOriginR\x06origin\x12'\n" +
-	"\x0fdelivered_count\x18\x05 \x01(\x04R\x0edeliveredCount\x1a\xfb\x02\n" +
+	"\x0fdelivered_count\x18\x05 \x01(\x04R\x0edeliveredCount\x1a\xd5\x03\n" +
 	"\x05Event\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12%\n" +
@@ -378,7 +395,9 @@ const file_galemeet_cluster_v1_event_record_proto_rawDesc = "" +
 	"\x05index\x18\v \x01(\rH\x00R\x05index\x88\x01\x01\x12%\n" +
 	"\x0eroster_version\x18\f \x01(\x04R\rrosterVersion\x12\x1d\n" +
 	"\n" +
-	"roster_key\x18\r \x01(\tR\trosterKeyB\b\n" +
+	"roster_key\x18\r \x01(\tR\trosterKey\x12/\n" +
+	"\x14erased_until_unix_ms\x18\x0e \x01(\x03R\x11erasedUntilUnixMs\x12'\n" +
+	"\x0ferased_versions\x18\x0f \x03(\x04R\x0eerasedVersionsB\b\n" +
 	"\x06_index\"E\n" +
 	"\n" +
 	"EventBlock\x12\x1d\n" +

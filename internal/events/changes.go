@@ -65,6 +65,9 @@ func (o *Outbox) addChangeRecord(ctx context.Context, name string, origin cluste
 	for _, change := range changes {
 		encoded := encodeEvent(&change.Event)
 		encoded.RosterKey, encoded.RosterVersion, encoded.TokenId, encoded.Index = change.RosterKey, change.RosterVersion, change.TokenID, new(uint32(change.Index))
+		if change.Erasure != nil {
+			encoded.ErasedVersions, encoded.ErasedUntilUnixMs = change.Erasure.Versions, change.Erasure.UntilUnixMs
+		}
 		record.Events = append(record.Events, encoded)
 	}
 	value, encodeErr := store.EncodeRecord(record)

@@ -36,6 +36,16 @@ type StoredEvent struct {
 	Origin  clusterpb.EventOrigin
 	// DeliveredCount is positive for an imported event that the webhook has delivered. It counts that event and the later delivered ones.
 	DeliveredCount int64
+	// Erasure is set for an erasure, unless an earlier release has written it.
+	Erasure *ErasureScope
+}
+
+// ErasureScope selects the events of a participant that precede an erasure.
+type ErasureScope struct {
+	// Versions has, by shard number, the last version of each outbox. It decides for an event that is inserted afterwards.
+	Versions []uint64
+	// UntilUnixMs is at least the time of each of those events. It decides for the stored rows, most of which have no version.
+	UntilUnixMs int64
 }
 
 // GetMeetingID returns the event's meeting ID, or FleetID.

@@ -113,6 +113,9 @@ func appendEvents(events []StoredEvent, encoded []*clusterpb.EventsRecord_Event,
 			},
 			RosterKey: cmp.Or(stored.RosterKey, defaultRosterKey), RosterVersion: cmp.Or(stored.RosterVersion, defaultVersion), Index: index, TokenID: stored.TokenId,
 		})
+		if len(stored.ErasedVersions) > 0 {
+			events[len(events)-1].Erasure = &ErasureScope{stored.ErasedVersions, stored.ErasedUntilUnixMs}
+		}
 	}
 	return events
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/galewood-learning/galemeet/internal/database"
 	"github.com/galewood-learning/galemeet/internal/events"
@@ -45,33 +44,49 @@ func applyErasures(ctx context.Context, transaction *database.Transaction, batch
 		if minUnixMs = min(minUnixMs, getErasureTime(event)); !isErasure(event) {
 			continue
 		}
-		_, err := transaction.ExecContext(ctx, `INSERT INTO erasures SELECT $1, $2, 1, last_sequence_number FROM webhook_state WHERE true
-			ON CONFLICT (participant_id) DO UPDATE SET erased_ms = excluded.erased_ms, is_pending = 1, pending_sequence_number = excluded.pending_sequence_number
-			WHERE erasures.erased_ms < excluded.erased_ms`, event.ParticipantID, event.UnixMs)
-		if err = cmp.Or(err, erasure{event.ParticipantID, event.UnixMs}.eraseIndexedRows(ctx, transaction)); err != nil {
+		if err := storeErasure(ctx, transaction, event); err != nil {
 			return nil, err
 		}
 	}
-	erasures, err := database.QueryRows(ctx, transaction, func(e *erasure) []any { return []any{&e.participantID, &e.untilMs} },
-		"SELECT participant_id, erased_ms FROM erasures WHERE erased_ms >= $1", minUnixMs)
-	if len(erasures) == 0 {
-		return nil, err
+	type tombstone struct {
+		erasure
+		versionsJSON []byte
 	}
-	untilMsByID := map[string]int64{}
-	for _, stored := range erasures {
-		untilMsByID[stored.participantID] = stored.untilMs
+	tombstones, err := database.QueryRows(ctx, transaction, func(t *tombstone) []any { return []any{&t.participantID, &t.untilMs, &t.versionsJSON} },
+		"SELECT participant_id, erased_ms, coalesce(versions_json, '[]') FROM erasures LEFT JOIN erasure_versions USING (participant_id, erased_ms) WHERE erased_ms >= $1", minUnixMs)
+	scopesByID := map[string]events.ErasureScope{}
+	for _, stored := range tombstones {
+		scope := events.ErasureScope{UntilUnixMs: stored.untilMs}
+		err = cmp.Or(err, json.Unmarshal(stored.versionsJSON, &scope.Versions))
+		scopesByID[stored.participantID] = scope
+	}
+	if err != nil || len(tombstones) == 0 {
+		return nil, err
 	}
 	anonymized = slices.Clone(batch)
 	for index := range anonymized {
 		event := &anonymized[index]
-		if untilMs, isErased := untilMsByID[event.ParticipantID]; isErased && getErasureTime(event) <= untilMs && !isErasure(event) {
+		// omitRepeatedLeaves covers the later leave of an erased session.
+		if scope, isErased := scopesByID[event.ParticipantID]; isErased && isCovered(scope, event, getErasureTime(event)) && !isErasure(event) {
 			event.ParticipantID, event.Name = ErasedID, ""
 		}
-		if untilMs, isErased := untilMsByID[event.ActorID]; isErased && event.UnixMs <= untilMs {
+		if scope, isErased := scopesByID[event.ActorID]; isErased && isCovered(scope, event, event.UnixMs) {
 			event.ActorID = ErasedID
 		}
 	}
 	return anonymized, nil
+}
+
+func storeErasure(ctx context.Context, transaction *database.Transaction, event *events.StoredEvent) error {
+	scope := cmp.Or(event.Erasure, &events.ErasureScope{})
+	stored := erasure{event.ParticipantID, max(event.UnixMs, scope.UntilUnixMs)}
+	_, err := transaction.ExecContext(ctx, `INSERT INTO erasures SELECT $1, $2, 1, last_sequence_number FROM webhook_state WHERE true
+		ON CONFLICT (participant_id) DO UPDATE SET erased_ms = excluded.erased_ms, is_pending = 1, pending_sequence_number = excluded.pending_sequence_number
+		WHERE erasures.erased_ms < excluded.erased_ms`, stored.participantID, stored.untilMs)
+	versionsJSON, _ := json.Marshal(scope.Versions) // It has only integers.
+	return cmp.Or(err,
+		transaction.InsertRows(ctx, "erasure_versions", "participant_id, erased_ms, versions_json", [][]any{{stored.participantID, stored.untilMs, string(versionsJSON)}}),
+		stored.eraseIndexedRows(ctx, transaction))
 }
 
 // getErasureTime returns the time that erasure.untilMs must reach to cover event.
@@ -120,13 +135,8 @@ func (e erasure) listCoveredKeys(ctx context.Context, transaction *database.Tran
 		return fields
 	}, query, append([]any{e.participantID}, arguments...)...)
 	for _, r := range rows {
-		var times struct {
-			Time        time.Time `json:"time"`
-			JoinedAt    time.Time `json:"joined_at"`
-			StartUnixMs int64     `json:"start_unix_ms"`
-		}
 		// A row without a readable time is erased too.
-		if json.Unmarshal(r.encoded, &times) != nil || cmp.Or(times.StartUnixMs, cmp.Or(times.JoinedAt, times.Time).UnixMilli()) <= e.untilMs {
+		if parseErasureTime(r.encoded) <= e.untilMs {
 			keys = append(keys, r.key)
 		}
 	}

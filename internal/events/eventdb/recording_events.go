@@ -40,8 +40,9 @@ type RecordingCommand struct {
 	// MinGeneration raises the generation in the version that orders Update.
 	MinGeneration uint64 `json:"min_generation,omitempty"`
 	IsDeletion    bool   `json:"is_deletion,omitempty"`
-	// ErasedParticipantID deletes each recording that has started by the event's time, once it is finished with that participant's media.
+	// ErasedParticipantID deletes each recording that has started by ErasedUntilUnixMs, or else the event's time, once it is finished with that participant's media.
 	ErasedParticipantID string `json:"erased_participant_id,omitempty"`
+	ErasedUntilUnixMs   int64  `json:"erased_until_unix_ms,omitempty"`
 }
 
 // BuildEvent returns the outbox's event for a command on target, which is nil for an erasure.
@@ -101,7 +102,7 @@ func (b *recordingBatch) addCommand(event *events.StoredEvent) error {
 		return fmt.Errorf("decode a command on a recording: %w", err)
 	}
 	if command.ErasedParticipantID != "" {
-		b.erasureRows = append(b.erasureRows, []any{command.ErasedParticipantID, event.UnixMs})
+		b.erasureRows = append(b.erasureRows, []any{command.ErasedParticipantID, cmp.Or(command.ErasedUntilUnixMs, event.UnixMs)})
 		return nil
 	}
 	var recordingID string

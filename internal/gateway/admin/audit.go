@@ -22,7 +22,8 @@ type Change struct {
 	Action        string
 	ParticipantID string
 	// UnixMs replaces the local time unless it is zero.
-	UnixMs int64
+	UnixMs  int64
+	Erasure *events.ErasureScope
 }
 
 // RecordChanges stores an audit record of each change. It precedes the changes, so that none can lack its record.
@@ -34,7 +35,7 @@ func (c *Client) RecordChanges(ctx context.Context, caller *auth.Caller, changes
 func (c *Client) applyAudited(ctx context.Context, caller *auth.Caller, apply func() error, changes ...Change) error {
 	records := make([]events.StoredEvent, len(changes))
 	for index, change := range changes {
-		records[index] = events.StoredEvent{RosterKey: change.MeetingID, TokenID: caller.TokenID, Event: roster.Event{
+		records[index] = events.StoredEvent{RosterKey: change.MeetingID, TokenID: caller.TokenID, Erasure: change.Erasure, Event: roster.Event{
 			Kind: events.KindChanged, UnixMs: cmp.Or(change.UnixMs, time.Now().UnixMilli()), ActorID: "api/" + caller.ID, Detail: change.Action, ParticipantID: change.ParticipantID,
 		}}
 		// An index of the database would refuse a long ID, and with it every later event.

@@ -73,3 +73,54 @@ func TestWebhookListsOmitEventsOfRefilledErasure(t *testing.T) {
 		})
 	}
 }
+
+func listAttendees(t *testing.T, client *Client) (participantIDs []string) {
+	page, err := client.ReadAttendance(t.Context(), "math", 1, PageRequest{})
+	require.NoError(t, err)
+	for _, session := range page.Items {
+		participantIDs = append(participantIDs, session.ParticipantID)
+	}
+	return participantIDs
+}
+
+func TestErasureCoversExactlyTheEarlierSessionsWhateverTheirClock(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+		for _, hasInsertedSession := range []bool{false, true} {
+			t.Run(fmt.Sprint(offset, hasInsertedSession), func(t *testing.T) {
+				client, startTime := startTestClient(t), time.Now().Add(offset)
+				client.environment.Config.Gateway.WebhookURL = "https://portal.example"
+				eventstest.CommitEvents(t, client.store, "math", eventstest.NewSession(1, "bo", startTime.Add(-2*time.Hour), time.Minute)...)
+				require.Equal(t, []string{"bo"}, listAttendees(t, client))
+				running := eventstest.NewSession(1, "ada", startTime.Add(time.Minute), time.Minute)
+				eventstest.CommitEvents(t, client.store, "math", append(eventstest.NewSession(1, "ada", startTime, time.Second), running[0])...)
+				if hasInsertedSession {
+					require.Len(t, listAttendees(t, client), 3)
+				}
+				failOver := saveStandby(t, client)
+				_, err := client.EraseParticipant(t.Context(), &auth.Caller{ID: "operator"}, "ada")
+				require.NoError(t, err)
+				eventstest.CommitEvents(t, client.store, "math", running[1])
+				eventstest.CommitEvents(t, client.store, "math", eventstest.NewSession(1, "ada", time.Now().Add(-time.Minute), time.Second)...)
+				for range 2 {
+					require.Equal(t, []string{"bo", "ada"}, listAttendees(t, client))
+					backlogCount, err := client.CountBacklog(t.Context())
+					require.NoError(t, err)
+					require.EqualValues(t, 4, backlogCount)
+					failOver()
+				}
+			})
+		}
+	}
+}
+
+func TestErasureOfRecordingsUsesTheClusterTime(t *testing.T) {
+	t.Parallel()
+	client, clusterTime := startTestClient(t), time.Now().Add(time.Hour)
+	require.NoError(t, client.store.ReportClock(t.Context(), "global-1", clusterTime))
+	running := client.addReadyRecording(t, clusterTime.Add(-time.Minute))
+	client.executeTestStatement(t, "INSERT INTO recording_participants (recording_id, participant_id) VALUES ($1, 'ada')", running.ID)
+	require.NoError(t, client.EraseRecordings(t.Context(), "ada"))
+	_, err := client.GetRecording(t.Context(), running.ID)
+	require.Equal(t, ErrNoSuchRecording, err)
+}

@@ -74,6 +74,17 @@ func TestReturnToEmbeddedDatabaseExcludesImportedOne(t *testing.T) {
 	require.Equal(t, databaseID, repeatedID)
 }
 
+// saveStandby returns the function that returns the embedded database of client to its present content.
+func saveStandby(t *testing.T, client *Client) (failOver func()) {
+	opened, err := client.openDatabase()
+	require.NoError(t, err)
+	standbyPath := filepath.Join(t.TempDir(), "standby.db")
+	require.NoError(t, opened.WriteSnapshot(t.Context(), standbyPath))
+	return func() {
+		require.NoError(t, opened.ReplaceContent(t.Context(), databasetest.Open(t, &config.Cluster{History: config.History{EmbeddedFile: standbyPath}})))
+	}
+}
+
 func TestFailoverUndoesNoPruneReplayOrDiscard(t *testing.T) {
 	t.Parallel()
 	client, caller := startTestClient(t), &auth.Caller{ID: "operator"}
@@ -88,10 +99,7 @@ func TestFailoverUndoesNoPruneReplayOrDiscard(t *testing.T) {
 		return cmp.Or(err, tables.SetAside(ctx, backlog[0], 400), tables.ConfirmDelivery(ctx, backlog[1:]),
 			tables.InsertEvents(ctx, &eventdb.Cursor{Inserted: events.Watermark{UnixMs: time.Now().Add(-48 * time.Hour).UnixMilli()}}, expired))
 	}))
-	opened, err := client.openDatabase()
-	require.NoError(t, err)
-	standbyPath := filepath.Join(t.TempDir(), "standby.db")
-	require.NoError(t, opened.WriteSnapshot(t.Context(), standbyPath))
+	failOver := saveStandby(t, client)
 
 	prunedCount, pruneErr := client.Prune(t.Context(), caller, 24*time.Hour)
 	discardedCount, discardErr := client.DiscardRejected(t.Context(), caller, backlog[0].ID)
@@ -103,7 +111,7 @@ func TestFailoverUndoesNoPruneReplayOrDiscard(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, backlogCount, "the insertion of its record has repeated the replay")
 
-	require.NoError(t, opened.ReplaceContent(t.Context(), databasetest.Open(t, &config.Cluster{History: config.History{EmbeddedFile: standbyPath}})))
+	failOver()
 	backlogCount, err = client.CountBacklog(t.Context())
 	require.NoError(t, err)
 	assert.EqualValues(t, 3, backlogCount)

@@ -138,7 +138,16 @@ func (c *Client) EraseRecordings(ctx context.Context, participantID string) erro
 	if err := auth.ValidateID("participant ID", participantID); err != nil {
 		return RejectInput(err)
 	}
-	return c.commitRecordingCommand(ctx, eventdb.RecordingCommand{ErasedParticipantID: participantID}, nil, readNoResult)
+	// The caller's clock alone must not decide which recordings are deleted.
+	var clusterTime time.Time
+	err := c.callDatabase(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
+		clusterTime, err = tables.ReadClusterTime(ctx, c.outbox)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return c.commitRecordingCommand(ctx, eventdb.RecordingCommand{ErasedParticipantID: participantID, ErasedUntilUnixMs: clusterTime.UnixMilli()}, nil, readNoResult)
 }
 
 // CheckRecordingStopped refuses the deletion of a recording that is running or paused. A stopped one never runs again.

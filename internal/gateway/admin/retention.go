@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -69,10 +70,9 @@ func (c *Client) EraseParticipant(ctx context.Context, caller *auth.Caller, part
 		if rowCount, err = tables.CountParticipantRows(ctx, participantID); err != nil {
 			return err
 		}
-		// The tombstone has this time, so the caller's clock alone must not decide it.
-		clusterTime, err := tables.ReadClusterTime(ctx, c.outbox)
+		change, err := c.describeErasure(ctx, tables, participantID)
 		if err == nil {
-			err = c.commitChange(ctx, tables, caller, Change{MeetingID: events.FleetID, Action: eventdb.ActionErase, ParticipantID: participantID, UnixMs: clusterTime.UnixMilli()})
+			err = c.commitChange(ctx, tables, caller, change)
 		}
 		if err != nil {
 			return err
@@ -80,6 +80,16 @@ func (c *Client) EraseParticipant(ctx context.Context, caller *auth.Caller, part
 		return tables.EraseParticipant(ctx, participantID)
 	})
 	return rowCount, err
+}
+
+// describeErasure needs tables that have every acknowledged event.
+func (c *Client) describeErasure(ctx context.Context, tables *eventdb.Tables, participantID string) (Change, error) {
+	// The tombstone has at least this time, so the caller's clock alone must not decide it.
+	clusterTime, timeErr := tables.ReadClusterTime(ctx, c.outbox)
+	storeID, idErr := c.outbox.ReadStoreID(ctx)
+	scope, err := tables.ReadErasureScope(ctx, participantID, storeID, c.store.GetShards().GetCount())
+	change := Change{MeetingID: events.FleetID, Action: eventdb.ActionErase, ParticipantID: participantID, UnixMs: clusterTime.UnixMilli(), Erasure: &scope}
+	return change, cmp.Or(timeErr, idErr, err)
 }
 
 // Prune deletes the lessons, audit events and delivered webhook events that were recorded over retention ago, and returns their number.
