@@ -19,6 +19,27 @@ const (
 	maxSTUNResponseBytes = 128
 )
 
+// clientAddress is an origin of authentic datagrams.
+type clientAddress struct {
+	address netip.AddrPort
+	// remoteFragment, restartSuffix and priority are those of the last connectivity check from address.
+	// After an ICE restart, a browser uses its earlier and its new credentials on different ports.
+	remoteFragment, restartSuffix string
+	priority                      uint32
+	// hasPlainCheck is set by a check without a nomination.
+	hasPlainCheck bool
+
+	transactionID ice.TransactionID
+	nextCheckTime time.Duration
+	hasConsent    bool
+}
+
+// isAggressiveAlternative reports whether a is another candidate of the agent at selected, which nominates with its
+// first check, as Firefox does on every path (RFC 5245 section 8.1.1.2). That agent uses the working path with the highest priority.
+func (a *clientAddress) isAggressiveAlternative(selected *clientAddress) bool {
+	return selected != nil && !a.hasPlainCheck && a.remoteFragment == selected.remoteFragment && a.priority != selected.priority
+}
+
 // connection is the ICE state of a session.
 type connection struct {
 	session *session
@@ -28,6 +49,8 @@ type connection struct {
 	addressChangeTime time.Duration
 	// addressChangeCount counts the new IP addresses that the client may not know of.
 	addressChangeCount uint32
+	// clientIP is the result of findClientAddress at the last change of address.
+	clientIP netip.Addr
 	// relayedClients has the client's own address by that of each TURN server which has reported it.
 	relayedClients map[netip.Addr]netip.Addr
 
@@ -51,7 +74,11 @@ func (l *Loop) handleDatagram(datagram []byte, origin netip.AddrPort, arrivalTim
 }
 
 func (s *session) handleDatagram(protocol ice.Protocol, datagram []byte, origin netip.AddrPort, arrivalTime time.Duration) bool {
-	association := &s.association
+	association, c := &s.association, &s.connection
+	if protocol == ice.ProtocolDTLS && s.sendContext == nil && origin != s.address && c.findAddress(origin).isAggressiveAlternative(c.findAddress(s.address)) {
+		// The client gets no responses on the path with the higher priority.
+		s.followOrigin(origin)
+	}
 	switch {
 	case protocol == ice.ProtocolRTP && s.receiveContext != nil:
 		return s.publishing != nil && s.publishing.handleRTP(datagram, arrivalTime)
@@ -95,6 +122,7 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 	if client.remoteFragment != string(request.RemoteFragment) || client.restartSuffix != string(request.RestartSuffix) {
 		client.remoteFragment, client.restartSuffix, client.nextCheckTime = string(request.RemoteFragment), string(request.RestartSuffix), 0
 	}
+	client.priority, client.hasPlainCheck = request.Priority, client.hasPlainCheck || !request.Nominated
 	if relayedClient.IsValid() {
 		// One of the cluster's TURN servers confirms that the owner of the allocation at origin has sent the check.
 		s.connection.recordConsent(client)
@@ -105,7 +133,9 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 	}
 
 	isDelayed := origin == s.connection.previousAddress && l.now-s.connection.addressChangeTime < addressHoldTime
-	if !s.address.IsValid() || (request.Nominated && !isDelayed) {
+	selected := s.connection.findAddress(s.address)
+	isOutranked := client.isAggressiveAlternative(selected) && client.priority < selected.priority
+	if selected == nil || request.Nominated && !isDelayed && !isOutranked {
 		s.followOrigin(origin)
 	} else {
 		// The consent then arrives with the nomination.
@@ -152,12 +182,13 @@ func (c *connection) registerAddress(address netip.AddrPort) *clientAddress {
 // selectAddress makes address, which differs from the current one, the destination of everything that the session sends.
 func (c *connection) selectAddress(address netip.AddrPort) {
 	s := c.session
-	c.registerAddress(address)
-	if s.address.IsValid() && address.Addr() != s.address.Addr() && address != c.previousAddress {
-		c.announceAddressChange()
-	}
+	isKnownToClient := c.registerAddress(address).isAggressiveAlternative(c.findAddress(s.address)) || address == c.previousAddress
+	previousIP := c.clientIP
 	c.previousAddress, c.addressChangeTime = s.address, s.loop.now
 	s.address = address
+	if c.clientIP = c.findClientAddress(); previousIP.IsValid() && c.clientIP != previousIP && !isKnownToClient {
+		c.announceAddressChange()
+	}
 	s.bandwidth.noteAddressChange()
 }
 

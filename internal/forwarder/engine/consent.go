@@ -18,23 +18,12 @@ const (
 	consentCheckInterval = 100 * time.Millisecond
 )
 
-// clientAddress is an origin of authentic datagrams.
-type clientAddress struct {
-	address netip.AddrPort
-	// remoteFragment and restartSuffix are those of the last connectivity check from address.
-	// After an ICE restart, a browser uses its earlier and its new credentials on different ports.
-	remoteFragment, restartSuffix string
-	transactionID                 ice.TransactionID
-	nextCheckTime                 time.Duration
-	hasConsent                    bool
-}
-
 // createClientAddress assumes the ICE agent of the selected address, because a NAT's change of address is not visible to it.
 func (c *connection) createClientAddress(address netip.AddrPort) *clientAddress {
 	s := c.session
 	created := &clientAddress{address: address, hasConsent: address == c.getAdoptedAddress()}
 	if selected := c.findAddress(s.address); selected != nil {
-		created.remoteFragment, created.restartSuffix = selected.remoteFragment, selected.restartSuffix
+		created.remoteFragment, created.restartSuffix, created.priority = selected.remoteFragment, selected.restartSuffix, selected.priority
 	}
 	// The ICE-TCP bridge has completed a TCP handshake with the client.
 	if findBridged := s.loop.config.FindBridgedClient; findBridged != nil && !created.hasConsent {

@@ -66,9 +66,11 @@ type Request struct {
 	RestartSuffix []byte
 	// Nominated reports the USE-CANDIDATE attribute.
 	Nominated bool
+	// Priority is that of the sender's candidate, or zero without the attribute.
+	Priority uint32
 }
 
-// peerReflexivePriority is the PRIORITY attribute of requests; a lite server ignores its value.
+// peerReflexivePriority is the PRIORITY attribute of requests. It is the same on all paths, so the forwarder follows each nomination.
 var peerReflexivePriority = []byte{110, 0xff, 0xff, 0xff}
 
 // Codec reuses its buffers across messages. The zero value is ready for use; it is not safe for concurrent use.
@@ -127,12 +129,17 @@ func (c *Codec) ParseRequest(datagram []byte) (Request, error) {
 	if len(suffix) > maxRestartSuffixBytes {
 		return Request{}, fmt.Errorf("ice: the restart suffix has %d bytes, expected at most %d", len(suffix), maxRestartSuffixBytes)
 	}
+	var priority uint32
+	if value, _ := c.incoming.Get(stun.AttrPriority); len(value) == len(peerReflexivePriority) {
+		priority = binary.BigEndian.Uint32(value)
+	}
 	return Request{
 		TransactionID:  c.incoming.TransactionID,
 		LocalFragment:  local,
 		RemoteFragment: remote,
 		RestartSuffix:  suffix,
 		Nominated:      c.incoming.Contains(stun.AttrUseCandidate),
+		Priority:       priority,
 	}, nil
 }
 

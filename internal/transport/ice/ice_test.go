@@ -15,7 +15,7 @@ func TestBindingTransactionIsAuthenticatedInBothDirections(t *testing.T) {
 	require.Equal(t, ProtocolSTUN, ClassifyDatagram(datagram))
 	request, err := server.ParseRequest(datagram)
 	require.NoError(t, err)
-	require.Equal(t, Request{id, []byte(credentials.UsernameFragment), []byte("client"), nil, true}, request)
+	require.Equal(t, Request{id, []byte(credentials.UsernameFragment), []byte("client"), nil, true, 0x6effffff}, request)
 	require.NoError(t, server.VerifyIntegrity(credentials.Password))
 	require.Error(t, server.VerifyIntegrity("another password"))
 
