@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/diskspace"
 )
 
 const (
@@ -38,7 +39,7 @@ func ReleaseDiskReserve(dataDirectory string) error {
 	if !fileutil.Exist(path) {
 		return nil
 	}
-	if freeBytes, err := readFreeDiskBytes(dataDirectory); err == nil && freeBytes >= minHeadroomBytes {
+	if freeBytes, err := diskspace.ReadFreeBytes(dataDirectory); err == nil && freeBytes >= minHeadroomBytes {
 		return errors.Join(os.Truncate(path, 0), os.Rename(path, releasedPath))
 	}
 	return errors.Join(os.RemoveAll(releasedPath), os.Remove(path))
@@ -46,7 +47,7 @@ func ReleaseDiskReserve(dataDirectory string) error {
 
 // HasRoomForCopy reports whether the disk of dataDirectory can take a database of databaseBytes and a new log.
 func HasRoomForCopy(dataDirectory string, databaseBytes int64) bool {
-	freeBytes, err := readFreeDiskBytes(dataDirectory)
+	freeBytes, err := diskspace.ReadFreeBytes(dataDirectory)
 	return err != nil || freeBytes > databaseBytes+logSpaceBytes
 }
 
@@ -54,13 +55,13 @@ func HasRoomForCopy(dataDirectory string, databaseBytes int64) bool {
 func HasRoomForWrites(path string, requestBytes int64) bool {
 	// A page can be half empty, and a transaction copies the pages that it changes.
 	const amplification, minGrowthBytes = 3, 1 << 20
-	freeBytes, err := readFreeDiskBytes(path)
+	freeBytes, err := diskspace.ReadFreeBytes(path)
 	return err != nil || freeBytes > amplification*requestBytes+minGrowthBytes
 }
 
 // GetFreeDiskBytes returns the available space of the data directory's file system, including the reserve.
 func (m *Member) GetFreeDiskBytes() (int64, error) {
-	freeBytes, err := readFreeDiskBytes(m.dataDirectory)
+	freeBytes, err := diskspace.ReadFreeBytes(m.dataDirectory)
 	return freeBytes + m.getReserveBytes(), err
 }
 
@@ -109,7 +110,7 @@ func (m *Member) HoldDiskReserve() error {
 	}
 	totalBytes, _ := m.GetSize()
 	neededBytes, heldBytes := totalBytes+logSpaceBytes, m.getReserveBytes()
-	if freeBytes, err := readFreeDiskBytes(m.dataDirectory); err != nil || heldBytes == 0 && freeBytes < neededBytes+m.computeHeadroomBytes() {
+	if freeBytes, err := diskspace.ReadFreeBytes(m.dataDirectory); err != nil || heldBytes == 0 && freeBytes < neededBytes+m.computeHeadroomBytes() {
 		return nil //nolint:nilerr // Only systems that are not for production lack the figure.
 	}
 	file, err := os.OpenFile(filepath.Join(m.dataDirectory, reserveFileName), os.O_WRONLY|os.O_CREATE, 0o600)

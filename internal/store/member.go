@@ -14,7 +14,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"google.golang.org/grpc"
 
@@ -71,8 +70,9 @@ func LaunchMember(options MemberOptions) (*Member, error) {
 		return nil, err
 	}
 	var guard stopGuard
+	reads := newReadGuard(options.Logger)
 	config.GRPCAdditionalServerOptions = append(clusternet.ListServerTuningOptions(), grpc.ChainStreamInterceptor(options.GroupName.interceptStream),
-		grpc.ChainUnaryInterceptor(options.GroupName.interceptRequest, guard.intercept, guard.interceptLimitedRange, new(groupMerger).intercept))
+		grpc.ChainUnaryInterceptor(options.GroupName.interceptRequest, guard.intercept, reads.intercept, guard.interceptLimitedRange, new(groupMerger).intercept))
 	etcd, err := embed.StartEtcd(config)
 	if err != nil {
 		return nil, fmt.Errorf("start store member %q: %w", options.Name, err)
@@ -80,9 +80,10 @@ func LaunchMember(options MemberOptions) (*Member, error) {
 	guard.server.Store(etcd.Server)
 	ctx, cancel := context.WithCancel(context.Background())
 	member := &Member{etcd: etcd, dataDirectory: options.DataDirectory, logger: options.Logger, cancel: cancel}
-	member.client = newClient([]*clientv3.Client{v3client.New(etcd.Server)}, ClientOptions{RequestTimeout: options.RequestTimeout})
+	member.client = newClient([]*clientv3.Client{reads.newInProcessClient(etcd.Server)}, ClientOptions{RequestTimeout: options.RequestTimeout})
 	deadline, err := newElectionDeadline(etcd.Server)
-	if err == nil {
+	installer, installerErr := newBackendInstaller(etcd.Server, reads)
+	if err = errors.Join(err, installerErr); err == nil {
 		err = errors.Join(enableStreamTimeout(etcd.Server, deadline), installSnapshotTransport(etcd.Server, options.BuildSnapshot))
 	}
 	if err != nil {
@@ -90,6 +91,7 @@ func LaunchMember(options MemberOptions) (*Member, error) {
 		return nil, fmt.Errorf("start store member %q: %w", options.Name, err)
 	}
 	member.tasks.Go(func() { deadline.runTicks(ctx, etcd.Server) })
+	member.tasks.Go(func() { installer.runInstallations(ctx) })
 	member.tasks.Go(func() { member.runMaintenance(ctx) })
 	member.tasks.Go(func() { member.followDatabaseGrowth(ctx) })
 	return member, nil

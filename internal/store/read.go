@@ -131,7 +131,7 @@ func (c *Client) FollowWithFreshness(ctx context.Context, prefix string, freshne
 			return err
 		}
 		startTime := clock.ReadBootTime()
-		snapshot, err := c.readVerified(ctx, prefix)
+		snapshot, err := c.Read(ctx, prefix)
 		if err != nil {
 			return err
 		}

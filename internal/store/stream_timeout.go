@@ -60,7 +60,7 @@ func getFieldAddress[T any](structPointer any, fieldNames ...string) *T {
 func selectField(structPointer any, fieldNames []string) reflect.Value {
 	value := reflect.ValueOf(structPointer).Elem()
 	for _, name := range fieldNames {
-		if value.Kind() != reflect.Struct {
+		if value = reflect.Indirect(value); value.Kind() != reflect.Struct {
 			return reflect.Value{}
 		}
 		value = value.FieldByName(name)

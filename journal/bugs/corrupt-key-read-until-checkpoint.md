@@ -1,17 +1,17 @@
 # corrupt-key-read-until-checkpoint
 
-**Found by** a model's review of [the journal](../store-checkpoints.md). Partly fixed.
+**Found by** a model's review of [the journal](../store-checkpoints.md).
 
-**How it shows.** A bit flips in a key or a text value in a running member's database. The member serves it until the next checkpoint stops it, within 10 to 20 s. A node that reads its snapshot from that member in those seconds kept the wrong key until its next snapshot.
+**How it showed.** A bit flipped in a key or a text value in a running member's database. The member served it, and evaluated guards on it, until the next checkpoint stopped it after 10 to 20 s.
 
-**Cause.** Only records have a checksum. etcd returns the key that it finds in the database, without comparing it with its index.
+**Cause.** Only records have a checksum. etcd returns what it finds in the database.
 
-**Fix.** A node compares each snapshot that it follows with the keys and revisions in the member's index, which is in memory. While they differ it repeats the read, until the checkpoint stops that member.
+**Fix.** A member keeps a CRC of each revision in memory, from its write, or from a scan after a start or a Raft snapshot, which have just verified the database. A wrapper of etcd's backend compares every revision that etcd reads. A request without writes then fails, and the member keeps its vote. A write's guard and a watch cannot fail, so there the process exits. etcd has no option for the wrapper, which is installed by reflection while no transaction or compaction runs. Only the checkpoint covers the time until that scan has ended.
 
-**Failed attempt.** Moving to the next member at once: the client's probe selects the leader again before the next read.
+**Earlier attempts.** Followers compared their snapshots with the member's index, which covered only keys and made them 10 to 27% slower. That is removed. Exiting at every corrupt read took the quorum from two running members of three, and with it the backup.
 
-**Still open.** Single reads, a watch that catches up from the disk, and text values. The index has no values, and the comparison would double the requests of a takeover. A checksum in every value needs a rewrite of all keys, and guards compare some text values.
+**Rejected.** On paper: a checksum within each value needs a rewrite of all keys, which changes the outbox's versions. A check of the responses misses the guards.
 
-**Cost.** A snapshot of 500,000 keys took 3.6 to 4.0 s instead of 3.1 to 3.2 s, in three alternations on four busy vCPUs.
+**Cost.** One map entry per revision. `BenchmarkCommit` took 52 to 60 µs per separate write instead of 45 to 51, and 54 to 63 µs per grouped one instead of 56 to 86, in three alternations on four vCPUs of a busy machine. The format is unchanged.
 
-**Test.** `TestFollowerKeepsNoFlippedKey`. `TestRunningMemberServesNoFlippedKey` is an expected failure.
+**Test.** `TestRunningMemberServesNoFlippedKey`, `TestRunningMemberUsesNoFlippedValue`, `TestInProcessClientReadsNoFlippedValue`, `TestFollowerKeepsNoFlippedKey`.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -37,12 +38,44 @@ func (s *testStore) readUncheckedEntries(member int) (actual map[string]string, 
 }
 
 func TestRunningMemberServesNoFlippedKey(t *testing.T) {
-	knownbug.ExpectFailure(t, "corrupt-key-read-until-checkpoint", "has served a corrupt key", func(t *testing.T) {
-		s := startStoreWithoutCheckpoints(t)
-		s.flipBit(0, "revocation")
-		if actual, err := s.readUncheckedEntries(0); err == nil {
-			require.Equal(t, uncheckedEntries, actual, "the member has served a corrupt key")
+	s := startStoreWithoutCheckpoints(t)
+	s.flipBit(0, "revocation")
+	if actual, err := s.readUncheckedEntries(0); err == nil {
+		require.Equal(t, uncheckedEntries, actual, "the member has served a corrupt key")
+	}
+}
+
+func TestRunningMemberUsesNoFlippedValue(t *testing.T) {
+	const key = "unchecked/revocation"
+	s, isUnchanged := startStoreWithoutCheckpoints(t), clientv3.Compare(clientv3.Value(key), "=", uncheckedEntries[key])
+	s.flipBit(0, uncheckedEntries[key])
+	s.flipBit(1, uncheckedEntries[key])
+	useMember := func(member int, use func(context.Context, *clientv3.Client)) {
+		ctx, cancel := context.WithTimeout(s.ctx, 2*time.Second)
+		defer cancel()
+		require.NoError(t, s.memberClients[member].Attempt(s.ctx, func(_ context.Context, etcd *clientv3.Client) error {
+			use(ctx, etcd)
+			return nil
+		}))
+	}
+	useMember(0, func(ctx context.Context, etcd *clientv3.Client) {
+		if response, err := etcd.Get(ctx, key); err == nil {
+			assert.Equal(t, uncheckedEntries[key], string(response.Kvs[0].Value))
 		}
+		response, err := etcd.Txn(ctx).If(isUnchanged).Commit()
+		assert.True(t, err != nil || response.Succeeded, "a read's guard")
+	})
+	// A refused read leaves the member running.
+	s.requireKeysOn(0)
+	useMember(0, func(ctx context.Context, etcd *clientv3.Client) {
+		for _, event := range (<-etcd.Watch(ctx, key, clientv3.WithRev(1))).Events {
+			assert.Equal(t, uncheckedEntries[key], string(event.Kv.Value))
+		}
+	})
+	s.requireKeysOn(1)
+	useMember(1, func(ctx context.Context, etcd *clientv3.Client) {
+		response, err := etcd.Txn(ctx).If(isUnchanged).Then(clientv3.OpPut("guarded", "")).Commit()
+		assert.True(t, err != nil || response.Succeeded, "a write's guard")
 	})
 }
 
