@@ -13,7 +13,9 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/database"
 	"github.com/galewood-learning/galemeet/internal/pki"
+	"github.com/galewood-learning/galemeet/internal/recording/storage"
 )
 
 func TestDeletionOfARecordingFreesTheFullDiskOfTheEmbeddedDatabase(t *testing.T) {
@@ -69,6 +71,14 @@ func TestErasureAndPruneWorkRepeatedlyOnAFullDisk(t *testing.T) {
 		require.ErrorIs(t, os.WriteFile(filepath.Join(directory, arguments), make([]byte, 48<<20), 0o600), unix.ENOSPC)
 		runCommand(arguments)
 	}
+
+	// A recorder's backlog on that disk must not take the released reserve.
+	runCommand("history erase nobody")
+	require.ErrorIs(t, os.WriteFile(filepath.Join(directory, "full"), make([]byte, 48<<20), 0o600), unix.ENOSPC)
+	restoreReserve := database.ReleaseDiskReserve(c.Config)
+	require.Error(t, storage.Directory(directory).CreateObject(t.Context(), "backlog", "1"+storage.SegmentSuffix, make([]byte, 4096)))
+	require.NoError(t, storage.Directory(directory).CreateObject(t.Context(), "backlog", "1.index", make([]byte, 4096)))
+	restoreReserve()
 
 	// The last connection deletes the file of the shared memory, without which SQLite cannot even read.
 	runCommand("history erase nobody")

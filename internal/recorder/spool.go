@@ -30,7 +30,7 @@ const (
 	renewalInterval = 2 * time.Second
 	// uploadSuffix ends the name of each upload's directory. The spool ignores all other files.
 	uploadSuffix = ".upload"
-	// probeBytes is the free space below which a recorder whose disk has failed takes no recording.
+	// probeBytes is the space for segments below which a recorder whose disk has failed takes no recording.
 	probeBytes = 16 << 20
 	// maxMoveCount keeps the objects of a backlog from sharing the link until all of them time out.
 	maxMoveCount = 64
@@ -182,7 +182,7 @@ func (s *spool) runMaintenance(ctx context.Context) {
 		}
 		if s.hasWriteFailed.Load() {
 			const directoryName = "probe" + uploadSuffix
-			err := s.directory.CreateObject(ctx, directoryName, "probe", make([]byte, probeBytes))
+			err := s.directory.CreateObject(ctx, directoryName, "probe"+storage.SegmentSuffix, make([]byte, probeBytes))
 			s.hasWriteFailed.Store(errors.Join(err, s.directory.DeleteObjects(ctx, directoryName)) != nil)
 		}
 	}

@@ -2,18 +2,18 @@ package recording
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/galewood-learning/galemeet/internal/captions"
 )
 
 // ExportMP4 composes all tracks into a new H.264 and AAC file with subtitles at outputPath, with the ffmpeg on PATH.
+// If a part of the media is missing or corrupt, it writes the rest and returns an error.
 func (m *Media) ExportMP4(ctx context.Context, outputPath string) error {
 	ffmpegPath, err := exec.LookPath("ffmpeg")
 	if err != nil {
@@ -28,11 +28,18 @@ func (m *Media) ExportMP4(ctx context.Context, outputPath string) error {
 	}
 	defer os.RemoveAll(workDirectory)
 	arguments := []string{"-nostdin", "-loglevel", "error"}
+	var inputs Index
+	var lostTimesMs []int64
 	for index, track := range m.Tracks {
 		fileName := fmt.Sprintf("%d.webm", index)
-		if err := m.copyTrack(ctx, track, filepath.Join(workDirectory, fileName)); err != nil {
+		exported, err := m.copyTrack(ctx, track, filepath.Join(workDirectory, fileName))
+		if err != nil {
 			return err
 		}
+		if lostTimesMs = append(lostTimesMs, exported.lostTimesMs...); len(exported.Spans) == 0 && !track.Name.IsAudio() {
+			continue
+		}
+		inputs.Tracks = append(inputs.Tracks, &exported.IndexedTrack)
 		// A change of the picture size would otherwise restart all filters.
 		arguments = append(arguments, "-reinit_filter", "0", "-i", fileName)
 	}
@@ -41,33 +48,24 @@ func (m *Media) ExportMP4(ctx context.Context, outputPath string) error {
 		if err := os.WriteFile(filepath.Join(workDirectory, subtitlesName), captions.EncodeTimedText(m.Captions), 0o600); err != nil {
 			return err
 		}
-		arguments = append(arguments, "-i", subtitlesName, "-map", fmt.Sprintf("%d:s", len(m.Tracks)), "-c:s", "copy")
+		arguments = append(arguments, "-i", subtitlesName, "-map", fmt.Sprintf("%d:s", len(inputs.Tracks)), "-c:s", "copy")
 	}
-	videoFilters, commands := m.buildVideoFilters()
+	videoFilters, commands := inputs.buildVideoFilters()
 	if err := os.WriteFile(filepath.Join(workDirectory, commandsName), commands, 0o600); err != nil {
 		return err
 	}
 	const resultName = "result.mp4"
-	command := exec.CommandContext(ctx, ffmpegPath, append(arguments, "-filter_complex", videoFilters+m.buildAudioFilter(), "-t", formatSeconds(m.DurationMs),
+	command := exec.CommandContext(ctx, ffmpegPath, append(arguments, "-filter_complex", videoFilters+inputs.buildAudioFilter(), "-t", formatSeconds(m.DurationMs),
 		"-c:v", "libx264", "-preset", "veryfast", "-pix_fmt", "yuv420p", "-c:a", "aac", "-movflags", "+faststart", resultName)...)
 	command.Dir = workDirectory
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("ffmpeg: %w: %.2000s", err, output)
 	}
-	return os.Rename(filepath.Join(workDirectory, resultName), outputPath)
-}
-
-func (m *Media) copyTrack(ctx context.Context, track *IndexedTrack, path string) error {
-	source, err := m.OpenTrack(ctx, track)
-	if err != nil {
+	if err := os.Rename(filepath.Join(workDirectory, resultName), outputPath); err != nil || len(lostTimesMs) == 0 {
 		return err
 	}
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(file, source)
-	return errors.Join(err, file.Close())
+	return fmt.Errorf("%s is incomplete: %d parts of the media are missing or corrupt in the storage, the first at %s s and the last at %s s",
+		outputPath, len(lostTimesMs), formatSeconds(slices.Min(lostTimesMs)), formatSeconds(slices.Max(lostTimesMs)))
 }
 
 func formatSeconds(timeMs int64) string { return fmt.Sprintf("%.3f", float64(timeMs)/1000) }

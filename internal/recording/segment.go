@@ -13,6 +13,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"regexp"
 	"slices"
 	"strings"
@@ -25,7 +26,7 @@ import (
 const (
 	idBytes = 12
 	// SegmentSuffix ends the name of a segment: clusters, a SegmentHeader in JSON, and that header's length in lengthBytes.
-	SegmentSuffix = ".segment"
+	SegmentSuffix = storage.SegmentSuffix
 	lengthBytes   = 4
 	// summarySuffix ends the name of an object that repeats the headers of one session, to save a request for each.
 	summarySuffix = ".summary"
@@ -124,6 +125,12 @@ type Cluster struct {
 	TimeMs     int64 `json:"time_ms"`
 	ByteCount  int64 `json:"bytes"`
 	IsKeyframe bool  `json:"keyframe,omitempty"`
+	// Checksum is the CRC-32 of the stored bytes. It is zero in the recordings of b5090c41.
+	Checksum uint32 `json:"crc,omitempty"`
+}
+
+func (c Cluster) matchesContent(encoded []byte) bool {
+	return int64(len(encoded)) == c.ByteCount && webm.HasClusterID(encoded) && (c.Checksum == 0 || c.Checksum == crc32.ChecksumIEEE(encoded))
 }
 
 // GetName returns the name of the segment's object. Names sort in the order of playback.
@@ -167,7 +174,7 @@ func (p *TrackPart) writeClusters(output *bytes.Buffer) error {
 		if err := webm.WriteCluster(output, frames[:frameCount]); err != nil {
 			return err
 		}
-		p.Clusters = append(p.Clusters, Cluster{frames[0].TimeMs, int64(output.Len() - offset), frames[0].IsKeyframe})
+		p.Clusters = append(p.Clusters, Cluster{frames[0].TimeMs, int64(output.Len() - offset), frames[0].IsKeyframe, crc32.ChecksumIEEE(output.Bytes()[offset:])})
 		p.LastFrameMs, frames = frames[frameCount-1].TimeMs, frames[frameCount:]
 	}
 	return nil

@@ -3,15 +3,25 @@ package storage
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"iter"
 	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
+
+	"github.com/galewood-learning/galemeet/internal/diskspace"
 )
 
 const temporaryPrefix = "."
+
+const (
+	// SegmentSuffix ends the name of an object with media.
+	SegmentSuffix = ".segment"
+	// minFreeBytes is the space that segments leave. The embedded history database may share the disk, and releases as much for a deletion.
+	minFreeBytes = 32 << 20
+)
 
 // Directory is a Storage with one subdirectory per recording.
 type Directory string
@@ -21,6 +31,10 @@ func (d Directory) CreateObject(_ context.Context, recordingID, name string, con
 	directory := filepath.Join(string(d), recordingID)
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
+	}
+	// Where the free space is unknown, the write reports a full disk.
+	if freeBytes, err := diskspace.ReadFreeBytes(directory); err == nil && strings.HasSuffix(name, SegmentSuffix) && freeBytes-int64(len(content)) < minFreeBytes {
+		return fmt.Errorf("%s has %d free bytes, and a segment of %d must leave %d", d, freeBytes, len(content), minFreeBytes)
 	}
 	file, err := os.CreateTemp(directory, temporaryPrefix)
 	if err != nil {

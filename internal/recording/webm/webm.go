@@ -75,6 +75,9 @@ func WriteCluster(output *bytes.Buffer, frames []Frame) error {
 	return nil
 }
 
+// HasClusterID reports whether encoded starts like the output of WriteCluster.
+func HasClusterID(encoded []byte) bool { return bytes.HasPrefix(encoded, ebml.ElementCluster.Bytes()) }
+
 // SetClusterTime moves the output of WriteCluster at the start of encoded to timeMs.
 func SetClusterTime(encoded []byte, timeMs int64) error {
 	if len(encoded) > clusterIDBytes {
