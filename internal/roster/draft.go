@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -117,8 +118,8 @@ func (d *draft) applyRequest(request *Request) (uint64, *signaling.Error) {
 	}
 	participant := d.findRecord(request.ParticipantID)
 	if ended := participant.FindEndedSession(request.SessionID); ended != nil {
-		if (request.Leave || request.Change != nil || request.Moderate != nil) && request.ID == ended.LastRequestID {
-			return ended.LastRequestVersion, nil
+		if version, isApplied := d.findAppliedVersion(ended, request); isApplied {
+			return version, nil
 		}
 		return 0, ended.ToError()
 	}
@@ -164,6 +165,24 @@ func (d *draft) applyRequest(request *Request) (uint64, *signaling.Error) {
 		return 0, errOlderRequest
 	}
 	return 0, d.applyMemberRequest(participant, request)
+}
+
+// findAppliedVersion reports whether request repeats one that the session has applied before its end. Zero stands for this draft's version.
+// A Chat, Vote or Caption is answered only if this draft has ended the session, because its connection closes with that commit.
+func (d *draft) findAppliedVersion(ended *Session, request *Request) (version uint64, isApplied bool) {
+	switch member := d.roster.FindParticipant(request.ParticipantID); {
+	case request.Leave || request.Change != nil || request.Moderate != nil:
+		return ended.LastRequestVersion, request.ID == ended.LastRequestID
+	case !member.HasSession(ended.ID):
+	case request.Chat != nil:
+		return d.getChatVersion(member, request.ID), d.hasChatMessage(member, request.ID)
+	case request.Vote != nil:
+		key := voterKey{request.Vote.PollID, member.ID}
+		return d.roster.polls.getVoteVersion(member, request), cmp.Or(d.polls.requestKeys[key], d.roster.polls.requestKeys[key]) == formatRequestKey(member.Index, request.ID)
+	case request.Caption != nil:
+		return ended.LastCaptionVersion, request.ID == ended.LastCaptionRequestID && ended.CaptionOutcome == captionAccepted
+	}
+	return 0, false
 }
 
 func (d *draft) getConnectionSequence(participant *Participant) uint32 {

@@ -184,3 +184,34 @@ func TestRetryOfChatVoteAndCaptionGetsOriginalVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestRetryBehindBanInOneCommitGetsOriginalAnswer(t *testing.T) {
+	for _, isFirstAttemptCommitted := range []bool{true, false} {
+		w := startPublishingPair(t)
+		poll := &signaling.PollDefinition{Question: "Was it clear?", Options: []string{"yes", "no"}}
+		w.requireCode("", w.makeRequest("teacher", roster.Request{Moderate: &signaling.Moderate{Action: signaling.ActionOpenPoll, Poll: poll}}))
+		w.requireCode("", w.makeModeration(signaling.ActionAllowCaptions, "student"))
+		requests := []*roster.Request{
+			w.makeRequest("student", roster.Request{Chat: &signaling.Chat{Text: "text"}}),
+			w.makeRequest("student", roster.Request{Vote: &signaling.Vote{PollID: w.FindLatestPoll().ID}}),
+			w.makeRequest("student", roster.Request{Caption: &signaling.Caption{Text: "text"}}),
+		}
+		var outcomes []roster.Outcome
+		for _, request := range requests {
+			require.Nil(t, w.Submit(w.now, request))
+		}
+		if isFirstAttemptCommitted {
+			outcomes = w.commitPending()
+		}
+		require.Nil(t, w.Submit(w.now, w.makeModeration(signaling.ActionBan, "student")))
+		for _, request := range append(requests, w.makeRequest("student", roster.Request{Chat: &signaling.Chat{Text: "later"}})) {
+			require.Nil(t, w.Submit(w.now, request))
+		}
+		outcomes = append(outcomes, w.commitPending()...)
+		for index := range requests {
+			require.Nil(t, outcomes[index].Err)
+			require.Equal(t, outcomes[index], outcomes[len(requests)+1+index], "isFirstAttemptCommitted is %v", isFirstAttemptCommitted)
+		}
+		require.Equal(t, signaling.CodeBanned, outcomes[len(outcomes)-1].Err.Code)
+	}
+}

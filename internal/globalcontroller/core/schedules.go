@@ -205,7 +205,7 @@ func (l *Leader) writeSchedule(change ScheduleChange, handleCommit func()) {
 	})
 }
 
-// awaitAssignments calls handleCommit once the assignments of meetingID are stored, and their owners' notifications are queued.
+// awaitAssignments calls handleCommit once the assignments of meetingID are stored, including new ones, and their owners' notifications are queued.
 func (l *Leader) awaitAssignments(meetingID string, handleCommit func()) {
 	remainingCount := 1
 	countCommit := func(*clusterpb.AssignmentResponse, error) {
@@ -213,9 +213,11 @@ func (l *Leader) awaitAssignments(meetingID string, handleCommit func()) {
 			handleCommit()
 		}
 	}
-	for _, target := range l.listAssignedLessons(meetingID) {
-		remainingCount++
-		target.replyWhenCommitted(countCommit)
+	for _, target := range l.listLessonMeetings(meetingID) {
+		if !target.isEnding {
+			remainingCount++
+			target.replyWhenCommitted(countCommit)
+		}
 	}
 	countCommit(nil, nil)
 }
