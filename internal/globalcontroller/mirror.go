@@ -139,7 +139,9 @@ func (m *mirror) applyControlUpdate(update store.Update) error {
 		m.shardCount++
 		hasMovedSchedules = true
 	}
-	if hasMovedSchedules {
+	if hasMovedSchedules && m.shardNumber == sharding.GlobalGroup {
+		m.schedules.deleteAllMeetings()
+	} else if hasMovedSchedules {
 		m.schedules.deleteMeetings(m.isMoved)
 	}
 	if m.version == 0 && update.Version != 0 {

@@ -1,6 +1,7 @@
 package globalcontroller
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"unique"
@@ -16,8 +17,10 @@ type scheduleMirror struct {
 	index *timetable.Index
 	// decodingErrors is indexed by store key.
 	decodingErrors map[string]error
-	// moved has the schedules that deleteMeetings took from index, by lesson.FormatKey, until the store deletes them.
-	moved map[string]*clusterpb.Schedule
+	// indexWithMoved also has the schedules that deleteMeetings took from index. It is nil once the store deletes one of them.
+	indexWithMoved *timetable.Index
+	// isMoved is the last argument of deleteMeetings.
+	isMoved func(lessonKey string) bool
 }
 
 func newScheduleMirror() scheduleMirror {
@@ -29,9 +32,12 @@ func (m *scheduleMirror) applyEntry(entry store.Entry) {
 	if entry.IsDeleted {
 		lessonKey := strings.TrimPrefix(entry.Key, store.SchedulePrefix)
 		m.index.Delete(lesson.ParseKey(lessonKey))
-		// The first deletion of a moved schedule proves that the addition is committed.
-		if m.moved[lessonKey] != nil {
-			m.moved = nil
+		if m.indexWithMoved != nil {
+			m.indexWithMoved.Delete(lesson.ParseKey(lessonKey))
+			// The first deletion of a moved schedule proves that the addition is committed.
+			if m.isMoved(lessonKey) {
+				m.indexWithMoved = nil
+			}
 		}
 		return
 	}
@@ -43,6 +49,9 @@ func (m *scheduleMirror) applyEntry(entry store.Entry) {
 	// Interning saves two heap objects per schedule.
 	schedule.OriginZone, schedule.CallerPrefix = unique.Make(schedule.OriginZone).Value(), unique.Make(schedule.CallerPrefix).Value()
 	m.index.Put(schedule)
+	if m.indexWithMoved != nil {
+		m.indexWithMoved.Put(schedule)
+	}
 }
 
 // cloneIndex fails if a stored schedule is undecodable, because its lesson would start without its policy.
@@ -51,19 +60,22 @@ func (m *scheduleMirror) cloneIndex() (*timetable.Index, error) {
 }
 
 func (m *scheduleMirror) deleteMeetings(isDeleted func(lessonKey string) bool) {
-	m.moved = map[string]*clusterpb.Schedule{}
+	previous := m.index.Clone()
+	m.indexWithMoved, m.isMoved = nil, isDeleted
 	for _, schedule := range slices.AppendSeq(slices.Collect(m.index.ScanListed(nil)), m.index.ScanDeleted()) {
 		if isDeleted(schedule.MeetingId) {
 			m.index.Delete(schedule.MeetingId, schedule.LessonId)
-			m.moved[lesson.FormatKey(schedule.MeetingId, schedule.LessonId)] = schedule
+			m.indexWithMoved = previous
 		}
 	}
 }
 
-// restoreMovedSchedules undoes deleteMeetings after a canceled addition, during which the group has refused the writes of those schedules.
+// deleteAllMeetings is deleteMeetings in constant time. No term can cancel an addition while the global group's mirror is busy.
+func (m *scheduleMirror) deleteAllMeetings() {
+	m.index, m.indexWithMoved, m.isMoved = timetable.NewIndex(), m.index, func(string) bool { return true }
+}
+
+// restoreMovedSchedules undoes a deletion of meetings after a canceled addition. It takes constant time, because the next term waits for it.
 func (m *scheduleMirror) restoreMovedSchedules() {
-	for _, schedule := range m.moved {
-		m.index.Put(schedule)
-	}
-	m.moved = nil
+	m.index, m.indexWithMoved = cmp.Or(m.indexWithMoved, m.index), nil
 }

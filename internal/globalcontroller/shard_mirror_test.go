@@ -2,6 +2,7 @@ package globalcontroller
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"strings"
 	"sync/atomic"
@@ -12,7 +13,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/node/nodetest"
+	"github.com/galewood-learning/galemeet/internal/sharding"
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/storetest"
 )
@@ -107,4 +110,36 @@ func TestShardMirrorReadsAgainAfterCorruptRecord(t *testing.T) {
 	require.ErrorIs(t, decodeState(), errUnreadableRecords)
 	isRepaired.Store(true)
 	require.Eventually(t, func() bool { return decodeState() == nil }, time.Minute, 10*time.Millisecond)
+}
+
+func TestMirrorRegainsMovedSchedulesAfterCanceledAddition(t *testing.T) {
+	t.Parallel()
+	meetingIDsByShard := map[int][]string{}
+	for index := range 20 {
+		meetingID := fmt.Sprint("math-", index)
+		meetingIDsByShard[sharding.SelectShard(meetingID, 2)] = append(meetingIDsByShard[sharding.SelectShard(meetingID, 2)], meetingID)
+	}
+	movedID, deletedID, addedID := meetingIDsByShard[2][0], meetingIDsByShard[1][0], meetingIDsByShard[1][1]
+	newEntry := func(meetingID string, isDeleted bool) store.Entry {
+		value, err := store.EncodeRecord(&clusterpb.Schedule{MeetingId: meetingID, LessonId: 1, StartUnixMs: 1})
+		require.NoError(t, err)
+		return store.Entry{Key: store.SchedulePrefix + lesson.FormatKey(meetingID, 1), Value: []byte(value), Version: 1, IsDeleted: isDeleted}
+	}
+	shardMirror := newMirror(slog.New(slog.DiscardHandler), 1)
+	applyAndList := func(entries ...store.Entry) (meetingIDs []string) {
+		require.NoError(t, shardMirror.applyControlUpdate(store.Update{Entries: entries, Version: 1}))
+		for schedule := range shardMirror.schedules.index.ScanListed(nil) {
+			meetingIDs = append(meetingIDs, schedule.MeetingId)
+		}
+		return meetingIDs
+	}
+	record := store.Entry{Key: store.GetShardKey(2), Version: 1}
+	require.Equal(t, []string{deletedID}, applyAndList(newEntry(movedID, false), newEntry(deletedID, false), record))
+	require.Equal(t, []string{addedID}, applyAndList(newEntry(deletedID, true), newEntry(addedID, false)))
+	require.ElementsMatch(t, []string{movedID, addedID}, applyAndList(store.Entry{Key: record.Key, Version: 1, IsDeleted: true}))
+	require.Equal(t, 1, shardMirror.getShardCount())
+
+	require.Equal(t, []string{addedID}, applyAndList(record))
+	applyAndList(newEntry(movedID, true))
+	require.Nil(t, shardMirror.schedules.indexWithMoved, "the moved schedules stay in memory after the addition")
 }

@@ -14,10 +14,14 @@
 - The first member repeats a canceled addition, so it still completes after a crash without the command. Three attempts bound the waits that a lasting fault causes.
 - A member that restarts during the copy keeps the right to start with a majority. Before, it needed all others.
 
+With 2.5 million schedules and 80 ms between zones, on four cores, two members were killed 15 s into the copy. A request waited 4.5 s from then on. After their restart the addition began again by itself, and a request waited 66 s for it.
+
+**Failed attempt.** The controllers first put each moved schedule back into their index. At that size no term started for 50 s. They now keep the previous index, a copy-on-write tree.
+
 **Rejected.** Committing only after the shard has served: members would have to refuse clients while they run, and discard a running store, and a lost majority just after the commit would remain. A timeout for the copy: it has [failed before](large-shard-addition-never-ends.md). Canceling at the command's timeout: the released manual tells operators to repeat the command to wait.
 
 **Cost.** Each cancellation starts a new leader term. A controller keeps the moved schedules in memory until their deletion begins. A new member that returns after 3 s copies again. `ShardRecord` has two new fields, `StoreRecovery` a new method, and the global group the keys `canceled-shard-addition` and `shard-seeds/`.
 
 **What remains.** A majority that is lost after the commit stops the shard, as it stops any group. A member that hangs on its disk but answers is not detected; stopping it cancels the addition.
 
-**Tests.** `TestMeetingsResumeAfterNewShardLosesItsMajority`, in which a change waits 3.2 s, `TestMajorityNeverStartsOnSeedOfCanceledAddition` and `TestAdditionFailsIfItsMembersAnswerButCannotCopy`.
+**Tests.** `TestMeetingsResumeAfterNewShardLosesItsMajority`, in which a change waits 3.2 s, `TestMajorityNeverStartsOnSeedOfCanceledAddition`, `TestMirrorRegainsMovedSchedulesAfterCanceledAddition` and `TestAdditionFailsIfItsMembersAnswerButCannotCopy`.
