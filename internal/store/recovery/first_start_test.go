@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/store"
@@ -19,10 +20,15 @@ import (
 // newShardMember returns a new manager, as after a restart, for the member of shard 1 with index. stop releases its addresses.
 func (s *testStore) newShardMember(index int) (manager *Manager, stop func()) {
 	member := s.cluster.Shards[0].Members[index]
+	return s.serveManager(member, filepath.Join(s.cluster.Directory, member.Name))
+}
+
+// serveManager returns a manager that answers its peers, and has not started its member.
+func (s *testStore) serveManager(member config.GlobalController, directoryPath string) (manager *Manager, stop func()) {
 	identity := node.Identity{Role: pki.RoleGlobalController, Name: member.Name, Zone: member.Zone, Address: netip.MustParseAddrPort(member.Address).Addr()}
 	environment, err := node.NewEnvironment(identity, s.cluster, nil, slog.New(slog.DiscardHandler))
 	require.NoError(s.t, err)
-	manager, err = New(environment, store.MemberOptions{DataDirectory: filepath.Join(s.cluster.Directory, member.Name)})
+	manager, err = New(environment, store.MemberOptions{DataDirectory: directoryPath})
 	require.NoError(s.t, err)
 	listener, err := environment.Network.Listen(member.Address)
 	require.NoError(s.t, err)

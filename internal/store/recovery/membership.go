@@ -121,7 +121,7 @@ func applyMemberChanges(group *clusterpb.StoreMembership, entries []*raftpb.Entr
 	return group
 }
 
-// selectVoters returns the members of the leader or else the highest log, and those of others that vote in it.
+// selectVoters returns the members of the leader or else the highest log, and one of others for each further member that votes in it.
 func (m *Manager) selectVoters(own memberStatus, others []memberStatus, peers []peer) (clusterIdentity, []memberStatus, error) {
 	newest := own
 	for _, status := range others {
@@ -136,8 +136,15 @@ func (m *Manager) selectVoters(own memberStatus, others []memberStatus, peers []
 	if self.Learner && !newest.hasLeader {
 		return clusterIdentity{}, nil, errors.New("it is a learner, and the voters have no leader")
 	}
-	return clusterIdentity{memberID: self.Id, membership: group}, slices.DeleteFunc(others, func(status memberStatus) bool {
+	// Two hosts answer for one voter if only its address has moved. The higher log counts.
+	slices.SortStableFunc(others, func(a, b memberStatus) int { return b.last.compare(a.last) })
+	hasAnswered := map[uint64]bool{self.Id: true}
+	var voters []memberStatus
+	for _, status := range others {
 		member := m.findMember(group, findPeer(peers, status.name).peerAddress)
-		return !status.hasLeader && (member == nil || member.Learner)
-	}), nil
+		if status.hasLeader || member != nil && !member.Learner && !hasAnswered[member.Id] {
+			voters, hasAnswered[member.GetId()] = append(voters, status), true
+		}
+	}
+	return clusterIdentity{memberID: self.Id, membership: group}, voters, nil
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -110,4 +111,25 @@ func TestMembersFindPeerWhoseNameNowResolvesToAnotherHost(t *testing.T) {
 	s.startMembers(startWithRecovery, 1, 2)
 	s.writeKeys(1)
 	s.requireKeysOn(0, 1, 2)
+}
+
+func TestStartCountsOneAnswerPerVoter(t *testing.T) {
+	s := startTestStore(t, 3)
+	s.writeKeys(1)
+	s.killMembers(0, 1, 2)
+	// Member 2 only answers, and member 1 is down.
+	s.serveManager(s.cluster.GlobalControllers[2], s.getDirectory(2))
+	manager, _ := s.serveManager(s.cluster.GlobalControllers[0], s.getDirectory(0))
+	peers, closePeers, err := dialPeers(manager.environment, manager.options.Name)
+	require.NoError(t, err)
+	defer closePeers()
+	// After a change of the DNS record of its address alone, a voter's previous host and its new one both answer.
+	for _, voter := range []int{2, 0} {
+		twin := peers[1]
+		twin.name, twin.peerAddress = "previous host", s.cluster.GlobalControllers[voter].StorePeerAddress
+		require.EventuallyWithT(t, func(c *assert.CollectT) {
+			_, err := manager.prepareDirectory(s.ctx, append(slices.Clip(peers), twin))
+			assert.ErrorContains(c, err, "2 of the 3 required global controllers answer")
+		}, testTimeout, retryInterval)
+	}
 }
