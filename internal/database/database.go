@@ -11,11 +11,14 @@ import (
 	"fmt"
 	"net/url"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/stdlib"
 	"golang.org/x/sync/semaphore"
 	_ "modernc.org/sqlite" // It registers the driver.
@@ -80,6 +83,9 @@ func openEmbedded(cluster *config.Cluster) (*sql.DB, error) {
 	return sql.Open("sqlite", (&url.URL{Scheme: "file", OmitHost: true, Path: filepath.ToSlash(path), RawQuery: embeddedOptions}).String())
 }
 
+// sslModePattern matches a URL or a list of keywords whose sslmode has a value.
+var sslModePattern = regexp.MustCompile(`(^|[?&\s])sslmode\s*=\s*'?[a-z]`)
+
 func (d *Database) openPostgreSQL(cluster *config.Cluster) (*sql.DB, error) {
 	content, err := textfile.Read(cluster.ResolvePath(cluster.History.DatabaseURLFile))
 	if err != nil {
@@ -92,7 +98,10 @@ func (d *Database) openPostgreSQL(cluster *config.Cluster) (*sql.DB, error) {
 		return nil, errors.New("history.database_url_file has no valid URL, or a certificate file that it names is unreadable; " +
 			"expected postgres://USER:PASSWORD@HOST/DATABASE with special characters percent-encoded")
 	}
-	if !config.IsLoopbackHost(options.Host) && !filepath.IsAbs(options.Host) && !strings.Contains(databaseURL, "sslmode") {
+	isRemote := func(server *pgconn.FallbackConfig) bool {
+		return !config.IsLoopbackHost(server.Host) && !filepath.IsAbs(server.Host)
+	}
+	if (isRemote(&pgconn.FallbackConfig{Host: options.Host}) || slices.ContainsFunc(options.Fallbacks, isRemote)) && !sslModePattern.MatchString(databaseURL) {
 		return nil, errors.New("the URL in history.database_url_file has a remote host and no sslmode, so the server would not be verified; add ?sslmode=verify-full")
 	}
 	if options.ConnectTimeout == 0 {

@@ -115,8 +115,10 @@ func TestInvalidURLIsRefusedWithoutItsPassword(t *testing.T) {
 	// Open does not connect.
 	for content, expectedMessage := range map[string]string{
 		"\n": "expected postgres://",
-		"postgres://galemeet:hunter%2@localhost/history":      "expected postgres://",
-		"postgres://galemeet:hunter@database.invalid/history": "add ?sslmode=verify-full",
+		"postgres://galemeet:hunter%2@localhost/history":                "expected postgres://",
+		"postgres://galemeet:hunter@database.invalid/history":           "add ?sslmode=verify-full",
+		"postgres://galemeet:hunter@localhost,database.invalid/history": "add ?sslmode=verify-full",
+		"postgres://galemeet:hunter@database.invalid/history?sslmode=":  "add ?sslmode=verify-full",
 	} {
 		require.NoError(t, os.WriteFile(cluster.ResolvePath("database.url"), []byte(content), 0o600))
 		_, err := database.Open(cluster)
