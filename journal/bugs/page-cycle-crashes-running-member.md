@@ -10,4 +10,6 @@
 
 **Failed attempt.** A copy of bbolt 1.5.0 with a limit of 64 levels in its search ended the member too, with that limit's panic. The search returns no error, and etcd ends the process itself if a revision is missing, so neither library could pass one up. A member with a corrupt database must also stop, as it does at a checkpoint, so a fix would change only the message. After a restart the member replaces its database (`TestMemberWithCyclicBranchPageCatchesUp`).
 
+The [checksums of revisions](corrupt-key-read-until-checkpoint.md) do not help either: they check what the search has returned. No answer is wrong and no write is lost, so the crash is the required stop of a corrupt member.
+
 **Test.** `TestRunningMemberSurvivesCyclicBranchPage` is an expected failure.

@@ -133,7 +133,7 @@ func viewExport(ctx context.Context, databasePath string, export exportFunc, rea
 // backUpView saves the current keys of view at path.
 func backUpView(ctx context.Context, view checkpoint.View, path string, writeAttachment AttachmentWriter) error {
 	return writeBackupFile(path, backupHeader, func(content io.Writer) error {
-		err := sendCurrentKeys(ctx, view, func(message *clusterpb.ExportStateResponse) error {
+		err := sendCurrentKeys(ctx, view, raftState{}, func(message *clusterpb.ExportStateResponse) error {
 			_, err := protodelim.MarshalTo(content, message)
 			return err
 		})

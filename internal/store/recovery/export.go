@@ -37,13 +37,14 @@ func exportDatabase(viewSource viewFunc, log raftState, send sendFunc) error {
 	})
 }
 
-// sendCurrentKeys exports the last revision of view, without a history or a log.
-func sendCurrentKeys(ctx context.Context, view checkpoint.View, send sendFunc) (err error) {
+// sendCurrentKeys exports the last revision of view, without a history. log has the position of view and the entries after it, or is empty.
+func sendCurrentKeys(ctx context.Context, view checkpoint.View, log raftState, send sendFunc) (err error) {
 	current := &clusterpb.StoreCheckpoint{CompactRevision: view.LastRevision, Revision: view.LastRevision}
 	if current.Hash, err = view.ComputeHash(ctx, current.CompactRevision, current.Revision); err != nil {
 		return err
 	}
-	return sendState(view, raftState{checkpoint: current}, send)
+	log.checkpoint = current
+	return sendState(view, log, send)
 }
 
 // sendState exports state, whose checkpoint is in view. The last message is empty.

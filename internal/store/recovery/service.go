@@ -204,7 +204,7 @@ func (m *Manager) exportState(ctx context.Context, afterBarrier bool, send sendF
 	case server == nil && afterBarrier:
 		err = errors.New("store member is not running")
 	case server == nil && m.readStoppedStatus(true).unmigratedRevision > 0:
-		return viewDatabase(m.directory.getPath(replayedFileName), func(view checkpoint.View) error { return sendCurrentKeys(ctx, view, sendUnlocked) })
+		return m.exportUnmigratedStore(ctx, sendUnlocked)
 	case server == nil:
 		log, err = m.stoppedLog.readLog(m.directory)
 		viewSource = func(read func(checkpoint.View) error) error {

@@ -74,6 +74,18 @@ func (m *Manager) hashReplayedCopy(ctx context.Context, revision int64) (*cluste
 	})
 }
 
+// exportUnmigratedStore sends what the member has applied, and separately its later entries, which may never have been committed.
+func (m *Manager) exportUnmigratedStore(ctx context.Context, send sendFunc) error {
+	log, err := m.stoppedLog.readLog(m.directory)
+	if err != nil {
+		return err
+	}
+	return viewVerifiedDatabase(m.directory.findDatabase(log), func(view checkpoint.View) error {
+		applied := readStoredPosition(view)
+		return sendCurrentKeys(ctx, view, raftState{base: applied, entries: log.entries[log.countEntriesUpTo(applied.index):]}, send)
+	})
+}
+
 // migrateStore replaces the member's unmigrated directory, whose status is own.
 func (m *Manager) migrateStore(ctx context.Context, own memberStatus, others []memberStatus, peers []peer) error {
 	if err := m.compareUnmigratedStores(ctx, own, others, peers); err != nil {
@@ -125,7 +137,7 @@ func (m *Manager) compareUnmigratedStores(ctx context.Context, own memberStatus,
 	slices.SortFunc(remaining, func(left, right memberStatus) int {
 		return cmp.Compare(left.unmigratedRevision, right.unmigratedRevision)
 	})
-	prefixes, isConfirmed := slices.Clone(remaining), false
+	isConfirmed := false
 	// confirmed is the last member whose whole store equals a prefix of this one.
 	var confirmed *memberStatus
 	for len(remaining) > 0 {
@@ -145,7 +157,7 @@ func (m *Manager) compareUnmigratedStores(ctx context.Context, own memberStatus,
 		})
 	}
 	if !isConfirmed {
-		return m.compareWithStaleStores(ctx, own, log, prefixes, peers)
+		return m.compareWithStaleStores(ctx, own, log, others, peers)
 	}
 	if confirmed == nil || confirmed.unmigratedRevision == finalRevision {
 		return nil
@@ -165,21 +177,31 @@ func checkAgreement(revision int64, equalNames, differingNames []string) error {
 		"start all global controllers, or restore the output of galemeet backup --data-directory of the intact one", revision, differingNames[0])
 }
 
-// compareWithStaleStores compares the member's last revision with the store of each of stale, after the rest of log.
-// The member has compacted their last revisions.
-func (m *Manager) compareWithStaleStores(ctx context.Context, own memberStatus, log raftState, stale []memberStatus, peers []peer) error {
+// compareWithStaleStores compares the member's last revision with the store of each of others, after the rest of log.
+// The member has compacted their last revisions, or their logs end with entries that were never committed.
+func (m *Manager) compareWithStaleStores(ctx context.Context, own memberStatus, log raftState, others []memberStatus, peers []peer) error {
 	expected, err := m.hashReplayedCopy(ctx, own.unmigratedRevision)
 	if err != nil {
 		return err
 	}
 	var equalNames, differingNames []string
-	for _, other := range stale {
+	for _, other := range others {
+		if other.unmigratedRevision == 0 {
+			continue
+		}
+		var state raftState
 		path, err := m.directory.createStaging()
 		if err == nil {
-			_, err = importState(path, func(send sendFunc) error { return receiveExport(ctx, findPeer(peers, other.name).client, false, send) })
+			state, err = importState(path, func(send sendFunc) error { return receiveExport(ctx, findPeer(peers, other.name).client, false, send) })
 		}
-		if err == nil {
-			err = replayEntries(ctx, path, log.entries[log.countEntriesUpTo(other.last.index):], nil)
+		// Two logs with one position are equal up to it.
+		for len(state.entries) > 0 && !log.hasPosition(state.getLastPosition()) {
+			state.entries = state.entries[:len(state.entries)-1]
+		}
+		if last := state.getLastPosition(); err == nil && !log.hasPosition(last) {
+			continue
+		} else if err == nil {
+			err = replayEntries(ctx, path, slices.Concat(state.entries, log.entries[log.countEntriesUpTo(last.index):]), nil)
 		}
 		if err == nil {
 			err = viewDatabase(path, func(view checkpoint.View) error {

@@ -21,9 +21,11 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/store"
+	"github.com/galewood-learning/galemeet/internal/store/checkpoint"
 )
 
 // startUnmigratedStore returns a running store of the earlier format. Package gateway tests the stores of the real releases.
@@ -222,18 +224,58 @@ func (s *testStore) appendUncommittedEntries(member int, entryCount uint64) {
 }
 
 func TestMigrationDetectsCorruptKeyBesideDivergedLog(t *testing.T) {
+	s := startUnmigratedStore(t, 3)
+	s.killMembers(0, 1, 2)
+	s.appendUncommittedEntries(0, 10)
+	s.startMembers(startUnmigrated, 1, 2)
+	s.waitForDatabaseFiles()
+	expected := s.describeKeys(1)
+	s.killMembers(1, 2)
+	s.eraseDisk(2)
+	restoreDisk := s.saveDisk(1)
+	s.flipBit(1, "revocation")
+	s.startMembers(startWithRecovery, 0, 1, 2)
+	s.requireMembersWaiting(0, 1, 2)
+	require.Empty(t, s.findFiles(UpgradeBackupName))
+
+	s.killMembers(1)
+	restoreDisk()
+	s.startMembers(startWithRecovery, 1)
+	s.requireMigratedKeys(expected, 0, 1, 2)
+}
+
+// dropAppliedEntries leaves the stopped member the log of one that has just received a snapshot.
+func (s *testStore) dropAppliedEntries(member int) {
+	directory := dataDirectory(s.getDirectory(member))
+	state, err := directory.readLog()
+	require.NoError(s.t, err)
+	var applied position
+	require.NoError(s.t, viewDatabase(s.getDatabasePath(member), func(view checkpoint.View) error {
+		applied = readStoredPosition(view)
+		return nil
+	}))
+	metadata, err := proto.Marshal(&etcdserverpb.Metadata{ClusterID: &state.clusterID})
+	require.NoError(s.t, errors.Join(err, os.RemoveAll(directory.getPath(memberDirectory, "wal"))))
+	log, err := wal.Create(zap.NewNop(), directory.getPath(memberDirectory, "wal"), metadata)
+	require.NoError(s.t, err)
+	require.NoError(s.t, errors.Join(log.SaveSnapshot(&walpb.Snapshot{Term: &applied.term, Index: &applied.index, ConfState: &raftpb.ConfState{}}),
+		log.Save(&raftpb.HardState{Term: &state.currentTerm, Commit: &applied.index}, state.entries[state.countEntriesUpTo(applied.index):]), log.Close()))
+}
+
+func TestMigrationDetectsCorruptKeyThatNoLogOrOtherStoreHas(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "migration-trusts-one-disk", "keys of member 0", func(t *testing.T) {
 		t.Run("three members", func(t *testing.T) {
 			s := startUnmigratedStore(t, 3)
-			s.killMembers(0, 1, 2)
-			s.appendUncommittedEntries(0, 10)
-			s.startMembers(startUnmigrated, 1, 2)
+			s.killMembers(0)
+			s.writeKeys(1)
+			s.applyOperations(clientv3.OpPut("unchecked/late-revocation", ""))
 			s.waitForDatabaseFiles()
 			expected := s.describeKeys(1)
 			s.killMembers(1, 2)
 			s.eraseDisk(2)
-			s.flipBit(1, "revocation")
+			s.dropAppliedEntries(1)
+			s.flipBit(1, "late-revocation")
 			s.startMembers(startWithRecovery, 0, 1, 2)
 			s.requireMigratedKeys(expected, 0, 1, 2)
 		})
