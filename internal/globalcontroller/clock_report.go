@@ -6,10 +6,8 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/store"
 )
-
-// clockReportInterval is also the time by which a deletion by age may be late.
-const clockReportInterval = 2 * time.Second
 
 // reportLimiter keeps a clock that is wrong from the start from deleting anything at once. Nothing on one host tells
 // that from a long downtime, so a report gains only one further second per second on the latest earlier one.
@@ -36,6 +34,9 @@ func (r *replica) exchangeClocks(ctx context.Context) error {
 	reportStep := sync.OnceFunc(func() {
 		r.environment.Logger.Warn("the wall clock has stepped forward; if it is right, restart this controller so that events and schedules expire by it")
 	})
+	if err := client.CorrectTokenCutoff(ctx, startTime); err != nil {
+		return err
+	}
 	storedTime, err := client.ReadPeakTime(ctx)
 	if err != nil {
 		return err
@@ -46,7 +47,7 @@ func (r *replica) exchangeClocks(ctx context.Context) error {
 	}
 	limiter := reportLimiter{peakTime: storedTime, bootTime: startBootTime}
 	var recordedPeakTime time.Time
-	for isActive := true; isActive; isActive = clock.Sleep(ctx, clockReportInterval) {
+	for isActive := true; isActive; isActive = clock.Sleep(ctx, store.ClockReportInterval) {
 		// A forward step is not reported, because all controllers may share one machine or one time server.
 		wallTime := time.UnixMilli(min(time.Now().UnixMilli(), startTime.Add(clock.ReadBootTime()-startBootTime).UnixMilli()))
 		if time.Since(wallTime) > time.Minute {

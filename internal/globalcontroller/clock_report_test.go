@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/node/nodetest"
@@ -14,9 +15,13 @@ import (
 	"github.com/galewood-learning/galemeet/internal/store/storetest"
 )
 
-// startClockReports starts the only controller of a store whose last report is storedTime.
-func startClockReports(t *testing.T, storedTime time.Time) *store.Client {
+// startClockReports starts the only controller of a store whose last report is storedTime, after writes.
+func startClockReports(t *testing.T, storedTime time.Time, writes ...clientv3.Op) *store.Client {
 	member := storetest.StartMember(t)
+	require.NoError(t, member.GetClient().Retry(t.Context(), func(ctx context.Context, client *clientv3.Client) error {
+		_, err := client.Txn(ctx).Then(writes...).Commit()
+		return err
+	}))
 	require.NoError(t, member.GetClient().ReportClock(t.Context(), "global-1", storedTime))
 	self := &replica{member: member, environment: &node.Environment{Identity: node.Identity{Name: "global-1"}, Logger: slog.New(slog.DiscardHandler)}}
 	nodetest.StartTask(t, func(ctx context.Context) error {
@@ -66,4 +71,17 @@ func TestStartWithSlowClockKeepsThePeakTime(t *testing.T) {
 	peakTime, err := client.ReadPeakTime(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, storedTime, peakTime)
+}
+
+func TestStartCorrectsTheTokenCutoffOfARestoreWithFastClock(t *testing.T) {
+	t.Parallel()
+	startTime := time.Now()
+	storedTime := startTime.Add(-time.Hour)
+	restored := store.NewTokenCutoff(startTime.Add(time.Hour), storedTime)
+	client := startClockReports(t, storedTime, clientv3.OpPut(store.RestoreHoldKey, ""), clientv3.OpPut(store.CorrectedTokenCutoffKey, restored.FormatValue()))
+	require.Eventually(t, func() bool {
+		entry, readErr := client.ReadEntry(t.Context(), store.CorrectedTokenCutoffKey)
+		corrected, err := store.ParseTokenCutoff(entry.Value)
+		return readErr == nil && err == nil && startTime.Unix() <= corrected.Current && corrected.Current <= time.Now().Unix()
+	}, time.Minute, 10*time.Millisecond)
 }

@@ -11,8 +11,11 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// clockPrefix holds each global controller's last reported wall time, as a decimal number of Unix milliseconds.
-const clockPrefix = "clocks/"
+// ClockPrefix holds each global controller's last reported wall time, as a decimal number of Unix milliseconds.
+const ClockPrefix = "clocks/"
+
+// ClockReportInterval separates a controller's reports. It is also the time by which a deletion by age may be late.
+const ClockReportInterval = 2 * time.Second
 
 // peakTimeKey holds a time in the same form. It was reported before a clock went back.
 const peakTimeKey = "clock-peak"
@@ -34,7 +37,7 @@ func (c *Client) ReadPeakTime(ctx context.Context) (time.Time, error) {
 
 // ReportClock stores the wall time of a global controller. It retries until ctx ends.
 func (c *Client) ReportClock(ctx context.Context, controllerName string, wallTime time.Time) error {
-	return c.putTime(ctx, clockPrefix+controllerName, wallTime)
+	return c.putTime(ctx, ClockPrefix+controllerName, wallTime)
 }
 
 func (c *Client) putTime(ctx context.Context, key string, wallTime time.Time) error {
@@ -60,17 +63,24 @@ func (c *Client) ConfirmTime(ctx context.Context, wallTime time.Time) (time.Time
 // ReadReportedTime returns the latest time that two global controllers, or the only one, have reported as past,
 // or the zero time. They may share one wrong clock, so the result alone must delete nothing.
 func (c *Client) ReadReportedTime(ctx context.Context) (time.Time, error) {
-	return c.readSecondLatestTime(ctx, clockPrefix)
+	return c.readSecondLatestTime(ctx, ClockPrefix)
 }
 
-// readSecondLatestTime returns the only time below prefix if there is one, and the zero time if there is none.
 func (c *Client) readSecondLatestTime(ctx context.Context, prefix string) (time.Time, error) {
 	reports, err := c.Read(ctx, prefix)
-	if err != nil || len(reports.Entries) == 0 {
+	if err != nil {
 		return time.Time{}, err
 	}
-	unixMs := make([]int64, len(reports.Entries))
-	for index, report := range reports.Entries {
+	return SelectReportedTime(reports.Entries)
+}
+
+// SelectReportedTime is ReadReportedTime for the entries of ClockPrefix.
+func SelectReportedTime(reports []Entry) (_ time.Time, err error) {
+	if len(reports) == 0 {
+		return time.Time{}, nil
+	}
+	unixMs := make([]int64, len(reports))
+	for index, report := range reports {
 		if unixMs[index], err = strconv.ParseInt(string(report.Value), 10, 64); err != nil {
 			return time.Time{}, fmt.Errorf("store key %q: %w", report.Key, err)
 		}
@@ -81,5 +91,5 @@ func (c *Client) readSecondLatestTime(ctx context.Context, prefix string) (time.
 
 // NewClockDeletion returns the operation that deletes the report of a removed global controller.
 func NewClockDeletion(controllerName string) clientv3.Op {
-	return clientv3.OpDelete(clockPrefix + controllerName)
+	return clientv3.OpDelete(ClockPrefix + controllerName)
 }

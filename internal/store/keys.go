@@ -56,6 +56,8 @@ const (
 
 	// TokenCutoffKey holds a Unix second as a decimal number. Tokens that were issued before it are revoked.
 	TokenCutoffKey = RevocationPrefix + "issued-before"
+	// CorrectedTokenCutoffKey holds a TokenCutoff.
+	CorrectedTokenCutoffKey = RevocationPrefix + "corrected-issued-before"
 	// MeetingTokenCutoffKey holds a value of TokenCutoffKey, a space, and the Unix second that replaces that value for meeting tokens.
 	MeetingTokenCutoffKey = RevocationPrefix + "meeting-issued-before"
 	// RevocationNoticeKey, in a shard, holds the key of the latest revocation. Its watchers get every one.

@@ -113,21 +113,31 @@ type revocationSet struct {
 	revoked *revocationTable
 	// cutoffUnixSeconds is the value of store.TokenCutoffKey, or zero.
 	cutoffUnixSeconds int64
+	correctedCutoff   store.TokenCutoff
 	// replacedCutoff and replacementCutoff are the values of store.MeetingTokenCutoffKey.
 	replacedCutoff, replacementCutoff int64
+}
+
+func (s *revocationSet) getCutoff() int64 {
+	if s.cutoffUnixSeconds == s.correctedCutoff.Initial {
+		return s.correctedCutoff.Current
+	}
+	return s.cutoffUnixSeconds
 }
 
 func (s *revocationSet) getMeetingCutoff() int64 {
 	if s.cutoffUnixSeconds == s.replacedCutoff {
 		return s.replacementCutoff
 	}
-	return s.cutoffUnixSeconds
+	return s.getCutoff()
 }
 
 func (s *revocationSet) addEntry(entry store.Entry) (err error) {
 	switch entry.Key {
 	case store.TokenCutoffKey:
 		_, err = fmt.Sscan(string(entry.Value), &s.cutoffUnixSeconds)
+	case store.CorrectedTokenCutoffKey:
+		s.correctedCutoff, err = store.ParseTokenCutoff(entry.Value)
 	case store.MeetingTokenCutoffKey:
 		_, err = fmt.Sscan(string(entry.Value), &s.replacedCutoff, &s.replacementCutoff)
 	default:
@@ -252,7 +262,7 @@ func (s *revocationSet) checkCaller(caller *auth.Caller) *signaling.Error {
 	switch {
 	case s.revoked.hasRevocation(revocation{tokenID: caller.TokenID}):
 		return errRevoked
-	case s.cutoffUnixSeconds != 0 && caller.IssuedAt.Unix() < s.cutoffUnixSeconds:
+	case s.cutoffUnixSeconds != 0 && caller.IssuedAt.Unix() < s.getCutoff():
 		return errRevokedByRestore
 	}
 	return nil

@@ -135,3 +135,32 @@ func TestRevocationReachesGatewayThatReachesOnlyItsShard(t *testing.T) {
 	require.Eventually(t, func() bool { return revocations.CheckSessionToken(leaked) == errRevoked }, 30*time.Second, time.Millisecond)
 	require.Nil(t, revocations.CheckSessionToken(&auth.Claims{MeetingID: "math", TokenID: "leaked"}))
 }
+
+func TestCutoffOfRestoreIsTheMedianOfThreeClocks(t *testing.T) {
+	t.Parallel()
+	client := storetest.StartMember(t).GetClient()
+	for name, test := range map[string]struct {
+		reportSeconds, commandSeconds, startSeconds, expectedSeconds int64
+		hasHoldEnded                                                 bool
+	}{
+		"correct clocks":        {1000, 2000, 3000, 2000, false},
+		"fast command":          {1000, 9000, 3000, 3000, false},
+		"slow command":          {1000, 100, 3000, 1003, false},
+		"slow controller":       {1000, 2000, 100, 1000, false},
+		"fast reports":          {9000, 2000, 3000, 3000, false},
+		"start after that hold": {1000, 2000, 100, 2000, true},
+	} {
+		cutoff, hold := store.NewTokenCutoff(time.Unix(test.commandSeconds, 0), time.Unix(test.reportSeconds, 0)), clientv3.OpPut(store.RestoreHoldKey, "")
+		if test.hasHoldEnded {
+			hold = clientv3.OpDelete(store.RestoreHoldKey)
+		}
+		require.NoError(t, writeInOrder(t.Context(), client, hold,
+			clientv3.OpPut(store.TokenCutoffKey, fmt.Sprint(cutoff.Initial)), clientv3.OpPut(store.CorrectedTokenCutoffKey, cutoff.FormatValue())))
+		require.NoError(t, client.CorrectTokenCutoff(t.Context(), time.Unix(test.startSeconds, 0)))
+		stored, err := readRevocations(t.Context(), client)
+		require.NoError(t, err)
+		require.Equal(t, errRevokedByRestore, stored.checkCaller(&auth.Caller{IssuedAt: time.Unix(test.expectedSeconds-1, 0)}), name)
+		require.Nil(t, stored.checkCaller(&auth.Caller{IssuedAt: time.Unix(test.expectedSeconds, 0)}), name)
+		require.Equal(t, test.expectedSeconds, stored.getMeetingCutoff(), name)
+	}
+}

@@ -48,7 +48,8 @@ func (m *Manager) restoreEmptyStore(ctx context.Context, generation uint64) erro
 	}
 	if err == nil {
 		err = editKeys(path, func(keys mvcc.KV, _ backend.Backend) error {
-			writeGeneration(keys, generation, false)
+			writeTokenCutoff(keys, store.NewTokenCutoff(time.Now(), time.Time{}))
+			writeGeneration(keys, generation)
 			return nil
 		})
 	}

@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strconv"
 	"sync"
 	"time"
 
@@ -96,8 +95,9 @@ func Restore(ctx context.Context, environment *node.Environment, options Restore
 	// An unreadable directory is the usual reason for a restore. Gateways and the audit logs have its revocations too.
 	previous, _ := directory.readLog()
 	var revocations []*mvccpb.KeyValue
+	var reportedTime time.Time
 	if shardNumber == sharding.GlobalGroup {
-		revocations, _ = directory.readRevocations(ctx, previous)
+		revocations, reportedTime, _ = directory.readRevocations(ctx, previous)
 	}
 	var snapshotPath, databaseID string
 	defer func() { err = errors.Join(err, os.RemoveAll(directory.getPath(snapshotDirectory))) }()
@@ -141,7 +141,12 @@ func Restore(ctx context.Context, environment *node.Environment, options Restore
 			databaseID = string(attached.KVs[0].Value)
 		}
 		writeRevocations(keys, revocations)
-		generation, err = raiseGeneration(ctx, keys, minGeneration, options.KeepsAPITokens)
+		if !options.KeepsAPITokens {
+			if err := revokeEarlierTokens(ctx, keys, reportedTime); err != nil {
+				return err
+			}
+		}
+		generation, err = raiseGeneration(ctx, keys, minGeneration)
 		if err == nil && shardNumber != sharding.GlobalGroup && generation != requestedGeneration {
 			return fmt.Errorf("the shard has already had generation %d; if that is from this restore, start its members, and otherwise restore the global controllers with --min-generation %d", requestedGeneration, generation)
 		}
@@ -253,7 +258,7 @@ func (d dataDirectory) stagePendingRestore(ctx context.Context, identity cluster
 	return d.completeStaging(identity, state)
 }
 
-func raiseGeneration(ctx context.Context, keys mvcc.KV, minGeneration uint64, keepsAPITokens bool) (uint64, error) {
+func raiseGeneration(ctx context.Context, keys mvcc.KV, minGeneration uint64) (uint64, error) {
 	result, err := keys.Range(ctx, []byte(store.GenerationKey), nil, mvcc.RangeOptions{})
 	if err != nil || len(result.KVs) == 0 {
 		return 0, errors.Join(err, fmt.Errorf("key %q is absent", store.GenerationKey))
@@ -263,20 +268,17 @@ func raiseGeneration(ctx context.Context, keys mvcc.KV, minGeneration uint64, ke
 	if err != nil || generation > store.MaxGeneration {
 		return 0, fmt.Errorf("generation %q cannot be raised to %d; the limit is %d", result.KVs[0].Value, generation, store.MaxGeneration)
 	}
-	writeGeneration(keys, generation, keepsAPITokens)
+	writeGeneration(keys, generation)
 	return generation, nil
 }
 
-func writeGeneration(keys mvcc.KV, generation uint64, keepsAPITokens bool) {
+func writeGeneration(keys mvcc.KV, generation uint64) {
 	write := keys.Write(traceutil.TODO())
 	write.Put([]byte(store.GenerationKey), []byte(store.FormatGeneration(generation)), etcdlease.NoLease)
 	write.Put([]byte(store.GenerationIDKey), []byte(rand.Text()), etcdlease.NoLease)
 	// The first generation means that no running zone controller has known an earlier store.
 	if generation > store.FirstGeneration {
 		write.Put([]byte(store.RestoreHoldKey), nil, etcdlease.NoLease)
-	}
-	if !keepsAPITokens {
-		write.Put([]byte(store.TokenCutoffKey), strconv.AppendInt(nil, time.Now().Unix(), 10), etcdlease.NoLease)
 	}
 	write.End()
 	keys.Commit()
