@@ -49,6 +49,42 @@ func (k RetentionKind) storeRetention(ctx context.Context, transaction *database
 // GetAction returns the audit action that sets the retention of kind to the duration after its colon.
 func (k RetentionKind) GetAction() string { return "set_" + string(k) }
 
+// RetentionChange describes an audit record with GetAction.
+type RetentionChange struct {
+	CommitOrder int64
+	Retention   time.Duration
+}
+
+// ReadRetentionChange returns the newest change of kind in the audit log, or the zero value.
+func (t *Tables) ReadRetentionChange(ctx context.Context, kind RetentionKind) (RetentionChange, error) {
+	return kind.readLastChange(ctx, t.database)
+}
+
+func (k RetentionKind) readLastChange(ctx context.Context, querier database.Querier) (change RetentionChange, err error) {
+	prefix := k.GetAction() + ":"
+	actions, err := database.QueryRows(ctx, querier, func(action *string) []any { return []any{action, &change.CommitOrder} },
+		"SELECT action, commit_order FROM audit_events WHERE meeting_id = $1 AND substr(action, 1, length($2)) = $2 ORDER BY commit_order DESC LIMIT 1", events.FleetID, prefix)
+	if err == nil && len(actions) > 0 {
+		change.Retention, err = time.ParseDuration(strings.TrimPrefix(actions[0], prefix))
+	}
+	return change, err
+}
+
+// ExtendRetention repeats a change that the database has lost. It has no effect if the retention is
+// at least as long, or if known is no longer the result of ReadRetentionChange.
+func (t *Tables) ExtendRetention(ctx context.Context, kind RetentionKind, known RetentionChange, retention time.Duration) error {
+	// This read needs no space on the disk.
+	if current, err := t.ReadRetention(ctx, kind); err != nil || current >= retention.Truncate(time.Second) {
+		return err
+	}
+	return t.runExclusively(ctx, func(transaction *database.Transaction) error {
+		if last, err := kind.readLastChange(ctx, transaction); err != nil || last != known {
+			return err
+		}
+		return kind.storeRetention(ctx, transaction, retention)
+	})
+}
+
 // applyRetentions follows the insertion of inserted into the audit log. A scan inserts the records in any order, so the log's newest one applies.
 func applyRetentions(ctx context.Context, transaction *database.Transaction, inserted []events.StoredEvent) error {
 	for _, kind := range []RetentionKind{HistoryRetention, RecordingRetention} {
@@ -58,11 +94,9 @@ func applyRetentions(ctx context.Context, transaction *database.Transaction, ins
 		}) {
 			continue
 		}
-		action, err := database.QueryValue[string](ctx, transaction,
-			"SELECT action FROM audit_events WHERE meeting_id = $1 AND substr(action, 1, length($2)) = $2 ORDER BY commit_order DESC LIMIT 1", events.FleetID, prefix)
-		retention, parseErr := time.ParseDuration(strings.TrimPrefix(action, prefix))
-		if err = cmp.Or(err, parseErr); err == nil {
-			err = kind.storeRetention(ctx, transaction, retention)
+		change, err := kind.readLastChange(ctx, transaction)
+		if err == nil && change.Retention != 0 {
+			err = kind.storeRetention(ctx, transaction, change.Retention)
 		}
 		if err != nil {
 			return err

@@ -16,7 +16,7 @@ const accessLogMargin = 7 * 24 * time.Hour
 func (f *Finisher) replayAccessLogs(ctx context.Context) (replayErr error) {
 	ctx, cancel := context.WithTimeout(ctx, orphanInterval)
 	defer cancel()
-	horizon, err := f.readHorizon(ctx)
+	horizon, err := f.readRestoredHorizon(ctx)
 	if err != nil {
 		return err
 	}

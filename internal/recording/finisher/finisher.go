@@ -56,7 +56,9 @@ type Finisher struct {
 // Run works until ctx ends, or until a failure, which may be this gateway's alone.
 func (f *Finisher) Run(ctx context.Context) error {
 	retention, preparationErr := rate.Sometimes{Interval: retentionInterval}, f.prepareStorage(ctx)
+	var loggedRetention time.Duration
 	for delay := pollInterval; clock.Sleep(ctx, delay); {
+		f.synchronizeRetention(ctx, &loggedRetention)
 		dueCount, err := f.FinishDueRecordings(ctx)
 		if retention.Do(func() { err = cmp.Or(err, f.DeleteExpiredRecordings(ctx)) }); err != nil {
 			return errors.Join(err, preparationErr)
@@ -194,13 +196,29 @@ func (f *Finisher) readHorizon(ctx context.Context) (time.Time, error) {
 	return confirmedTime.Add(-retention), err
 }
 
+// readRestoredHorizon is readHorizon after restoreRetention. It precedes each deletion from the storage by age.
+func (f *Finisher) readRestoredHorizon(ctx context.Context) (time.Time, error) {
+	if _, err := f.restoreRetention(ctx); err != nil {
+		return time.Time{}, err
+	}
+	return f.readHorizon(ctx)
+}
+
 // DeleteExpiredRecordings marks the recordings that were finished over eventdb.RecordingRetention ago as deleted.
 func (f *Finisher) DeleteExpiredRecordings(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	horizon, err := f.readHorizon(ctx)
-	for isComplete := false; err == nil && !isComplete; {
-		var recordingIDs []string
+	if err != nil {
+		return err
+	}
+	// A pass that deletes no recording needs no storage.
+	recordingIDs, err := f.Tables.ListExpiredRecordings(ctx, horizon, 1)
+	isComplete := len(recordingIDs) == 0
+	if !isComplete {
+		horizon, err = f.readRestoredHorizon(ctx)
+	}
+	for err == nil && !isComplete {
 		recordingIDs, err = f.Tables.ListExpiredRecordings(ctx, horizon, batchSize)
 		for _, recordingID := range recordingIDs {
 			err = cmp.Or(err, f.Tables.DeleteRecording(ctx, recordingID))
