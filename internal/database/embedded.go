@@ -67,3 +67,15 @@ func (d *Database) WriteSnapshot(ctx context.Context, outputPath string) error {
 	_, err := d.pool.ExecContext(ctx, "VACUUM INTO $1", outputPath)
 	return err
 }
+
+// CheckIntegrity reads every page of an embedded database, and returns an error if one is corrupt. It accepts a server.
+func (d *Database) CheckIntegrity(ctx context.Context) error {
+	if !d.isEmbedded {
+		return nil
+	}
+	result, err := QueryValue[string](ctx, d, "PRAGMA integrity_check(1)")
+	if err == nil && result != "ok" {
+		return fmt.Errorf("the file is corrupt: %s", result)
+	}
+	return err
+}

@@ -2,6 +2,7 @@ package historybackup
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -134,4 +135,27 @@ func TestRestoreRefusesDatabaseOfAnotherGenerationWithTheSameNumber(t *testing.T
 		_, err = Restore(t.Context(), createWithGenerations(position, []string{"first", "second", "third"}[:len(position)]...), "id", snapshotPath)
 		require.NoError(t, err, position)
 	}
+}
+
+func TestRestoreRefusesCorruptFileWhoseCursorsAreReadable(t *testing.T) {
+	t.Parallel()
+	snapshotPath, existing := createDatabase(t, "id", events.Position{1: 20}).cluster.History.EmbeddedFile, createDatabase(t, "id", events.Position{1: 30})
+	corruptPath := filepath.Join(t.TempDir(), "corrupt.db")
+	require.NoError(t, existing.opened.WriteSnapshot(t.Context(), corruptPath))
+	corrupt := &config.Cluster{History: config.History{EmbeddedFile: corruptPath}}
+	var offset int
+	require.NoError(t, useDatabase(corrupt, func(opened *database.Database) (err error) {
+		offset, err = database.QueryValue[int](t.Context(), opened, "SELECT (rootpage - 1) * page_size FROM sqlite_schema, pragma_page_size WHERE name = 'ended_sessions'")
+		return err
+	}))
+	content, err := os.ReadFile(corruptPath)
+	require.NoError(t, err)
+	clear(content[offset : offset+512])
+	require.NoError(t, os.WriteFile(corruptPath, content, 0o600))
+
+	_, err = Restore(t.Context(), corrupt, "id", snapshotPath)
+	require.ErrorContains(t, err, "repair or remove it")
+	kept, err := readContent(t.Context(), corrupt)
+	require.NoError(t, err)
+	require.Equal(t, events.Position{1: 30}, kept.Positions["outbox"])
 }

@@ -57,6 +57,10 @@ func Restore(ctx context.Context, cluster *config.Cluster, databaseID, snapshotP
 		return false, err
 	}
 	existing, err := readContent(ctx, cluster)
+	if err == nil {
+		// A corrupt file may have later events than the snapshot, so only the operator can give it up.
+		err = useDatabase(cluster, func(opened *database.Database) error { return opened.CheckIntegrity(ctx) })
+	}
 	if err != nil {
 		return false, fmt.Errorf("read the history database; repair or remove it, or pass --skip-history: %w", err)
 	}
