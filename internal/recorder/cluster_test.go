@@ -64,10 +64,18 @@ func (c *testCluster) waitUntil(description string, isReached func() bool) {
 	}
 }
 
-// sendRequest uses an API token that is restricted to meetingIDPrefix.
-func (c *testCluster) sendRequest(meetingIDPrefix, method, path, body string) string {
+func (c *testCluster) issueAPIToken(meetingIDPrefix string) string {
 	token, err := c.keyring.IssueAPIToken(auth.Caller{ID: "portal", Scopes: []auth.Scope{auth.ScopeMeetings}, MeetingIDPrefix: meetingIDPrefix}, time.Now().Add(time.Hour))
 	require.NoError(c.t, err)
+	return token
+}
+
+// sendRequest uses an API token that is restricted to meetingIDPrefix.
+func (c *testCluster) sendRequest(meetingIDPrefix, method, path, body string) string {
+	return c.sendRequestWithToken(c.issueAPIToken(meetingIDPrefix), method, path, body)
+}
+
+func (c *testCluster) sendRequestWithToken(token, method, path, body string) string {
 	request, err := http.NewRequestWithContext(c.t.Context(), method, c.GetGatewayURLs("")[0]+path, strings.NewReader(body))
 	require.NoError(c.t, err)
 	request.Header.Set("Authorization", "Bearer "+token)

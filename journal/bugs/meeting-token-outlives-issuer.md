@@ -12,4 +12,4 @@
 
 **Cost.** A token is about 50 bytes longer, and the session's record has field 90. Revoking an API token as a routine now ends its classes, so the changelog says to let it expire.
 
-**Test.** `TestRevocationOfAPITokenCoversItsMeetingTokens`, `TestRevocationEndsSessionThatResumedWithAnotherToken`.
+**Test.** `TestRevocationOfAPITokenCoversItsMeetingTokens`, `TestRevocationEndsSessionThatResumedWithAnotherToken`, `TestRevocationOfAPITokenCoversItsPlaybackLinks`. The last one fails if the API omits a link's issuer, which `TestPlaybackTokenNamesItsIssuer` does not notice.

@@ -10,4 +10,4 @@
 
 **Cost.** There, `recording_ready` comes about 10 s later also for a lesson without automatic captions.
 
-**Test.** `TestRecordingGetsTheCaptionsThatItsRecorderLacks`.
+**Test.** `TestRecordingGetsTheCaptionsThatItsRecorderLacks`. With the earlier condition, it gets `recording_ready` before the caption.
