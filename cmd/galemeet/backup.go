@@ -100,7 +100,7 @@ func newRestoreCommand() *cobra.Command {
 			"Then do the same with FILE.shard-N and the members of each shard N.\n" +
 			"Forwarders and gateways are fenced and register again.\n" +
 			"All earlier API tokens are revoked, because the backup lacks the later revocations. Issue new ones with galemeet token --api.\n" +
-			"Leave one gateway running: it stores its revocations again. Otherwise all earlier meeting tokens are revoked too.",
+			"Leave one gateway running: it stores its revocations again. Otherwise all earlier meeting tokens and playback links are revoked too.",
 		Args: cobra.ExactArgs(1),
 	}
 	configPath := addConfigFlag(command)
@@ -139,7 +139,7 @@ func newRestoreCommand() *cobra.Command {
 			return err
 		}
 		tokenStep := "all earlier API tokens are revoked; give the portal and the dashboards new ones from galemeet token --api\n" +
-			"leave one gateway running, or all earlier meeting tokens are revoked too"
+			"leave one gateway running, or all earlier meeting tokens and playback links are revoked too"
 		if options.KeepsAPITokens {
 			tokenStep = "tokens that were revoked after the backup are valid again unless the history database or a running gateway has their revocations; repeat galemeet token revoke for each"
 		}
