@@ -63,11 +63,22 @@ func WritePublication(ctx context.Context, objects storage.Storage, publication 
 	return objects.CreateObject(ctx, GetPublicationLogName(publication.MeetingID, publication.LessonID), fmt.Sprintf("%016x", publication.StoreVersion), content)
 }
 
+// ErrCorruptEntry means that no later read of an access log's entry will succeed.
+var ErrCorruptEntry = errors.New("the entry is corrupt")
+
+// SelectEntryError is cmp.Or, except that it prefers an error after which a repetition may succeed to ErrCorruptEntry.
+func SelectEntryError(first, second error) error {
+	if errors.Is(first, ErrCorruptEntry) {
+		return cmp.Or(second, first)
+	}
+	return cmp.Or(first, second)
+}
+
 // AccessLog is the result of ReadAccessLog.
 type AccessLog struct {
 	DeletedIDs   []string
 	Publications []Publication
-	// UnreadableVersions has the StoreVersion of each publication that is missing from Publications. EntryErr is the first cause.
+	// UnreadableVersions has the StoreVersion of each publication that is missing from Publications. EntryErr is a cause, as selected by SelectEntryError.
 	UnreadableVersions []uint64
 	EntryErr           error
 	// LastVersion is the highest StoreVersion, also of an unreadable publication.
@@ -93,7 +104,7 @@ func ReadAccessLog(ctx context.Context, objects storage.Storage, logName string)
 		}
 		log.LastVersion = max(log.LastVersion, version)
 		if publication, readErr := readPublication(ctx, objects, logName, object.Name, version); readErr != nil {
-			log.UnreadableVersions, log.EntryErr = append(log.UnreadableVersions, version), cmp.Or(log.EntryErr, fmt.Errorf("read %s/%s: %w", logName, object.Name, readErr))
+			log.UnreadableVersions, log.EntryErr = append(log.UnreadableVersions, version), SelectEntryError(log.EntryErr, fmt.Errorf("read %s/%s: %w", logName, object.Name, readErr))
 		} else {
 			log.Publications = append(log.Publications, publication)
 		}
@@ -103,11 +114,14 @@ func ReadAccessLog(ctx context.Context, objects storage.Storage, logName string)
 
 func readPublication(ctx context.Context, objects storage.Storage, logName, objectName string, version uint64) (publication Publication, _ error) {
 	content, err := objects.ReadObject(ctx, logName, objectName)
-	if err = cmp.Or(err, json.Unmarshal(content, &publication)); err != nil {
+	if err != nil {
 		return publication, err
 	}
+	if err := json.Unmarshal(content, &publication); err != nil {
+		return publication, fmt.Errorf("%w: %w", err, ErrCorruptEntry)
+	}
 	if publication.StoreVersion != version || GetPublicationLogName(publication.MeetingID, publication.LessonID) != logName {
-		return publication, errors.New("its store_version, meeting_id or lesson_id differs from its path")
+		return publication, fmt.Errorf("its store_version, meeting_id or lesson_id differs from its path: %w", ErrCorruptEntry)
 	}
 	return publication, nil
 }

@@ -6,8 +6,8 @@
 
 **Cause.** The search ran in the finisher's term, which ends with each failure so that another gateway tries.
 
-**Fix.** The search has its own election, and continues after an unreadable recording. A gateway whose search fails resigns after 30 s.
+**Fix.** The search has its own election, and continues after an unreadable recording. A gateway whose search fails resigns after 30 s. A corrupt entry of an access log is only logged: the model tester `operator-8` noted that it repeated the whole search every 30 s.
 
 **Cost.** One more lease in the store, with two writes per second. Another gateway than the finisher's may hold a connection to the database.
 
-**Test.** `TestSearchOutlastsTheFailureOfARecording`, `TestUnreadableRecordingHidesNoOtherFromTheSearch`.
+**Test.** `TestSearchOutlastsTheFailureOfARecording`, `TestUnreadableRecordingHidesNoOtherFromTheSearch`, `TestOnlyAnEntryThatMayBecomeReadableRepeatsTheSearch`.

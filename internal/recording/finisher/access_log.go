@@ -24,7 +24,7 @@ func (f *Finisher) replayAccessLogs(ctx context.Context) (replayErr error) {
 		if recording.IsAccessLog(name) {
 			err = f.replayAccessLog(ctx, name, horizon.Add(-accessLogMargin))
 		}
-		replayErr = cmp.Or(replayErr, err)
+		replayErr = recording.SelectEntryError(replayErr, err)
 	}
 	return replayErr
 }

@@ -2,6 +2,7 @@ package finisher
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -60,6 +61,24 @@ func TestOlderDatabaseGetsTheLaterDeletionsAndPublications(t *testing.T) {
 		require.False(t, f.findRecording(unpublished).IsPublished)
 		require.True(t, f.findRecording(republished).IsPublished)
 		require.True(t, f.findRecording(unchanged).IsPublished)
+	})
+}
+
+func TestOnlyAnEntryThatMayBecomeReadableRepeatsTheSearch(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		logName := recording.GetPublicationLogName(testMeetingID, testLessonID)
+		require.NoError(t, f.Objects.CreateObject(t.Context(), logName, "0", nil))
+		unreadablePath := filepath.Join(f.directory, logName, "1")
+		require.NoError(t, os.Mkdir(unreadablePath, 0o700))
+		var last orphanSearch
+		searchStorage := func() error {
+			_, err := f.adoptOrphansIfDue(t.Context(), &last)
+			return err
+		}
+		require.ErrorContains(t, searchStorage(), "/1: ")
+		require.NoError(t, os.Remove(unreadablePath))
+		require.ErrorContains(t, searchStorage(), "/0: ")
+		require.NoError(t, searchStorage(), "no search is due")
 	})
 }
 

@@ -37,7 +37,9 @@ func (f *Finisher) RunSearches(ctx context.Context, logger *slog.Logger) {
 	_ = f.prepareStorage(ctx)
 	for last := new(orphanSearch); ctx.Err() == nil; clock.Sleep(ctx, gapCheckInterval) {
 		foreignIDs, err := f.adoptOrphansIfDue(ctx, last)
-		if err != nil {
+		if errors.Is(err, recording.ErrCorruptEntry) {
+			logger.Warn("an access log of the recordings has a corrupt entry", "error", err)
+		} else if err != nil {
 			// Run reports a database that fails, whose return must start a search at once.
 			if !errors.Is(err, errGapsUnknown) && ctx.Err() == nil {
 				logger.Warn("cannot search the storage for recordings, deletions and publications that the history database lacks", "error", err)
@@ -64,7 +66,7 @@ func (f *Finisher) adoptOrphansIfDue(ctx context.Context, last *orphanSearch) (f
 	}
 	replayErr := f.replayAccessLogs(ctx)
 	foreignIDs, err = f.AdoptOrphans(ctx)
-	if err = cmp.Or(replayErr, err); err == nil {
+	if err = recording.SelectEntryError(replayErr, err); err == nil || errors.Is(err, recording.ErrCorruptEntry) {
 		*last = orphanSearch{time.Now(), gapActions}
 	}
 	return foreignIDs, err
