@@ -371,7 +371,8 @@ export class MediaConnection {
     if (action === 'report' || monitor.takeRepeatedReport()) this.#listener.send({ report_silence: transport.getReference() });
     if (action === 'replace' || (this.#isIdleAndLost(transport) && canReplace)) this.#replaceTransport(false);
     else if (action === 'recovered') this.#listener.onPathRecovered();
-    else if (action === 'restart') this.#findPath(transport).catch(() => this.#abandonTransport(transport));
+    // An ICE restart ends Firefox's current path, even one that still works, and a new relay takes six round trips.
+    else if (action === 'restart' && !(IS_FIREFOX && this.#turnPolicy.getServer() && monitor.mayBeTCPStall(statistics))) this.#findPath(transport).catch(() => this.#abandonTransport(transport));
   }
 
   /**

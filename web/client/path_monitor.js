@@ -73,6 +73,16 @@ export class PathMonitor {
     return this.#flowPollCount >= FLOW_POLL_COUNT && this.#silentPollCount >= FLOW_POLL_COUNT;
   }
 
+  /**
+   * TCP delivers nothing for a round trip when its window is full, and for two after a loss.
+   * @param {any[]} statistics The entries of an RTCStatsReport.
+   * @returns {boolean} True if a working TCP connection could cause the current silence.
+   */
+  mayBeTCPStall(statistics) {
+    const pair = statistics.find((entry) => entry.type === 'candidate-pair' && entry.selected);
+    return this.#silentPollCount * PATH_POLL_INTERVAL_MS < 2 * 1000 * (pair?.currentRoundTripTime ?? 0);
+  }
+
   /** @returns {boolean} True if the connectivity checks after an interruption have no response either. */
   isUnresponsive() {
     return this.isInterrupted() && this.#silentPollCount >= REPORT_POLL_COUNT;

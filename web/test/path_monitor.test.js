@@ -98,3 +98,14 @@ test('the monitor follows the traces of the media path at each phase of its poll
     }
   }
 });
+
+test('a silence of less than two round trips may be a stall of TCP', () => {
+  const monitor = new PathMonitor();
+  const buildStatistics = (currentRoundTripTime) => [{ id: 'pair', type: 'candidate-pair', selected: true, currentRoundTripTime }];
+  const observeSilence = (durationMs) => {
+    for (let elapsedMs = 0; elapsedMs < durationMs; elapsedMs += PATH_POLL_INTERVAL_MS) monitor.observe([]);
+    return [undefined, 0.15, 0.6].map((roundTripTime) => monitor.mayBeTCPStall(buildStatistics(roundTripTime)));
+  };
+  assert.deepEqual(observeSilence(500), [false, false, true]);
+  assert.deepEqual(observeSilence(1000), [false, false, false]);
+});
