@@ -127,6 +127,10 @@ func (t *transport) createTransactionID(now time.Duration) (id ice.TransactionID
 	return id
 }
 
+func (c *connectivityChecker) decodeSendTime(id ice.TransactionID) time.Duration {
+	return time.Duration(binary.BigEndian.Uint64(id[:]) ^ c.transactionMask)
+}
+
 func (t *transport) sendCheck(now time.Duration) {
 	c := &t.checker
 	c.lastCheckTime, c.unansweredSince = now, min(c.unansweredSince, now)
@@ -159,7 +163,7 @@ func (t *transport) handleCheckResponse(now time.Duration, remote netip.AddrPort
 	id, err := codec.ParseResponse(datagram, t.description.credentials.Password)
 	stunCodecs.Put(codec)
 	c := &t.checker
-	sample := now - time.Duration(binary.BigEndian.Uint64(id[:])^c.transactionMask)
+	sample := now - c.decodeSendTime(id)
 	if err != nil || sample < 0 || sample > signaling.PathFailureTimeout {
 		return
 	}

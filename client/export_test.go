@@ -31,3 +31,15 @@ func (c *Client) BlockUDP(t *testing.T) func() {
 func (c *Client) CountAllocations() int {
 	return callEngine(c, func(time.Duration, *Engine) int { return len(c.host.paths.allocations) })
 }
+
+// CountOpenAllocations omits those that their server has not granted yet.
+func (c *Client) CountOpenAllocations() int {
+	return callEngine(c, func(time.Duration, *Engine) (count int) {
+		for _, allocation := range c.host.paths.allocations {
+			if allocation.isOpen {
+				count++
+			}
+		}
+		return count
+	})
+}

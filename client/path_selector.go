@@ -24,6 +24,8 @@ type route struct {
 	allocation *turnAllocation
 	// unansweredSince is the time of the first check after the path's last datagram, or never.
 	unansweredSince, lastCheckTime time.Duration
+	// selectionTime is when allocation was last replaced by a response or by leaveSilentAllocation.
+	selectionTime time.Duration
 }
 
 // pathSelector sends an engine's datagrams directly, and through TURN while that fails. It accompanies the engine's checks
@@ -70,9 +72,7 @@ func (p *pathSelector) recordCheck(now time.Duration, remote netip.AddrPort) {
 	if checked.allocation != nil {
 		p.sendProbe(now, nil, remote)
 	}
-	// Once media has stopped, waiting for the check's repetition would prolong the freeze by up to maxCheckInterval.
-	t := p.host.engine.media.findTransportByAddress(remote)
-	isPathSuspect := isRepetition || checked.allocation != nil && t != nil && t.checker.hasMediaStopped(now)
+	isPathSuspect := p.leaveSilentAllocation(now, remote) || isRepetition
 	for _, allocation := range p.allocations {
 		if isPathSuspect && allocation.isOpen && allocation != checked.allocation {
 			p.sendProbe(now, allocation, remote)
@@ -85,6 +85,39 @@ func (p *pathSelector) recordCheck(now time.Duration, remote netip.AddrPort) {
 		p.openAllocations(now)
 	} else if !isRepetition && !p.needsTURN() {
 		p.closeAllocations()
+	}
+}
+
+// leaveSilentAllocation moves a relayed route to another open allocation, once for each stop of its media, and reports
+// whether it did. Waiting for a probe's response would prolong the freeze by a round trip. A probe can undo the move.
+func (p *pathSelector) leaveSilentAllocation(now time.Duration, remote netip.AddrPort) bool {
+	r, t := p.routes[remote], p.host.engine.media.findTransportByAddress(remote)
+	if r.allocation == nil || t == nil || r.selectionTime > t.checker.lastArrivalTime {
+		return false
+	}
+	if !t.checker.hasMediaStopped(now) {
+		p.scheduleSilenceCheck(now, t)
+		return false
+	}
+	index := slices.IndexFunc(p.allocations, func(a *turnAllocation) bool { return a.isOpen && a != r.allocation })
+	if index >= 0 {
+		r.allocation, r.selectionTime, p.lastAllocation = p.allocations[index], now, p.allocations[index]
+	}
+	return index >= 0
+}
+
+// scheduleSilenceCheck sends a check when t's media counts as stopped. After an unanswered keepalive, the
+// engine's own next check can be up to maxCheckInterval later.
+func (p *pathSelector) scheduleSilenceCheck(now time.Duration, t *transport) {
+	arrivalTime := t.checker.lastArrivalTime
+	if stopTime := arrivalTime + signaling.MediaSilenceTimeout; t.checker.hasMediaStopped(stopTime) {
+		time.AfterFunc(stopTime-now, func() {
+			p.host.PostTask(func(now time.Duration) {
+				if t.state == TransportConnected && t.checker.lastArrivalTime == arrivalTime {
+					t.sendCheck(now)
+				}
+			})
+		})
 	}
 }
 
@@ -108,20 +141,23 @@ func (p *pathSelector) handleDatagram(now time.Duration, allocation *turnAllocat
 	case selected == nil:
 	case selected.allocation == allocation:
 		selected.unansweredSince = never
-	case (allocation == nil || allocation.isOpen && selected.unansweredSince != never) && p.isCheckResponse(remote, datagram):
-		selected.allocation, selected.unansweredSince, p.lastAllocation = allocation, never, allocation
+	// An earlier probe's response would cause a second nomination, which the first can overtake on its way to the forwarder.
+	case allocation == nil && p.isCheckResponse(remote, datagram, 0),
+		allocation != nil && allocation.isOpen && selected.unansweredSince != never && p.isCheckResponse(remote, datagram, selected.selectionTime):
+		selected.allocation, selected.selectionTime, selected.unansweredSince, p.lastAllocation = allocation, now, never, allocation
 		engine.media.checkConnectivity(now)
 	}
 	engine.HandleDatagram(now, remote, datagram)
 }
 
-func (p *pathSelector) isCheckResponse(remote netip.AddrPort, datagram []byte) bool {
+// isCheckResponse reports whether datagram answers a check or probe that was sent at or after minSendTime.
+func (p *pathSelector) isCheckResponse(remote netip.AddrPort, datagram []byte, minSendTime time.Duration) bool {
 	t := p.host.engine.media.findTransportByAddress(remote)
 	if t == nil || ice.ClassifyDatagram(datagram) != ice.ProtocolSTUN {
 		return false
 	}
-	_, err := new(ice.Codec).ParseResponse(datagram, t.description.credentials.Password)
-	return err == nil
+	id, err := new(ice.Codec).ParseResponse(datagram, t.description.credentials.Password)
+	return err == nil && t.checker.decodeSendTime(id) >= minSendTime
 }
 
 func (p *pathSelector) openAllocations(now time.Duration) {

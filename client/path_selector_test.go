@@ -8,12 +8,27 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/transport/ice"
 )
 
-func TestFirstCheckAfterMediaStopsProbesOtherTURNServer(t *testing.T) {
+// newRelayedSelector locks the host's mutex, as the event loop does.
+func newRelayedSelector(h *harness) (selector *pathSelector, selected, standby *turnAllocation) {
+	createAllocation := func() *turnAllocation {
+		return &turnAllocation{isOpen: true, queue: make(chan outgoingDatagram, turnQueueLength), cancel: func() {}}
+	}
+	selected, standby = createAllocation(), createAllocation()
+	host := &socketHost{engine: h.engine, startTime: time.Now().Add(-h.now)}
+	host.mutex.Lock()
+	return &pathSelector{
+		host: host, credentials: &signaling.TURN{}, allocations: []*turnAllocation{selected, standby},
+		routes: map[netip.AddrPort]*route{}, lastAllocation: selected,
+	}, selected, standby
+}
+
+func TestFirstCheckAfterMediaStopsUsesOtherTURNServer(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		silence, mediaAge time.Duration
-		expectsProbe      bool
+		expectsChange     bool
 	}{
 		"keepalive during media":  {0, 0, false},
 		"keepalive without media": {keepaliveInterval, time.Minute, false},
@@ -24,13 +39,30 @@ func TestFirstCheckAfterMediaStopsProbesOtherTURNServer(t *testing.T) {
 			h.engine.environment.config.RequireTURN = true
 			connected, now := h.engine.media.getConnectedTransport(), h.now+time.Hour
 			connected.checker.lastArrivalTime, connected.checker.lastMediaTime = now-testCase.silence, now-testCase.mediaAge
-			selected, standby := &turnAllocation{isOpen: true}, &turnAllocation{isOpen: true, queue: make(chan outgoingDatagram, turnQueueLength)}
-			selector := pathSelector{
-				host: &socketHost{engine: h.engine}, credentials: &signaling.TURN{}, allocations: []*turnAllocation{selected, standby},
-				routes: map[netip.AddrPort]*route{}, lastAllocation: selected,
+			selector, selected, standby := newRelayedSelector(h)
+			defer selector.host.mutex.Unlock()
+			selector.sendDatagram(now, connected.remote, new(ice.Codec).AppendRequest(nil, ice.TransactionID{}, "client", ice.Credentials{}))
+			require.Equal(t, testCase.expectsChange, len(standby.queue) > 0)
+			require.Len(t, selected.queue, 1, "the check, or the probe that can undo the change")
+			if testCase.expectsChange {
+				selector.recordCheck(now+maxCheckInterval, connected.remote)
+				require.Same(t, standby, selector.routes[connected.remote].allocation, "a repetition returns to the silent server")
 			}
-			selector.recordCheck(now, connected.remote)
-			require.Equal(t, testCase.expectsProbe, len(standby.queue) > 0)
 		})
 	}
+}
+
+func TestKeepaliveJustBeforeSilenceTimeoutDoesNotDelayNextCheck(t *testing.T) {
+	h, _ := startConnected(t)
+	h.engine.environment.config.RequireTURN = true
+	connected := h.engine.media.getConnectedTransport()
+	const notSent = -1
+	connected.checker.lastArrivalTime, connected.checker.lastMediaTime, connected.checker.lastCheckTime = h.now, h.now, notSent
+	selector, _, _ := newRelayedSelector(h)
+	selector.recordCheck(h.now+signaling.MediaSilenceTimeout-time.Millisecond, connected.remote)
+	selector.host.mutex.Unlock()
+	require.Eventually(t, func() (isSent bool) {
+		selector.host.PostTask(func(time.Duration) { isSent = connected.checker.lastCheckTime != notSent })
+		return isSent
+	}, time.Minute, time.Millisecond)
 }

@@ -136,6 +136,9 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 	selected := s.connection.findAddress(s.address)
 	isOutranked := client.isAggressiveAlternative(selected) && client.priority < selected.priority
 	if selected == nil || request.Nominated && !isDelayed && !isOutranked {
+		if origin != s.address && relayedClient.IsValid() {
+			s.repair.repairFailedPath()
+		}
 		s.followOrigin(origin)
 	} else {
 		// The consent then arrives with the nomination.

@@ -32,21 +32,31 @@ func (l *Loop) handleRebinding(datagram []byte, origin netip.AddrPort) (isAccept
 			l.sessions.rebindingBudget -= decryptionTrialCost
 			if silence := l.now - s.lastReceiveTime; s.rtcp.handleRTCP(bytes.Clone(datagram), origin) {
 				isAccepted = true
-				s.repair.retransmitPacketsInFlight(silence)
+				// The client left the previous address up to a round trip before the silence.
+				s.repair.retransmitPacketsInFlight(silence + s.bandwidth.controller.GetRoundTripTime())
 			}
 		}
 	}
 	return isAccepted
 }
 
-// retransmitPacketsInFlight repeats the video that went to the previous address after the client had left it: from
-// a round trip before the silence on. Waiting for the client's NACKs would take another round trip.
-func (r *downlinkRepair) retransmitPacketsInFlight(silence time.Duration) {
+// repairFailedPath precedes the change to a TURN server. If the current path has stopped delivering, the next one
+// starts with the video that the client has not acknowledged.
+func (r *downlinkRepair) repairFailedPath() {
+	s := r.session
+	if controller := &s.bandwidth.controller; s.isConnected() && controller.IsFeedbackOverdue(s.loop.now) {
+		r.retransmitPacketsInFlight(controller.DiscardPacketsInFlight(s.loop.now))
+	}
+}
+
+// retransmitPacketsInFlight repeats the video that went to the previous address within duration.
+// Waiting for the client's NACKs would take another round trip.
+func (r *downlinkRepair) retransmitPacketsInFlight(duration time.Duration) {
 	s := r.session
 	if s.rtxPayloadType == 0 {
 		return
 	}
-	maxAge := silence + s.bandwidth.controller.GetRoundTripTime() + s.loop.governor.GetCoalescingDelay() + max(s.burstInterval, s.batching.deferral)
+	maxAge := duration + s.loop.governor.GetCoalescingDelay() + max(s.burstInterval, s.batching.deferral)
 	for _, slot := range s.viewing.tileSlots {
 		for distance := slot.cursor.CountRecentPackets(s.loop.now, maxAge); distance > 0; distance-- {
 			s.queueRetransmission(retransmission{slot, uint16(slot.cursor.GetSentCount()) - uint16(distance)})

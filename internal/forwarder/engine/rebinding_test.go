@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
+	"github.com/galewood-learning/galemeet/internal/transport/ice"
 	"github.com/galewood-learning/galemeet/internal/transport/srtp"
+	"github.com/galewood-learning/galemeet/internal/turn"
 )
 
 func TestAuthenticFeedbackFromNewAddressMovesSessionAndRepeatsVideo(t *testing.T) {
@@ -28,6 +30,29 @@ func TestAuthenticFeedbackFromNewAddressMovesSessionAndRepeatsVideo(t *testing.T
 	require.EqualValues(t, 1, viewer.session.connection.addressChangeCount)
 	for _, slot := range viewer.session.viewing.tileSlots {
 		require.Contains(t, viewer.session.retransmissions, retransmission{slot, uint16(slot.cursor.GetSentCount() - 1)})
+	}
+}
+
+func TestChangeToTURNServerAfterPathFailureRepeatsUnacknowledgedVideo(t *testing.T) {
+	for name, hasFailed := range map[string]bool{"working path": false, "failed path": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(1, 1, 2)
+			s.warmUp()
+			session := s.viewers[0].session
+			session.config.Credentials = ice.GenerateCredentials()
+			s.loop.sessions.byFragment[session.config.Credentials.UsernameFragment] = session
+			if hasFailed {
+				// The forwarder then rejects the viewer's feedback.
+				s.feedbackSealer = srtp.NewContext(srtp.ParseMasterKey([]byte("the key of some other client")))
+			}
+			s.runTicks(int(time.Second / tickDuration))
+			key := turn.DeriveAddressKey([]byte("cluster"))
+			s.loop.config.TURNAddressKey = key
+			check := new(ice.Codec).AppendRequest(nil, ice.TransactionID{}, "client", session.config.Credentials)
+			s.loop.handleDatagram(key.AppendTrailer(check, netip.MustParseAddr("198.51.100.7")), netip.MustParseAddrPort("192.0.2.7:0"), s.getTime())
+			require.Equal(t, hasFailed, len(session.retransmissions) > 0)
+			require.False(t, session.bandwidth.controller.IsFeedbackOverdue(s.loop.now))
+		})
 	}
 }
 

@@ -76,3 +76,12 @@ func decodeSendTime(now time.Duration, entry uint32) time.Duration {
 	ageUnits := (uint32(nowUnits) - entry>>historySizeBits) & historyTimeMask
 	return (nowUnits - time.Duration(ageUnits)) << historyTimeShift
 }
+
+// DiscardPacketsInFlight gives up the feedback for the packets that went to a failed path, which would block the
+// next path for a round trip. It returns the age of the oldest one. There must be one.
+func (c *Controller) DiscardPacketsInFlight(now time.Duration) time.Duration {
+	h := &c.history
+	h.oldest, h.bytesInFlight = h.next, 0
+	c.delay.interruptSequence()
+	return now - h.oldestSendTime
+}
