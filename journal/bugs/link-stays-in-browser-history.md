@@ -16,4 +16,6 @@
 | A token with a lifetime of 60 s | It expires during the device check, and permits no rejoin |
 | **A ticket of 60 s without state, `redirect_link`** | The gateway recomputes the token and writes it into the page, as for `POST /join`, LTI and BigBlueButton. Its ID and revocation are unchanged. A link that is sent ahead stays unsafe |
 
+**Why no fix exists for such links.** The released docs promise that the same URL admits its holder again, from any browser, without another secret. The history has that URL, so the next user's request is identical to the holder's. The browser must therefore not store it, but the server never sees a fragment, and the page runs after the visit is stored.
+
 **Test.** In `web/test/browser_history.test.js`, the case `from a link` is expected to fail, and the posted form and the redirect link pass.
