@@ -3,7 +3,10 @@ package recording
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/galewood-learning/galemeet/internal/captions"
@@ -65,12 +68,23 @@ func countBytes(clusters []Cluster) (byteCount int64) {
 	return byteCount
 }
 
+// ErrCorruptIndex means that the content of an index differs from the digest in its name. WriteIndex repairs that.
+var ErrCorruptIndex = errors.New("the recording's index is corrupt")
+
+func computeIndexName(content []byte) string {
+	return fmt.Sprintf("%.8x%s", sha256.Sum256(content), storage.IndexSuffix)
+}
+
 // ReadIndex returns an index that WriteIndex has stored.
 func ReadIndex(ctx context.Context, objects storage.Storage, recordingID, indexName string) (index *Index, _ error) {
 	content, err := objects.ReadObject(ctx, recordingID, indexName)
-	if err == nil {
-		err = json.Unmarshal(content, &index)
+	if err != nil {
+		return nil, err
 	}
+	if computeIndexName(content) != indexName {
+		return nil, ErrCorruptIndex
+	}
+	err = json.Unmarshal(content, &index)
 	return index, err
 }
 

@@ -3,10 +3,8 @@ package recording
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -66,7 +64,7 @@ func WriteIndex(ctx context.Context, objects storage.Storage, recordingID string
 	if err != nil || len(stored.Tracks) == 0 {
 		return stored, err
 	}
-	stored.Name = fmt.Sprintf("%.8x.index", sha256.Sum256(content))
+	stored.Name = computeIndexName(content)
 	return stored, objects.CreateObject(ctx, recordingID, stored.Name, content)
 }
 

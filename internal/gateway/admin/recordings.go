@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"time"
@@ -219,6 +221,12 @@ func (c *Client) OpenRecording(ctx context.Context, target *eventdb.Recording) (
 	media := &recording.Media{RecordingID: target.ID, Objects: objects}
 	if err == nil {
 		media.Index, err = recording.ReadIndex(ctx, objects, target.ID, target.IndexName)
+	}
+	if errors.Is(err, recording.ErrCorruptIndex) {
+		dueErr := c.callDatabase(ctx, func(ctx context.Context, tables *eventdb.Tables) error {
+			return tables.PostponeRecording(ctx, target.ID, 0)
+		})
+		err = cmp.Or(dueErr, fmt.Errorf("%w; a gateway now rebuilds it, so retry in a minute", err))
 	}
 	if err != nil {
 		return nil, &signaling.Error{Code: signaling.CodeUnavailable, Message: err.Error()}

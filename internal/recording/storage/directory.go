@@ -19,6 +19,8 @@ const temporaryPrefix = "."
 const (
 	// SegmentSuffix ends the name of an object with media.
 	SegmentSuffix = ".segment"
+	// IndexSuffix ends the name of an object that is named by its digest, so a repeated write can only repair it.
+	IndexSuffix = ".index"
 	// minFreeBytes is the space that segments leave. The embedded history database may share the disk, and releases as much for a deletion.
 	minFreeBytes = 32 << 20
 )
@@ -46,7 +48,11 @@ func (d Directory) CreateObject(_ context.Context, recordingID, name string, con
 		return err
 	}
 	// Unlike a rename, a link never replaces a file.
-	if err := os.Link(file.Name(), filepath.Join(directory, name)); err != nil && !errors.Is(err, fs.ErrExist) {
+	installFile := os.Link
+	if strings.HasSuffix(name, IndexSuffix) {
+		installFile = os.Rename
+	}
+	if err := installFile(file.Name(), filepath.Join(directory, name)); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return syncDirectory(directory)
