@@ -8,6 +8,8 @@
 
 **Fix.** Before that write, each new member binds its store ports, checks its free space and DNS names, reads from the global group, and connects to its peers and to one member of each source. A majority of the global controllers, and each gateway that answers the command, connects to the new client ports. The command repeats this until its timeout, and then names the failure. With each of those faults, and with blocked client ports, it now changes nothing and meetings are served.
 
+**Failed attempt.** The gateways' check first ended with the command's timeout. A gateway that still waited for a blocked path then counted as silent, and the command printed another error. On real processes it now names the gateway; no Go test covers that timing.
+
 **Cost.** Two rounds of requests before an addition, and 2 s more for each if a source's member is silent. `StoreRecovery` has a new method, and gateways the service `GatewayPaths`. A silent gateway adds 5 s.
 
 **What remains.** [A failure during the copy](failed-addition-freezes-meetings.md) cancels the addition. Its automatic repetition omits the gateways, which accept no connection from a store member.

@@ -150,7 +150,8 @@ func checkGateways(ctx context.Context, environment *node.Environment, global *s
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	// The end of ctx must not make a gateway count as failed while it still waits for a blocked path.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), statusTimeout)
 	defer cancel()
 	var checks errgroup.Group
 	for _, entry := range registrations.Entries {
