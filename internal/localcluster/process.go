@@ -251,8 +251,17 @@ func (p *Process) stop(signal os.Signal) <-chan struct{} {
 	return exited
 }
 
-// Pause sends SIGSTOP.
-func (p *Process) Pause() error { return p.setPaused(true) }
+// Pause sends SIGSTOP, and returns once the process can answer no request. The kernel stops its threads asynchronously.
+func (p *Process) Pause() error {
+	err := p.SendPause()
+	for err == nil && p.IsPaused() && hasActiveThread(p.GetPID()) {
+		time.Sleep(time.Millisecond)
+	}
+	return err
+}
+
+// SendPause is Pause without the wait, for faults that follow a schedule.
+func (p *Process) SendPause() error { return p.setPaused(true) }
 
 // Resume sends SIGCONT.
 func (p *Process) Resume() error { return p.setPaused(false) }

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"syscall"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/galewood-learning/galemeet/internal/affinity"
@@ -61,4 +63,13 @@ func signalPause(process *os.Process, isPaused bool) error {
 		return process.Signal(syscall.SIGSTOP)
 	}
 	return process.Signal(syscall.SIGCONT)
+}
+
+// hasActiveThread reports whether a thread of the process runs, or sleeps interruptibly. After SIGSTOP, the others run no further code.
+func hasActiveThread(pid int) bool {
+	threads, _ := procfs.AllThreads(pid) // It fails only if the process has exited.
+	return slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		statistics, err := thread.Stat()
+		return err == nil && (statistics.State == "R" || statistics.State == "S")
+	})
 }

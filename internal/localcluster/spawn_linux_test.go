@@ -4,6 +4,7 @@ import (
 	"os/exec"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
@@ -27,4 +28,28 @@ func TestIdlePriorityLastsUntilItIsRestored(t *testing.T) {
 	}
 	restorePriority(pid)
 	requirePolicy(unix.SCHED_NORMAL)
+}
+
+func TestPauseReturnsOnceTheProcessHasStopped(t *testing.T) {
+	command := exec.Command("sh", "-c", "for round in 1 2; do while [ $round = 2 ]; do :; done; echo; done")
+	output, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, startCommand(command, nil, nil, false))
+	t.Cleanup(func() {
+		_ = command.Process.Kill()
+		_ = command.Wait()
+	})
+	// A process that still loads its code can be in an uninterruptible sleep.
+	_, err = output.Read(make([]byte, 1))
+	require.NoError(t, err)
+	process := &Process{child: &child{command: command}}
+	entry, err := procfs.NewProc(command.Process.Pid)
+	require.NoError(t, err)
+	for range 200 {
+		require.NoError(t, process.Pause())
+		statistics, err := entry.Stat()
+		require.NoError(t, err)
+		require.NotContains(t, []string{"R", "S"}, statistics.State)
+		require.NoError(t, process.Resume())
+	}
 }

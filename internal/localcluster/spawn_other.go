@@ -21,3 +21,5 @@ func startCommand(command *exec.Cmd, cpus []int, _ *networkpath.Veth, _ bool) er
 func restorePriority(int) {}
 
 func signalPause(*os.Process, bool) error { return errors.New("pausing a process needs Linux") }
+
+func hasActiveThread(int) bool { return false }

@@ -86,7 +86,7 @@ func (i *injection) injectFault(ctx context.Context) error {
 		return i.delayDisks(ctx)
 	case scenario.FaultPause:
 		i.recordFault(i.targets)
-		err := applyToAll(i.targets, (*localcluster.Process).Pause)
+		err := applyToAll(i.targets, (*localcluster.Process).SendPause)
 		<-ctx.Done()
 		return errors.Join(err, applyToAll(i.targets, (*localcluster.Process).Resume))
 	case scenario.FaultPartition:
@@ -129,7 +129,7 @@ func (i *injection) addShard(ctx context.Context) error {
 // their restart, their disks lack every write that no fsync has covered.
 func (i *injection) cutPower(ctx context.Context) error {
 	i.recordFault(i.targets)
-	err := applyToAll(i.targets, (*localcluster.Process).Pause)
+	err := applyToAll(i.targets, (*localcluster.Process).SendPause)
 	clock.Sleep(ctx, *i.RestartAfter)
 	localcluster.KillAll(i.targets)
 	i.printEvent("restart %s", describeProcesses(i.targets))

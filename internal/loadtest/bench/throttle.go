@@ -40,7 +40,7 @@ func throttleProcess(ctx context.Context, process *localcluster.Process, coreCou
 		if isPaused && creditSeconds >= 0 {
 			isPaused, _ = false, process.Resume()
 		} else if !isPaused && creditSeconds < 0 {
-			isPaused, _ = true, process.Pause()
+			isPaused, _ = true, process.SendPause()
 		}
 	}
 	return process.Resume()
