@@ -226,3 +226,14 @@ func TestGrowthOmitsTheFixedCostOfAMeeting(t *testing.T) {
 	fleet.RemoveMeeting(meeting)
 	require.Zero(t, fleet.memberCost.fixedKbps)
 }
+
+func TestMeetingSpansForwardersThatHaveCapacityForOneMember(t *testing.T) {
+	fleet := newTestFleet(0)
+	for incarnation := range uint64(2) {
+		fleet.AddForwarder(incarnation+1, fleet.zones[0], 2*memberKbps)
+	}
+	meeting := placeMeeting(t, fleet, 0, 1)
+	require.NoError(t, fleet.ExtendMeeting(fleet.now, meeting, 1, memberKbps, false))
+	require.Len(t, meeting.Shares, 2)
+	require.False(t, meeting.IsMoving())
+}

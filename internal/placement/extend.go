@@ -67,7 +67,8 @@ func (f *Fleet) ExtendInOriginZone(now time.Duration, meeting *Meeting, memberKb
 }
 
 // hasRelayCapacity reports whether the forwarder can take one more relay of meeting. A forwarder cannot refuse a relay, and
-// learns its cost only later, so half of the failover reserve bounds those of classes. A meeting that nearly fills it may always span.
+// learns its cost only later, so half of the failover reserve bounds those of classes. A meeting that nearly fills it,
+// or would with one more member, may always span.
 func (f *Fleet) hasRelayCapacity(forwarder *Forwarder, meeting *Meeting) bool {
 	relayCount := 1
 	for _, share := range forwarder.shares {
@@ -76,7 +77,10 @@ func (f *Fleet) hasRelayCapacity(forwarder *Forwarder, meeting *Meeting) bool {
 		}
 	}
 	relayKbps, capacityKbps := float64(relayCount*relayMemberCount)*f.estimateMemberKbps(meeting), float64(forwarder.capacityKbps)
-	return relayKbps <= capacityKbps*f.options.FailoverReserve/2 || meeting.isLarge() || float64(meeting.load.Present) >= capacityKbps*maxSpreadUtilization
+	presentKbps := float64(meeting.load.Present)
+	grownKbps := presentKbps + presentKbps/float64(max(meeting.GetMemberCount(), 1))
+	return relayKbps <= capacityKbps*f.options.FailoverReserve/2 || meeting.isLarge() ||
+		presentKbps >= capacityKbps*maxSpreadUtilization || grownKbps > capacityKbps*f.getComfortableUtilization()
 }
 
 // cancelMove returns a meeting's leaving shares on accepted forwarders to service, and
