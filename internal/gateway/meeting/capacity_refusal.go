@@ -33,5 +33,11 @@ func (m *Meeting) findCapacityRefusal(client *Client) *signaling.Error {
 	return nil
 }
 
+// needsOnlyCapacity reports whether the known roster and schedule would admit the new session of client, without a wait or a redirect.
+func (m *Meeting) needsOnlyCapacity(client *Client) bool {
+	join := m.describeJoin(&session{key: sessionKey{client.origin.ParticipantID, client.origin.SessionID}, client: client})
+	return !m.isMisrouted(client) && m.roster.CheckJoin(m.services.System.ReadWallClock(), client.origin, join) == nil
+}
+
 // clearCapacityRefusal follows each sign that capacity may have returned.
 func (m *Meeting) clearCapacityRefusal() { m.capacityRefusal = capacityRefusal{} }

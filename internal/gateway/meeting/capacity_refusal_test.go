@@ -115,3 +115,23 @@ func TestCapacityRefusalAnswersRetryWithoutReadOfAssignment(t *testing.T) {
 		require.Equal(t, signaling.CodeOverloaded, student.retryJoin().Error.Code)
 	})
 }
+
+func TestCapacityRefusalHidesNoDecisionOfThePolicy(t *testing.T) {
+	for expectedCode, moderate := range map[signaling.ErrorCode]signaling.Moderate{
+		signaling.CodeBanned: {Action: signaling.ActionBan, ParticipantID: "student"},
+		signaling.CodeLocked: {Action: signaling.ActionLock},
+	} {
+		t.Run(string(expectedCode), func(t *testing.T) {
+			runFullMeeting(t, func(t *testing.T, c *fakeCluster, _ *participant) {
+				c.update(func() {
+					c.owner.services.ReadAssignment = func(_ string, handleResult func(*clusterpb.Assignment, error)) { handleResult(nil, nil) }
+				})
+				student := c.addRefusedParticipant("student", signaling.RoleStudent)
+				require.Nil(t, c.owner.RunCall(&Call{CallerID: "portal", Moderate: &moderate}).Error)
+				// This refusal renews the cached one.
+				c.addRefusedParticipant("teacher", signaling.RoleTeacher)
+				require.Equal(t, expectedCode, student.retryJoin().Error.Code)
+			})
+		})
+	}
+}

@@ -43,7 +43,7 @@ func (m *Meeting) startJoin(client *Client) {
 	switch refusal := m.findCapacityRefusal(client); {
 	case m.services.ReadAssignment == nil || client.join.Join.Resume || m.findSession(client) != nil && m.reads.readNumbers[client] == 0:
 		m.bindJoin(client)
-	case refusal != nil:
+	case refusal != nil && m.needsOnlyCapacity(client):
 		// A retryable refusal needs no current schedule, and a read would triple its cost.
 		m.refuseJoin(client, refusal)
 	default:
