@@ -8,7 +8,7 @@ The model tester `verify-overload-2` read these changes of existing tests. It wr
 | `TestAddressChangeDuringHandshakesDoesNotDelayJoin` | The case of 600 ms passes. The expected failure is a new case of 650 ms | Accepted. The case of 600 ms has the same workload and limit of 5 s. Eight round trips of 650 ms exceed that limit |
 | `TestOnlyStartingGatewayHoldsJoinUntilItHasLease` | Sets a new field | Accepted. No assertion changed |
 
-The same tester changed two tests with its own fixes, and nobody else has read those changes:
+The same tester changed two tests with its own fixes. The first has had [a second reader](earlier-setups.md):
 
 - `TestOwnerPacesOnlyWaitingStudentsAndKeepsTheirConnections` first lets the students use up [their unpaced minute](../bugs/pacing-delays-overflow.md), and keeps every assertion.
 - `TestEarlierSlowClassesKeepCapacityForLastMembersOfTheNext` is an expected failure since [its fix was undone](../bugs/slow-classes-refuse-burst.md). Its assertion on pairs moved to `TestPairsAreAdmittedAfterFastAndSlowClasses`.
