@@ -112,3 +112,7 @@ With a camera alone, 12 of 12 recordings of Go publishers started at 720p, as di
 ## Recorded runs of BenchmarkRecordings
 
 Three runs of 200 recordings of 1,250 kbps for 40 s took 67 to 71% of one core and 285 to 298 MB, had no gap, and were ready within 2 s. They lost no picture, and 1 of 1.2 million audio frames, [for a cause that is fixed](#the-lost-audio-frame). These are real processes on an idle 32-core AMD EPYC VM, with a directory as storage: `go test ./internal/recorder -run '^$' -bench Recordings`.
+
+## Export of 180 minutes
+
+One run of `ExportMP4` with ffmpeg 5.1 on 3,600 generated segments: two sessions, three audio tracks, a 360p camera of one colour per minute, a screen in the first and the 179th minute, and a late second camera. The MP4 has 10,800.0 s of audio, 324,000 pictures, and all 180 captions at their times. Colour and tone were right at 62 samples within 0.4 s of a change. It took 305 MB and 57 CPU minutes, which were 39 minutes on four cores of a busy machine. Real pictures take longer to encode.
