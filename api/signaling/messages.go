@@ -123,7 +123,7 @@ type ServerMessage struct {
 	ChatPosition *ChatPosition `json:"chat_position,omitempty"`
 	// SessionCheck repeats ClientMessage.SessionCheck.
 	SessionCheck *SessionCheck `json:"session_check,omitempty"`
-	// Gateways replaces the list of Joined or Waiting when that has become longer.
+	// Gateways replaces the list of Joined or Waiting when that has become longer. It also follows a newcomer's first CodeOverloaded on a connection.
 	Gateways *GatewayAnnouncement `json:"gateways,omitempty"`
 	// Disconnections is sent after each change, and with Joined unless it is empty.
 	Disconnections *Disconnections `json:"disconnections,omitempty"`

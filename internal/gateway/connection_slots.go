@@ -30,6 +30,8 @@ var errEvictedDuringJoin = &signaling.Error{Code: signaling.CodeOutcomeUnknown, 
 // owner and further gateways. It is safe for concurrent use.
 type connectionSlots struct {
 	limits connectionLimits
+	// getGatewayURLs is clusterView.GetGatewayURLs.
+	getGatewayURLs func() (urls, zones []string)
 
 	mutex     sync.Mutex
 	usedCount int
@@ -42,6 +44,8 @@ type connectionSlots struct {
 type slotHolder struct {
 	clientConnection
 	slots *connectionSlots
+	// knowsGateways is set by a resume, whose client has its owner's list, and by announceGateways.
+	knowsGateways atomic.Bool
 	// closeWithError closes the connection without blocking.
 	closeWithError          func(*signaling.Error)
 	hasPassedJoin, isJoined atomic.Bool
@@ -70,6 +74,7 @@ func (h *slotHolder) acquireSlot(isResume bool) (isAllowed bool) {
 	s := h.slots
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	h.knowsGateways.CompareAndSwap(false, isResume)
 	defer func() { h.hasPassedJoin.CompareAndSwap(false, isAllowed) }()
 	if h.hasSlot || h.queue == nil || h.takeFreeSlot() || !isResume {
 		return h.hasSlot
@@ -123,8 +128,17 @@ func (h *slotHolder) Send(payload []byte) {
 		}
 	case bytes.Contains(payload, overloadedField):
 		h.SetWaiting(true)
+		defer h.announceGateways()
 	}
 	h.clientConnection.Send(payload)
+}
+
+// announceGateways names other gateways once. A refused newcomer may know only this one, and can wait for minutes.
+func (h *slotHolder) announceGateways() {
+	if !h.knowsGateways.Swap(true) {
+		urls, zones := h.slots.getGatewayURLs()
+		h.clientConnection.Send(meeting.Encode(&signaling.ServerMessage{Gateways: &signaling.GatewayAnnouncement{GatewayURLs: urls, GatewayZones: zones}}))
+	}
 }
 
 // The remaining functions require slots.mutex.

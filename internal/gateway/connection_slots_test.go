@@ -9,13 +9,14 @@ import (
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 )
 
-type discardingConnection struct {
+type recordingConnection struct {
 	meeting.Connection
 	isWaiting bool
+	payloads  []string
 }
 
-func (*discardingConnection) Send([]byte)                 {}
-func (c *discardingConnection) SetWaiting(isWaiting bool) { c.isWaiting = isWaiting }
+func (c *recordingConnection) Send(payload []byte)       { c.payloads = append(c.payloads, string(payload)) }
+func (c *recordingConnection) SetWaiting(isWaiting bool) { c.isWaiting = isWaiting }
 
 // slotFixture has one slot, which a connection in the lobby holds, and room for four excess connections.
 type slotFixture struct {
@@ -25,17 +26,18 @@ type slotFixture struct {
 
 func newSlotFixture() *slotFixture {
 	f := &slotFixture{connectionSlots: connectionSlots{limits: connectionLimits{maxConnectionCount: 1, maxQueueLength: 16}}}
+	f.getGatewayURLs = func() (urls, zones []string) { return []string{"https://other"}, []string{"north"} }
 	f.openConnection("lobby")
 	return f
 }
 
 func (f *slotFixture) openConnection(name string) *slotHolder {
-	holder, _ := f.addConnection(&discardingConnection{}, func(*signaling.Error) { f.evictedNames = append(f.evictedNames, name) })
+	holder, _ := f.addConnection(&recordingConnection{}, func(*signaling.Error) { f.evictedNames = append(f.evictedNames, name) })
 	return holder
 }
 
 func TestConnectionWaitsOnlyBetweenRefusalForOverloadAndAcknowledgement(t *testing.T) {
-	connection, refusal := &discardingConnection{}, meeting.EncodeError(1, meeting.ErrTooManyJoins)
+	connection, refusal := &recordingConnection{}, meeting.EncodeError(1, meeting.ErrTooManyJoins)
 	holder, _ := newSlotFixture().addConnection(connection, func(*signaling.Error) {})
 	holder.Send(meeting.EncodeError(1, errNoOwner))
 	require.False(t, connection.isWaiting)
@@ -44,6 +46,20 @@ func TestConnectionWaitsOnlyBetweenRefusalForOverloadAndAcknowledgement(t *testi
 	holder.Send(joinedField)
 	holder.Send(refusal)
 	require.False(t, connection.isWaiting, "a member keeps the normal heartbeat interval")
+}
+
+func TestRefusedNewcomerLearnsOfOtherGatewaysOnce(t *testing.T) {
+	refusal := string(meeting.EncodeError(1, meeting.ErrTooManyJoins))
+	announcement := string(meeting.Encode(&signaling.ServerMessage{Gateways: &signaling.GatewayAnnouncement{GatewayURLs: []string{"https://other"}, GatewayZones: []string{"north"}}}))
+	for isResume, expected := range map[bool][]string{false: {refusal, announcement, refusal}, true: {refusal, refusal}} {
+		connection := &recordingConnection{}
+		holder, _ := newSlotFixture().addConnection(connection, func(*signaling.Error) {})
+		for range 2 {
+			holder.acquireSlot(isResume)
+			holder.Send([]byte(refusal))
+		}
+		require.Equal(t, expected, connection.payloads, "isResume %v", isResume)
+	}
 }
 
 func TestOnlyAnAcknowledgedResumeEvictsAConnection(t *testing.T) {
@@ -92,7 +108,7 @@ func TestEvictionDuringJoinHasUnknownOutcome(t *testing.T) {
 	for hasSentJoin, expected := range map[bool]signaling.ErrorCode{false: signaling.CodeOverloaded, true: signaling.CodeOutcomeUnknown} {
 		f := &slotFixture{connectionSlots: connectionSlots{limits: connectionLimits{maxConnectionCount: 1, maxQueueLength: 16}}}
 		var actual signaling.ErrorCode
-		newcomer, _ := f.addConnection(&discardingConnection{}, func(refusal *signaling.Error) { actual = refusal.Code })
+		newcomer, _ := f.addConnection(&recordingConnection{}, func(refusal *signaling.Error) { actual = refusal.Code })
 		if hasSentJoin {
 			require.True(t, newcomer.acquireSlot(false))
 		}

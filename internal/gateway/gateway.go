@@ -173,7 +173,7 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 	g.cluster = &clusterView{zone: environment.Zone, publicURL: options.PublicURL, refusals: endpoint.refusals}
 	g.cluster.fleetRefusals.memberTimeout = environment.Config.Gateway.MemberTimeout
 	g.forwarders = forwarderlink.NewPool(newDialer(environment, pki.RoleForwarder), g.cluster.ReportFailedPath, environment.Logger)
-	g.cluster.forwarders = g.forwarders
+	g.cluster.forwarders, endpoint.slots.getGatewayURLs = g.forwarders, g.cluster.GetGatewayURLs
 	onPanic := panics.NewHandler(environment.Logger, environment.Metrics)
 	g.registry = newRegistry(&meeting.Services{
 		System:               system.Real{},
