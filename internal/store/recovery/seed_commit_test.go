@@ -106,3 +106,31 @@ func TestAdditionFailsIfItsMembersAnswerButCannotCopy(t *testing.T) {
 	require.ErrorIs(t, starts.Wait(), context.Canceled)
 	require.ErrorContains(t, err, "keeps failing: shards[0] has other members")
 }
+
+func TestReplacedMembersCopyNothingForLaterAddition(t *testing.T) {
+	s := startTestStore(t, 3)
+	kept := s.planShard()[0]
+	earlierShard := s.cluster.Shards[0]
+	replacements := s.planShard()
+	replacements[0] = kept
+	s.writeAddition("repeated")
+
+	// The two replaced members are a majority of their own cluster file.
+	s.cluster.Shards[0] = earlierShard
+	for _, index := range []int{1, 2} {
+		replaced, _ := s.newShardMember(index)
+		require.ErrorContains(t, s.attemptStart(replaced), "shards[0] has other members")
+		require.Zero(t, replaced.readStoppedStatus(true).last)
+	}
+}
+
+func TestAdditionDoesNotBeginWhileMemberHasEarlierClusterFile(t *testing.T) {
+	s := startTestStore(t, 3)
+	kept := s.planShard()[0]
+	s.newShardMember(0)
+	s.planShard()[0] = kept
+	s.newShardMember(1)
+	s.newShardMember(2)
+	err := checkAddition(s.ctx, s.operator, s.client, 1, []seedSource{{members: s.cluster.GlobalControllers}})
+	require.ErrorContains(t, err, "restart it with the command's cluster file")
+}

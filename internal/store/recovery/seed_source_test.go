@@ -30,7 +30,7 @@ func TestSeedAvoidsSourceMembersWithFlippedBit(t *testing.T) {
 	s.flipBit(leader, movedValue)
 	s.flipBit(followers[0], movedValue)
 
-	seed, err := readShardSeed(s.ctx, s.operator, 1, filepath.Join(t.TempDir(), "database"))
+	seed, err := readShardSeed(s.ctx, s.operator, 1, s.cluster.Shards[0].Members, filepath.Join(t.TempDir(), "database"))
 	require.NoError(t, err)
 	require.Equal(t, store.NewVersion(store.FirstGeneration, recordRevision+1), seed.version)
 	require.Equal(t, []any{movedKey, movedValue, revision}, []any{string(seed.pairs[0].Key), string(seed.pairs[0].Value), seed.pairs[0].ModRevision})

@@ -34,7 +34,7 @@ func AddShards(ctx context.Context, environment *node.Environment, reportAdded f
 		if err == nil && layout.CanceledAddition.Version != 0 {
 			err = store.DecodeRecord(layout.CanceledAddition.Value, &canceled)
 		}
-		err = cmp.Or(err, compareShardRecords(ctx, global, environment.Config, layout.Records, 1))
+		err = cmp.Or(err, compareShardRecords(ctx, global, environment.Config, layout.Records))
 		if ctx.Err() != nil && timeoutErr != nil {
 			return timeoutErr
 		} else if err != nil {
@@ -88,8 +88,8 @@ func encodeAdditionRecord(shard config.Shard, additionID string, attemptCount ui
 	return store.EncodeRecord(&clusterpb.ShardRecord{ClientAddresses: listClientAddresses(shard), Document: document, AdditionId: additionID, AttemptCount: attemptCount})
 }
 
-// compareShardRecords returns an error unless the shards of cluster start with the stored ones. It compares members from firstNumber on.
-func compareShardRecords(ctx context.Context, global *store.Client, cluster *config.Cluster, records []store.Entry, firstNumber int) error {
+// compareShardRecords returns an error unless the shards of cluster start with the stored ones.
+func compareShardRecords(ctx context.Context, global *store.Client, cluster *config.Cluster, records []store.Entry) error {
 	if len(records) > len(cluster.Shards) {
 		return fmt.Errorf("the cluster has %d shards, and the cluster file lists %d; a shard cannot be removed", len(records), len(cluster.Shards))
 	}
@@ -100,7 +100,7 @@ func compareShardRecords(ctx context.Context, global *store.Client, cluster *con
 	shards, err := store.AppendAddedShards(topology.Shards, records)
 	for index, shard := range shards[:min(len(shards), len(records))] {
 		// One common member identifies the shard, also in a file from before or after a change.
-		if index+1 >= firstNumber && len(config.MergeGlobalControllers(shard.Members, cluster.Shards[index].Members)) == len(shard.Members)+len(cluster.Shards[index].Members) {
+		if len(config.MergeGlobalControllers(shard.Members, cluster.Shards[index].Members)) == len(shard.Members)+len(cluster.Shards[index].Members) {
 			return fmt.Errorf("shards[%d] has other members than the cluster's shard %d; append new shards to the list", index, index+1)
 		}
 	}

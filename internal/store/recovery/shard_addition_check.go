@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -34,7 +35,7 @@ func (m *Manager) CheckShardAddition(ctx context.Context, request *clusterpb.Che
 		return nil, err
 	}
 	if m.firstStart != nil {
-		if err := m.checkNewShardMember(ctx, request.GetDatabaseBytes()); err != nil {
+		if err := cmp.Or(m.checkNewShardMember(ctx, request.GetDatabaseBytes()), m.checkConfiguredPeers(request.GetAddresses())); err != nil {
 			return nil, status.Error(codes.FailedPrecondition, err.Error())
 		}
 	}
@@ -57,6 +58,18 @@ func (m *Manager) checkNewShardMember(ctx context.Context, databaseBytes int64) 
 	defer cancel()
 	if _, err := global.ReadEntry(ctx, store.ShardAdditionKey); err != nil {
 		return fmt.Errorf("it cannot read from the global controllers of its cluster file: %w", err)
+	}
+	return nil
+}
+
+// checkConfiguredPeers returns an error if the member's cluster file has a peer address that is not among addresses. See requireRecordedMembers.
+func (m *Manager) checkConfiguredPeers(addresses []string) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, member := range m.configured.GlobalControllers {
+		if !slices.Contains(addresses, member.StorePeerAddress) {
+			return fmt.Errorf("it has the peer %q at %s; restart it with the command's cluster file", member.Name, member.StorePeerAddress)
+		}
 	}
 	return nil
 }

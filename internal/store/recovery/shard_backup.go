@@ -59,7 +59,7 @@ func readSettledLayout(ctx context.Context, cluster *config.Cluster, global *sto
 	if layout.AdditionState != "" {
 		return layout, errAdditionInProgress
 	}
-	return layout, cmp.Or(err, compareShardRecords(ctx, global, cluster, layout.Records, 1))
+	return layout, cmp.Or(err, compareShardRecords(ctx, global, cluster, layout.Records))
 }
 
 // hasFurtherRecord reports whether shardNumber still has the record of the canceled addition of layout, for which a restore would refuse its backup.

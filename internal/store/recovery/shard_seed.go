@@ -28,7 +28,7 @@ func newShardManager(environment *node.Environment, shardNumber int, options sto
 		manager.configured = &config.Topology{GlobalControllers: manager.configured.GlobalControllers}
 		manager.firstStart = newFirstStartClaim(environment, shardNumber)
 		manager.readSeed = func(ctx context.Context, databasePath string) (*shardSeed, error) {
-			return readShardSeed(ctx, environment, shardNumber, databasePath)
+			return readShardSeed(ctx, environment, shardNumber, manager.configured.GlobalControllers, databasePath)
 		}
 	}
 	return manager, err
@@ -67,13 +67,13 @@ func (m *Manager) installSeed(ctx context.Context) error {
 }
 
 // readShardSeed has no timeout, because its duration grows with the sources. An export fails once it is idle. databasePath is a temporary file.
-func readShardSeed(ctx context.Context, environment *node.Environment, shardNumber int, databasePath string) (*shardSeed, error) {
+func readShardSeed(ctx context.Context, environment *node.Environment, shardNumber int, members []config.GlobalController, databasePath string) (*shardSeed, error) {
 	global, err := store.NewClusterClient(environment)
 	if err != nil {
 		return nil, err
 	}
 	defer global.Close()
-	plan, err := planSeed(ctx, environment, global, shardNumber)
+	plan, err := planSeed(ctx, environment, global, shardNumber, members)
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +110,7 @@ type seedPlan struct {
 	sources []seedSource
 }
 
-func planSeed(ctx context.Context, environment *node.Environment, global *store.Client, shardNumber int) (plan seedPlan, _ error) {
+func planSeed(ctx context.Context, environment *node.Environment, global *store.Client, shardNumber int, members []config.GlobalController) (plan seedPlan, _ error) {
 	if !waitForShardRecord(ctx, global, shardNumber, nil) {
 		return plan, fmt.Errorf("the global controllers do not answer, or shard %d has not been added; run galemeet shard add", shardNumber)
 	}
@@ -118,9 +118,11 @@ func planSeed(ctx context.Context, environment *node.Environment, global *store.
 	defer cancel()
 	generation, generationErr := global.IdentifyGeneration(readContext)
 	layout, err := global.ReadShardLayout(readContext)
+	if err = cmp.Or(generationErr, err, global.GetShards().AddRecords(layout.Records), requireCopying(layout, shardNumber)); err != nil {
+		return plan, err
+	}
 	// The moving meetings already wait, so outdated entries of earlier shards in the cluster file must not stop the copy.
-	if err = cmp.Or(generationErr, err, global.GetShards().AddRecords(layout.Records), requireCopying(layout, shardNumber),
-		compareShardRecords(readContext, global, environment.Config, layout.Records, shardNumber)); err != nil {
+	if err := requireRecordedMembers(layout.Records[shardNumber-1], shardNumber, members); err != nil {
 		return plan, err
 	}
 	sources, err := listSeedSources(readContext, environment, global, layout.Records)
@@ -130,6 +132,24 @@ func planSeed(ctx context.Context, environment *node.Environment, global *store.
 		}
 	}
 	return seedPlan{generation, layout.Records, sources}, err
+}
+
+// requireRecordedMembers returns an error unless members, which become the voters of a seed, are exactly those of record.
+// Members that the operator has replaced after a canceled addition could otherwise start a second group for shardNumber.
+func requireRecordedMembers(record store.Entry, shardNumber int, members []config.GlobalController) error {
+	shards, err := store.AppendAddedShards(nil, []store.Entry{record})
+	if err == nil && !slices.Equal(listPeerAddresses(shards[0].Members), listPeerAddresses(members)) {
+		return fmt.Errorf("shards[%d] has other members than the cluster's shard %d; restart this member with the cluster file of galemeet shard add", shardNumber-1, shardNumber)
+	}
+	return err
+}
+
+func listPeerAddresses(members []config.GlobalController) (addresses []string) {
+	for _, member := range members {
+		addresses = append(addresses, member.StorePeerAddress)
+	}
+	slices.Sort(addresses)
+	return addresses
 }
 
 // waitForShardRecord reports whether the group of client has the record of shardNumber within logInterval.
