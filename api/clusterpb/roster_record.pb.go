@@ -1288,32 +1288,33 @@ func (x *BallotsRecord_Ballot) GetOption() uint32 {
 }
 
 type ParticipantRecord_Session struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	Id                   string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	ConnectionSequence   uint32                 `protobuf:"varint,2,opt,name=connection_sequence,json=connectionSequence,proto3" json:"connection_sequence,omitempty"`
-	JoinVersion          uint64                 `protobuf:"varint,3,opt,name=join_version,json=joinVersion,proto3" json:"join_version,omitempty"`
-	JoinUnixMs           int64                  `protobuf:"varint,4,opt,name=join_unix_ms,json=joinUnixMs,proto3" json:"join_unix_ms,omitempty"`
-	LastRequestId        uint64                 `protobuf:"varint,5,opt,name=last_request_id,json=lastRequestId,proto3" json:"last_request_id,omitempty"`
-	LastRequestVersion   uint64                 `protobuf:"varint,6,opt,name=last_request_version,json=lastRequestVersion,proto3" json:"last_request_version,omitempty"`
-	SlotLayers           []uint32               `protobuf:"varint,7,rep,packed,name=slot_layers,json=slotLayers,proto3" json:"slot_layers,omitempty"`
-	HasMedia             bool                   `protobuf:"varint,8,opt,name=has_media,json=hasMedia,proto3" json:"has_media,omitempty"`
-	EndReason            string                 `protobuf:"bytes,9,opt,name=end_reason,json=endReason,proto3" json:"end_reason,omitempty"`
-	RefusedRequestId     uint64                 `protobuf:"varint,10,opt,name=refused_request_id,json=refusedRequestId,proto3" json:"refused_request_id,omitempty"`
-	RefusalCode          string                 `protobuf:"bytes,11,opt,name=refusal_code,json=refusalCode,proto3" json:"refusal_code,omitempty"`
-	RefusalMessage       string                 `protobuf:"bytes,12,opt,name=refusal_message,json=refusalMessage,proto3" json:"refusal_message,omitempty"`
-	RefusedChatRequestId uint64                 `protobuf:"varint,13,opt,name=refused_chat_request_id,json=refusedChatRequestId,proto3" json:"refused_chat_request_id,omitempty"`
-	DeletedChatRequestId uint64                 `protobuf:"varint,14,opt,name=deleted_chat_request_id,json=deletedChatRequestId,proto3" json:"deleted_chat_request_id,omitempty"`
-	LessonId             int64                  `protobuf:"varint,15,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
-	TokenId              string                 `protobuf:"bytes,16,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
-	TokenIssueUnixMs     int64                  `protobuf:"varint,17,opt,name=token_issue_unix_ms,json=tokenIssueUnixMs,proto3" json:"token_issue_unix_ms,omitempty"`
-	TokenIssuerId        string                 `protobuf:"bytes,90,opt,name=token_issuer_id,json=tokenIssuerId,proto3" json:"token_issuer_id,omitempty"`
-	DeletedChatVersion   uint64                 `protobuf:"varint,18,opt,name=deleted_chat_version,json=deletedChatVersion,proto3" json:"deleted_chat_version,omitempty"`
-	ChatRefusal          uint32                 `protobuf:"varint,60,opt,name=chat_refusal,json=chatRefusal,proto3" json:"chat_refusal,omitempty"`
-	LastCaptionRequestId uint64                 `protobuf:"varint,80,opt,name=last_caption_request_id,json=lastCaptionRequestId,proto3" json:"last_caption_request_id,omitempty"`
-	CaptionOutcome       uint32                 `protobuf:"varint,81,opt,name=caption_outcome,json=captionOutcome,proto3" json:"caption_outcome,omitempty"`
-	LastCaptionVersion   uint64                 `protobuf:"varint,82,opt,name=last_caption_version,json=lastCaptionVersion,proto3" json:"last_caption_version,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	state                           protoimpl.MessageState `protogen:"open.v1"`
+	Id                              string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	ConnectionSequence              uint32                 `protobuf:"varint,2,opt,name=connection_sequence,json=connectionSequence,proto3" json:"connection_sequence,omitempty"`
+	JoinVersion                     uint64                 `protobuf:"varint,3,opt,name=join_version,json=joinVersion,proto3" json:"join_version,omitempty"`
+	JoinUnixMs                      int64                  `protobuf:"varint,4,opt,name=join_unix_ms,json=joinUnixMs,proto3" json:"join_unix_ms,omitempty"`
+	LastRequestId                   uint64                 `protobuf:"varint,5,opt,name=last_request_id,json=lastRequestId,proto3" json:"last_request_id,omitempty"`
+	LastRequestVersion              uint64                 `protobuf:"varint,6,opt,name=last_request_version,json=lastRequestVersion,proto3" json:"last_request_version,omitempty"`
+	SlotLayers                      []uint32               `protobuf:"varint,7,rep,packed,name=slot_layers,json=slotLayers,proto3" json:"slot_layers,omitempty"`
+	HasMedia                        bool                   `protobuf:"varint,8,opt,name=has_media,json=hasMedia,proto3" json:"has_media,omitempty"`
+	EndReason                       string                 `protobuf:"bytes,9,opt,name=end_reason,json=endReason,proto3" json:"end_reason,omitempty"`
+	RefusedRequestId                uint64                 `protobuf:"varint,10,opt,name=refused_request_id,json=refusedRequestId,proto3" json:"refused_request_id,omitempty"`
+	RefusalCode                     string                 `protobuf:"bytes,11,opt,name=refusal_code,json=refusalCode,proto3" json:"refusal_code,omitempty"`
+	RefusalMessage                  string                 `protobuf:"bytes,12,opt,name=refusal_message,json=refusalMessage,proto3" json:"refusal_message,omitempty"`
+	RefusedChatRequestId            uint64                 `protobuf:"varint,13,opt,name=refused_chat_request_id,json=refusedChatRequestId,proto3" json:"refused_chat_request_id,omitempty"`
+	DeletedChatRequestId            uint64                 `protobuf:"varint,14,opt,name=deleted_chat_request_id,json=deletedChatRequestId,proto3" json:"deleted_chat_request_id,omitempty"`
+	LessonId                        int64                  `protobuf:"varint,15,opt,name=lesson_id,json=lessonId,proto3" json:"lesson_id,omitempty"`
+	TokenId                         string                 `protobuf:"bytes,16,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	TokenIssueUnixMs                int64                  `protobuf:"varint,17,opt,name=token_issue_unix_ms,json=tokenIssueUnixMs,proto3" json:"token_issue_unix_ms,omitempty"`
+	TokenIssuerId                   string                 `protobuf:"bytes,90,opt,name=token_issuer_id,json=tokenIssuerId,proto3" json:"token_issuer_id,omitempty"`
+	TokenRequiresUnregisteredSchool bool                   `protobuf:"varint,91,opt,name=token_requires_unregistered_school,json=tokenRequiresUnregisteredSchool,proto3" json:"token_requires_unregistered_school,omitempty"`
+	DeletedChatVersion              uint64                 `protobuf:"varint,18,opt,name=deleted_chat_version,json=deletedChatVersion,proto3" json:"deleted_chat_version,omitempty"`
+	ChatRefusal                     uint32                 `protobuf:"varint,60,opt,name=chat_refusal,json=chatRefusal,proto3" json:"chat_refusal,omitempty"`
+	LastCaptionRequestId            uint64                 `protobuf:"varint,80,opt,name=last_caption_request_id,json=lastCaptionRequestId,proto3" json:"last_caption_request_id,omitempty"`
+	CaptionOutcome                  uint32                 `protobuf:"varint,81,opt,name=caption_outcome,json=captionOutcome,proto3" json:"caption_outcome,omitempty"`
+	LastCaptionVersion              uint64                 `protobuf:"varint,82,opt,name=last_caption_version,json=lastCaptionVersion,proto3" json:"last_caption_version,omitempty"`
+	unknownFields                   protoimpl.UnknownFields
+	sizeCache                       protoimpl.SizeCache
 }
 
 func (x *ParticipantRecord_Session) Reset() {
@@ -1470,6 +1471,13 @@ func (x *ParticipantRecord_Session) GetTokenIssuerId() string {
 		return x.TokenIssuerId
 	}
 	return ""
+}
+
+func (x *ParticipantRecord_Session) GetTokenRequiresUnregisteredSchool() bool {
+	if x != nil {
+		return x.TokenRequiresUnregisteredSchool
+	}
+	return false
 }
 
 func (x *ParticipantRecord_Session) GetDeletedChatVersion() uint64 {
@@ -1790,7 +1798,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\vrequest_key\x18\x03 \x01(\tR\n" +
 	"requestKey\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x16\n" +
-	"\x06option\x18\x05 \x01(\rR\x06option\"\xac\x12\n" +
+	"\x06option\x18\x05 \x01(\rR\x06option\"\xf9\x12\n" +
 	"\x11ParticipantRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1823,7 +1831,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
 	"room_moves\x18= \x03(\v2/.galemeet.cluster.v1.ParticipantRecord.RoomMoveR\troomMoves\x12\x1c\n" +
 	"\tcaptioner\x18P \x01(\bR\tcaptioner\x12*\n" +
-	"\x11screen_audio_only\x18Z \x01(\bR\x0fscreenAudioOnly\x1a\xa4\a\n" +
+	"\x11screen_audio_only\x18Z \x01(\bR\x0fscreenAudioOnly\x1a\xf1\a\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x13connection_sequence\x18\x02 \x01(\rR\x12connectionSequence\x12!\n" +
@@ -1846,7 +1854,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\tlesson_id\x18\x0f \x01(\x03R\blessonId\x12\x19\n" +
 	"\btoken_id\x18\x10 \x01(\tR\atokenId\x12-\n" +
 	"\x13token_issue_unix_ms\x18\x11 \x01(\x03R\x10tokenIssueUnixMs\x12&\n" +
-	"\x0ftoken_issuer_id\x18Z \x01(\tR\rtokenIssuerId\x120\n" +
+	"\x0ftoken_issuer_id\x18Z \x01(\tR\rtokenIssuerId\x12K\n" +
+	"\"token_requires_unregistered_school\x18[ \x01(\bR\x1ftokenRequiresUnregisteredSchool\x120\n" +
 	"\x14deleted_chat_version\x18\x12 \x01(\x04R\x12deletedChatVersion\x12!\n" +
 	"\fchat_refusal\x18< \x01(\rR\vchatRefusal\x125\n" +
 	"\x17last_caption_request_id\x18P \x01(\x04R\x14lastCaptionRequestId\x12'\n" +

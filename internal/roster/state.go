@@ -132,6 +132,8 @@ type Token struct {
 	ID          string
 	IssueUnixMs int64
 	IssuerID    string
+	// RequiresUnregisteredSchool is auth.Claims.RequiresUnregisteredSchool.
+	RequiresUnregisteredSchool bool
 }
 
 // Refusal is the final answer to a request that was not applied. Its retry gets the same one.

@@ -8,6 +8,8 @@
 
 **Fix.** Such a token has the claim `unregistered_school`. Each check of revocations refuses it once the gateway's copy of the schools has that name, which also ends its session.
 
-**Cost.** A new optional claim. Tokens that b5090c41 has issued lack it, and work until they expire. Playback links are not affected, because each names one recording from before the registration.
+**Follow-up.** The model tester `verify-control-3` resumed such a teacher's session with a student's token of the same participant, and it outlived the registration as a teacher's. The roster stored the first token without that claim, and now has it.
 
-**Test.** `TestPrefixOmitsOnlyRegisteredSchoolOnRealCluster`.
+**Cost.** A new optional claim, and a field in the session's record. Tokens that b5090c41 has issued lack it, and work until they expire. Playback links are not affected, because each names one recording from before the registration.
+
+**Tests.** `TestPrefixOmitsOnlyRegisteredSchoolOnRealCluster` and `TestSchoolRegistrationEndsSessionThatResumedWithAnotherToken`.

@@ -50,6 +50,7 @@ func (m *Meeting) checkSessionToken(s *session) *signaling.Error {
 		return nil
 	}
 	claims := &auth.Claims{TokenID: token.ID, IssuerTokenID: token.IssuerID, MeetingID: resumed.MeetingID, ParticipantID: resumed.ParticipantID}
+	claims.RequiresUnregisteredSchool = token.RequiresUnregisteredSchool
 	if token.IssueUnixMs != 0 {
 		claims.IssuedAt = time.UnixMilli(token.IssueUnixMs)
 	}
@@ -65,5 +66,8 @@ func (m *Meeting) findRevocation(claims *auth.Claims) *signaling.Error {
 }
 
 func describeToken(claims *auth.Claims) roster.Token {
-	return roster.Token{ID: claims.TokenID, IssueUnixMs: max(claims.IssuedAt.UnixMilli(), 0), IssuerID: claims.IssuerTokenID}
+	return roster.Token{
+		ID: claims.TokenID, IssueUnixMs: max(claims.IssuedAt.UnixMilli(), 0), IssuerID: claims.IssuerTokenID,
+		RequiresUnregisteredSchool: claims.RequiresUnregisteredSchool,
+	}
 }

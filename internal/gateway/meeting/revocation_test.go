@@ -10,9 +10,13 @@ import (
 )
 
 func (c *fakeCluster) revokeToken(tokenID string) {
+	c.revokeTokens(func(claims *auth.Claims) bool { return claims.TokenID == tokenID || claims.IssuerTokenID == tokenID })
+}
+
+func (c *fakeCluster) revokeTokens(isRevoked func(*auth.Claims) bool) {
 	c.owner.queueTask(func() {
 		c.owner.services.CheckRevocation = func(claims *auth.Claims) *signaling.Error {
-			if claims.TokenID == tokenID || claims.IssuerTokenID == tokenID {
+			if isRevoked(claims) {
 				return &signaling.Error{Code: signaling.CodeInvalidToken}
 			}
 			return nil
@@ -60,4 +64,18 @@ func TestRevocationEndsSessionThatResumedWithAnotherToken(t *testing.T) {
 			require.Equal(t, signaling.CodeInvalidToken, target.findErrorCode())
 		})
 	}
+}
+
+func TestSchoolRegistrationEndsSessionThatResumedWithAnotherToken(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		target := c.newParticipant("target", signaling.RoleTeacher)
+		target.claims.TokenID, target.claims.RequiresUnregisteredSchool = "nested", true
+		target.sendJoin()
+		c.replaceOwner()
+		target.claims.TokenID, target.claims.RequiresUnregisteredSchool, target.claims.Role = "valid", false, signaling.RoleStudent
+		require.NotNil(t, target.resume().Joined)
+		c.revokeTokens(func(claims *auth.Claims) bool { return claims.RequiresUnregisteredSchool })
+		require.Empty(t, c.readStoredRoster().Members)
+		require.Equal(t, signaling.CodeInvalidToken, target.findErrorCode())
+	})
 }

@@ -271,6 +271,8 @@ func convertSession(session *roster.Session) *clusterpb.ParticipantRecord_Sessio
 		TokenIssueUnixMs:   session.Token.IssueUnixMs,
 		TokenIssuerId:      session.Token.IssuerID,
 
+		TokenRequiresUnregisteredSchool: session.Token.RequiresUnregisteredSchool,
+
 		RefusedRequestId:     session.Refusal.RequestID,
 		RefusalCode:          string(session.Refusal.Code),
 		RefusalMessage:       session.Refusal.Message,
@@ -296,7 +298,10 @@ func restoreSession(record *clusterpb.ParticipantRecord_Session) roster.Session 
 		HasMedia:           record.GetHasMedia(),
 		EndReason:          roster.EndReason(record.GetEndReason()),
 		LessonID:           record.GetLessonId(),
-		Token:              roster.Token{ID: record.GetTokenId(), IssueUnixMs: record.GetTokenIssueUnixMs(), IssuerID: record.GetTokenIssuerId()},
+		Token: roster.Token{
+			ID: record.GetTokenId(), IssueUnixMs: record.GetTokenIssueUnixMs(), IssuerID: record.GetTokenIssuerId(),
+			RequiresUnregisteredSchool: record.GetTokenRequiresUnregisteredSchool(),
+		},
 
 		Refusal:              roster.Refusal{RequestID: record.GetRefusedRequestId(), Code: signaling.ErrorCode(record.GetRefusalCode()), Message: record.GetRefusalMessage()},
 		RefusedChatRequestID: record.GetRefusedChatRequestId(),
