@@ -2,8 +2,11 @@ package recovery
 
 import (
 	"context"
+	"net/netip"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
@@ -131,6 +134,50 @@ func TestAdditionDoesNotBeginWhileMemberHasEarlierClusterFile(t *testing.T) {
 	s.planShard()[0] = kept
 	s.newShardMember(1)
 	s.newShardMember(2)
-	err := checkAddition(s.ctx, s.operator, s.client, 1, []seedSource{{members: s.cluster.GlobalControllers}})
-	require.ErrorContains(t, err, "restart it with the command's cluster file")
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		err := checkAddition(s.ctx, s.operator, s.client, 1, s.cluster.Shards[0].Members, []seedSource{{members: s.cluster.GlobalControllers}})
+		assert.ErrorContains(c, err, "restart it with the command's cluster file")
+	}, testTimeout, retryInterval)
+}
+
+func TestMemberRepeatsAdditionAfterItsPeersNamesResolve(t *testing.T) {
+	s := startTestStore(t, 3)
+	members := s.planShard()
+	record, err := encodeAdditionRecord(s.cluster.Shards[0], "canceled", 1)
+	require.NoError(t, err)
+	s.applyOperations(clientv3.OpPut(store.CanceledAdditionKey, record))
+	s.newShardMember(1)
+	s.newShardMember(2)
+	named, address := *s.cluster, config.ParseAddress(members[1].StoreClientAddress).Addr()
+	named.Topology = *s.cluster.Clone()
+	named.Shards[0].Members[1].StoreClientAddress = strings.Replace(members[1].StoreClientAddress, address.String(), "later", 1)
+	s.cluster = &named
+	first, _ := s.newShardMember(0)
+	first.lookUpHost = func(context.Context, string, string) ([]netip.Addr, error) { return []netip.Addr{address}, nil }
+
+	require.NoError(t, first.resolvePeers())
+	require.NoError(t, first.retryAddition(s.ctx))
+	layout, err := s.client.ReadShardLayout(s.ctx)
+	require.NoError(t, err)
+	shards, err := store.AppendAddedShards(nil, layout.Records)
+	require.NoError(t, err)
+	require.Equal(t, []config.Shard{{Members: members}}, shards)
+}
+
+// The sources have accepted writes since the cancellation, so a copy from before it, or from one that has only its record, may lack them.
+func TestRecordOfCanceledAdditionPermitsNoCopy(t *testing.T) {
+	s := startTestStore(t, 3)
+	s.planShard()
+	s.writeAddition("canceled")
+	canceled, err := s.client.ReadEntry(s.ctx, store.GetShardKey(1))
+	require.NoError(t, err)
+	laterRecord, err := encodeAdditionRecord(s.cluster.Shards[0], "repeated", 1)
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(s.ctx, retryInterval)
+	defer cancel()
+	require.False(t, waitForShardRecord(ctx, s.client, 1, []byte(laterRecord)))
+
+	s.writeAddition("repeated")
+	require.True(t, waitForShardRecord(s.ctx, s.client, 1, []byte(laterRecord)))
+	require.ErrorIs(t, registerSeed(s.ctx, s.client, 1, canceled, canceled.Version+1), errSeedCanceled)
 }

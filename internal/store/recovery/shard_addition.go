@@ -58,7 +58,7 @@ func AddShards(ctx context.Context, environment *node.Environment, reportAdded f
 		case shardCount == len(environment.Config.Shards):
 			return nil
 		default:
-			if err := beginAddition(ctx, environment, global, layout, 1); err == nil {
+			if err := beginAddition(ctx, environment, global, layout, environment.Config.Shards[shardCount], 1); err == nil {
 				pendingNumber = shardCount + 1
 			} else if !errors.Is(err, errLayoutChanged) {
 				return fmt.Errorf("add shard %d: %w", shardCount+1, err)
@@ -115,14 +115,14 @@ func readStoredTopology(ctx context.Context, global *store.Client) (*config.Stor
 	return topology, cmp.Or(readErr, recordErr, err)
 }
 
-// beginAddition adds the shard after those of layout. It returns errLayoutChanged if another process has done so meanwhile.
-func beginAddition(ctx context.Context, environment *node.Environment, global *store.Client, layout store.ShardLayout, attemptCount uint32) error {
+// beginAddition adds shard after those of layout. It returns errLayoutChanged if another process has done so meanwhile.
+func beginAddition(ctx context.Context, environment *node.Environment, global *store.Client, layout store.ShardLayout, shard config.Shard, attemptCount uint32) error {
 	shardNumber := len(layout.Records) + 1
-	record, err := encodeAdditionRecord(environment.Config.Shards[shardNumber-1], rand.Text(), attemptCount)
+	record, err := encodeAdditionRecord(shard, rand.Text(), attemptCount)
 	if err != nil {
 		return err
 	}
-	if err = prepareAddition(ctx, environment, global, append(layout.Records, store.Entry{Key: store.GetShardKey(shardNumber), Value: []byte(record)})); err == nil {
+	if err = prepareAddition(ctx, environment, global, shard.Members, append(layout.Records, store.Entry{Key: store.GetShardKey(shardNumber), Value: []byte(record)})); err == nil {
 		// The second guard also keeps a delayed repetition of this write from undoing a cancellation.
 		guards := append(store.GuardShardCount(shardNumber-1), store.GuardVersion(store.CanceledAdditionKey, layout.CanceledAddition.Version)...)
 		// The write of LeaderKey ends the leader's term, which routes by the previous shard count.
@@ -136,13 +136,12 @@ func beginAddition(ctx context.Context, environment *node.Environment, global *s
 }
 
 // prepareAddition checks all that the copy for the last of records needs, because meetings wait from the write of that record until its end.
-func prepareAddition(ctx context.Context, environment *node.Environment, global *store.Client, records []store.Entry) error {
+func prepareAddition(ctx context.Context, environment *node.Environment, global *store.Client, members []config.GlobalController, records []store.Entry) error {
 	shardNumber := len(records)
-	group := environment.SelectShardGroup(shardNumber)
-	if err := (&config.Topology{GlobalControllers: group.Config.GlobalControllers}).CheckResolved(); err != nil {
+	if err := (&config.Topology{GlobalControllers: members}).CheckResolved(); err != nil {
 		return err
 	}
-	if err := waitForEmptyMembers(ctx, global, group); err != nil {
+	if err := waitForEmptyMembers(ctx, environment, global, shardNumber, members); err != nil {
 		return err
 	}
 	for number := range shardNumber {
@@ -154,14 +153,14 @@ func prepareAddition(ctx context.Context, environment *node.Environment, global 
 	if err != nil {
 		return err
 	}
-	if err := waitForAdditionCheck(ctx, environment, global, shardNumber, sources); err != nil {
+	if err := waitForAdditionCheck(ctx, environment, global, shardNumber, members, sources); err != nil {
 		return fmt.Errorf("nothing was changed, because %w", err)
 	}
 	return nil
 }
 
-func waitForEmptyMembers(ctx context.Context, global *store.Client, group *node.Environment) error {
-	peers, closePeers, err := dialPeers(group, "")
+func waitForEmptyMembers(ctx context.Context, environment *node.Environment, global *store.Client, shardNumber int, members []config.GlobalController) error {
+	peers, closePeers, err := dialMembers(environment.Network, shardNumber, members)
 	if err != nil {
 		return err
 	}
@@ -169,7 +168,7 @@ func waitForEmptyMembers(ctx context.Context, global *store.Client, group *node.
 	answerCount := 0
 	for isActive := true; isActive; isActive = clock.Sleep(ctx, retryInterval) {
 		statuses := collectStatuses(ctx, peers, &clusterpb.GetLogStatusRequest{})
-		if err := clearCanceledSeeds(ctx, global, group.GetShardNumber(), statuses); err != nil {
+		if err := clearCanceledSeeds(ctx, global, shardNumber, statuses); err != nil {
 			return err
 		}
 		for _, status := range statuses {

@@ -64,8 +64,8 @@ func (m *Manager) checkNewShardMember(ctx context.Context, databaseBytes int64) 
 
 // checkConfiguredPeers returns an error if the member's cluster file has a peer address that is not among addresses. See requireRecordedMembers.
 func (m *Manager) checkConfiguredPeers(addresses []string) error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
 	for _, member := range m.configured.GlobalControllers {
 		if !slices.Contains(addresses, member.StorePeerAddress) {
 			return fmt.Errorf("it has the peer %q at %s; restart it with the command's cluster file", member.Name, member.StorePeerAddress)
@@ -110,9 +110,9 @@ func (m *Manager) releasePortsLocked() {
 }
 
 // waitForAdditionCheck repeats checkAddition until it passes. Once ctx has ended, it returns the error of the last complete one.
-func waitForAdditionCheck(ctx context.Context, environment *node.Environment, global *store.Client, shardNumber int, sources []seedSource) (lastErr error) {
+func waitForAdditionCheck(ctx context.Context, environment *node.Environment, global *store.Client, shardNumber int, members []config.GlobalController, sources []seedSource) (lastErr error) {
 	for isActive := true; isActive; isActive = clock.Sleep(ctx, retryInterval) {
-		err := checkAddition(ctx, environment, global, shardNumber, sources)
+		err := checkAddition(ctx, environment, global, shardNumber, members, sources)
 		if err == nil {
 			return nil
 		}
@@ -124,7 +124,7 @@ func waitForAdditionCheck(ctx context.Context, environment *node.Environment, gl
 }
 
 // checkAddition needs every new member, but only one member of each source and a majority of the global controllers.
-func checkAddition(ctx context.Context, environment *node.Environment, global *store.Client, shardNumber int, sources []seedSource) error {
+func checkAddition(ctx context.Context, environment *node.Environment, global *store.Client, shardNumber int, members []config.GlobalController, sources []seedSource) error {
 	var databaseBytes int64
 	var memberTargets, globalTargets [][]string
 	for _, source := range sources {
@@ -138,7 +138,6 @@ func checkAddition(ctx context.Context, environment *node.Environment, global *s
 		}
 		databaseBytes, memberTargets = max(databaseBytes, sourceBytes), append(memberTargets, addresses, clientAddresses)
 	}
-	members := environment.Config.Shards[shardNumber-1].Members
 	for _, member := range members {
 		memberTargets = append(memberTargets, []string{member.Address}, []string{member.StorePeerAddress})
 		globalTargets = append(globalTargets, []string{member.StoreClientAddress})

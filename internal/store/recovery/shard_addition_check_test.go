@@ -26,7 +26,7 @@ func TestShardAdditionBeginsOnlyIfItsMembersCanStart(t *testing.T) {
 	s.newShardMember(1)
 	s.newShardMember(2)
 	sources := []seedSource{{members: s.cluster.GlobalControllers}}
-	runCheck := func() error { return checkAddition(s.ctx, s.operator, s.client, 1, sources) }
+	runCheck := func() error { return checkAddition(s.ctx, s.operator, s.client, 1, members, sources) }
 	waitForError := func(expected string) {
 		require.EventuallyWithT(t, func(c *assert.CollectT) { assert.ErrorContains(c, runCheck(), expected) }, testTimeout, retryInterval)
 	}
@@ -50,7 +50,7 @@ func TestShardAdditionBeginsOnlyIfItsMembersCanStart(t *testing.T) {
 
 	// A failed member of a source prevents no addition.
 	s.killMembers(0)
-	require.NoError(t, beginAddition(s.ctx, s.operator, s.client, store.ShardLayout{}, 1))
+	require.NoError(t, beginAddition(s.ctx, s.operator, s.client, store.ShardLayout{}, s.cluster.Shards[0], 1))
 	addition, err := s.client.ReadEntry(s.ctx, store.ShardAdditionKey)
 	require.NoError(t, err)
 	require.Equal(t, store.AdditionCancelable, string(addition.Value))
@@ -84,7 +84,7 @@ func TestShardAdditionNeedsThePathsOfEachRunningGateway(t *testing.T) {
 	require.NoError(t, err)
 	s.applyOperations(clientv3.OpPut(store.NodePrefix+"north-gateway", registration))
 	runCheck := func() error {
-		return checkAddition(s.ctx, s.operator, s.client, 1, []seedSource{{members: s.cluster.GlobalControllers}})
+		return checkAddition(s.ctx, s.operator, s.client, 1, members, []seedSource{{members: s.cluster.GlobalControllers}})
 	}
 
 	require.EventuallyWithT(t, func(c *assert.CollectT) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
+	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/store"
@@ -94,7 +95,7 @@ func (m *Manager) startAdditionRetries(ctx context.Context) (stop func()) {
 		task.Go(func() {
 			warnings := rate.Sometimes{Interval: time.Minute}
 			for clock.Sleep(ctx, additionRetryInterval) {
-				if err := m.firstStart.retryAddition(ctx); err != nil && ctx.Err() == nil {
+				if err := m.retryAddition(ctx); err != nil && ctx.Err() == nil {
 					warnings.Do(func() { m.environment.Logger.Warn("the canceled shard addition cannot be repeated yet", "reason", err) })
 				}
 			}
@@ -106,8 +107,9 @@ func (m *Manager) startAdditionRetries(ctx context.Context) (stop func()) {
 	}
 }
 
-func (c *firstStartClaim) retryAddition(ctx context.Context) error {
-	global, err := store.NewClusterClient(c.environment)
+func (m *Manager) retryAddition(ctx context.Context) error {
+	environment, shardNumber := m.firstStart.environment, m.firstStart.shardNumber
+	global, err := store.NewClusterClient(environment)
 	if err != nil {
 		return err
 	}
@@ -116,15 +118,19 @@ func (c *firstStartClaim) retryAddition(ctx context.Context) error {
 	defer cancel()
 	layout, err := global.ReadShardLayout(ctx)
 	// StartMember reports an outage of the global group.
-	if layout.CanceledAddition.Version == 0 || len(layout.Records)+1 != c.shardNumber {
+	if layout.CanceledAddition.Version == 0 || len(layout.Records)+1 != shardNumber {
 		return nil
 	}
 	var canceled clusterpb.ShardRecord
 	if err = cmp.Or(err, store.DecodeRecord(layout.CanceledAddition.Value, &canceled)); err != nil {
 		return err
 	}
-	if canceled.AttemptCount >= maxAdditionAttemptCount || !slices.Equal(canceled.ClientAddresses, listClientAddresses(c.environment.Config.Shards[c.shardNumber-1])) {
+	// The cluster file of environment lacks the names that have resolved since the start.
+	m.mutex.RLock()
+	shard := config.Shard{Members: m.configured.GlobalControllers}
+	m.mutex.RUnlock()
+	if canceled.AttemptCount >= maxAdditionAttemptCount || !slices.Equal(canceled.ClientAddresses, listClientAddresses(shard)) {
 		return nil
 	}
-	return beginAddition(ctx, c.environment, global, layout, canceled.AttemptCount+1)
+	return beginAddition(ctx, environment, global, layout, shard, canceled.AttemptCount+1)
 }
