@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/galewood-learning/galemeet/internal/sharding"
 	"github.com/galewood-learning/galemeet/internal/store"
@@ -57,12 +58,17 @@ func (g *group) recordUpdate(update store.Update) error {
 	return nil
 }
 
-// checkFences returns the entries of the group's own meetings. It fails for a write to a moved meeting, and for a lower leader epoch.
+// checkFences returns the entries of the group's own meetings. It fails for a write to a moved meeting, for a lower leader epoch,
+// and for the cancellation of a shard that has served.
 func (g *group) checkFences(entries []store.Entry, isSnapshot bool) (owned []store.Entry, _ error) {
 	for _, entry := range entries {
 		if entry.Key == store.GetShardKey(g.shardCount+1) {
 			g.shardCount++
 		} else if entry.Key == store.GetShardKey(g.shardCount) && entry.IsDeleted {
+			// followGroup records a new shard only after the earlier changes of its sources.
+			if g.groups[g.shardCount].version != 0 && slices.Contains(sharding.ListShards(g.shardCount-1), g.shardNumber) {
+				return nil, fmt.Errorf("shard %d deleted the record of shard %d, which has served", g.shardNumber, g.shardCount)
+			}
 			g.shardCount--
 		} else if entry.Key == store.LeaderEpochKey {
 			if string(entry.Value) < g.leaderEpoch {
