@@ -36,3 +36,20 @@ A second reading, by the model tester `verify-control-2`, of the tests that chan
 | `TestScheduleOutlivesItsRemovedZone` | Reads the reserved members of a new leader | Stricter: the old test called a function that the leader had stopped calling |
 | `TestRevocationEndsSessionThatResumedWithAnotherToken`, `SeparateDeployments`, `TestMemberStartsOnceItsPeersNamesResolve` | Further cases | Stricter |
 | `TestTermStartDoesNotProcessEverySchedule`, `TestOnlyBootstrapCommandCreatesStore` | Their setup is a function | The same assertions |
+
+## Canceled additions and members without media
+
+A second reading, by the model tester `verify-control-3`, of the tests and checkers that changed since 745102ed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `storelog`'s shard count | A deleted record lowers it | Needed after a cancellation, but weaker: it also accepted that for a shard that had served. It now fails for that |
+| `TestMeetingsResumeAfterNewShardLosesItsMajority` | No expected failure; writes the record itself, and covers two kinds of source | Stricter, with the same 6 s. The old test raced with the copy. It no longer runs the command, whose waiting and third cancellation were checked only on real processes |
+| `TestNewLeaderOmitsMembersWithoutMediaFromTheMajority` | No expected failure; counts the reports | Stricter: one report must not suffice |
+| `TestShardAdditionBeginsOnlyIfItsMembersCanStart` | Expects `cancelable` | As strict: that is the first state now |
+| `Process.Pause` | Waits until the threads have stopped | Stricter for tests. The benchmark's faults are as before |
+| `TestNewShardStartsWithoutItsThirdMember`, `TestSeedAvoidsSourceMembersWithFlippedBit` | Their setup is a function | The same assertions |
+
+The tests of the cancellation and of the gateways' paths had not been seen to fail. Of 13 mutations that each remove one step, 11 failed a test. The two others let a member copy under a canceled addition's record, or install such a copy; `TestRecordOfCanceledAdditionPermitsNoCopy` now fails for both.
+
+On real processes, a class of 3 members with media and 7 without left the stopped zone of the global leader after 4.1 s, and after 9.9 s on 745102ed. That is one run each, with a zone lease of 10 s.
