@@ -1,6 +1,6 @@
 # late-downshifts-regressed
 
-**Fixed** on the links below, but not on `home-population.yaml`, whose comparison is at the end. On 30 paired seeds of it, the later changes together leave 42 instead of 47 late downshifts, and 9 instead of 5 violations of check 12. Found by a model that read the journal: without a download, `home-population.yaml` had 54 late downshifts against 36 with the controller of 1bae2d4.
+**Fixed.** The [last section](#copies-before-a-collapse) has the comparison on `home-population.yaml`. Found by a model that read the journal: without a download, `home-population.yaml` had 54 late downshifts against 36 with the controller of 1bae2d4.
 
 **Tracing.** Simulations in which every weak Wi-Fi and mobile link of that scenario falls repeatedly, on paired unused seeds. Their queues have a size in bytes, so [the emulator's backlog](emulator-drops-backlog.md) has no part in them.
 
@@ -31,3 +31,34 @@ In the one downshift that was traced, the link had accepted 2.4 s of packets at 
 | c04c69ae | 79 | 47 | 30 | 6 | 0 | 4.5 |
 
 The difference in late downshifts is one standard error, so they are not fewer. Of the 30 without a download, 29 end below 700 kbps.
+
+## Copies before a collapse
+
+**Tracing.** Of those 79, 47 have a download's queue of over 400 ms, in which every picture is late whatever its layer. Of the 30 without a download, 28 are on mobile links with a queue of 100 to 300 kB. In four traces of such links, video stopped at the first slow feedback, but the link had already accepted 1.4 to 3.2 s of packets. Switching off one source of bytes at a time, on 100 paired seeds with 3,200 such downshifts:
+
+| Switched off | Late |
+|---|---|
+| Nothing | 35 |
+| Spare capacity for padding | 32 |
+| Batching | 35 |
+| Copies | 12 |
+
+**Cause.** One packet that needed a second request started 30 s of copies. That also happens at 0.2% of loss, where copies prevent next to nothing, and double what the link accepts before a collapse shows.
+
+**Fix.** A repair that is only nearly late starts copies at the second loss within 30 s. One that is late still does at once.
+
+On 100 further paired seeds of those links, late downshifts fell from 20 to 10. Download starts, halved household links, token buckets, shared links and separate links changed by less than two standard errors in late downshifts and in checks 9 and 12.
+
+`home-population.yaml`, on 100 paired unused seeds from 830001, with 3,225 downshifts. The last row also has the fixes of [token buckets](token-bucket-oscillates.md#chromium-measured-again) and of [keyframes behind an uplink's queue](downshift-discards-keyframe.md).
+
+| Controller | Late downshifts | Beside a download's queue of over 400 ms | Without a download | Check 12 | Check 9 | Main tile frozen, s per hour |
+|---|---|---|---|---|---|---|
+| 74a95be, that of 1bae2d4 | 164 | 111 | 43 | 53 | 1 | 9.5 |
+| 72a70a93 | 155 | 119 | 27 | 14 | 0 | 6.8 |
+| **With the fix** | **143** | 121 | **16** | 11 | 1 | 6.8 |
+
+That is 2.3 standard errors fewer than with 1bae2d4. Those beside a download's long queue are not fewer.
+
+**Cost.** None measured: on Wi-Fi with 0.5 to 4% of loss, main tiles froze for 0.57 instead of 0.63 s per hour in 100 paired seeds.
+
+**Test.** `TestNearlyLateRepairsStartProtectionOnlyAtSecondLoss`.

@@ -11,6 +11,8 @@ type protection struct {
 	lateRepairExpiry, lossExpiry time.Duration
 	// stallEnd is when feedback last arrived overdue. A stall of either end, not the round trip, delays the repairs of earlier packets.
 	stallEnd time.Duration
+	// warningExpiry is protectionDuration after a repair that was nearly late, and started no protection.
+	warningExpiry time.Duration
 }
 
 func (p *protection) observeLoss(now time.Duration, r report) {
@@ -19,11 +21,17 @@ func (p *protection) observeLoss(now time.Duration, r report) {
 	}
 }
 
-// ObserveRepair notes that the receiver has requested a packet that was ready to send age ago. If one
-// more request for it would miss the picture's deadline, the transport needs protection.
+// ObserveRepair notes that the receiver has requested a packet that was ready to send age ago. The transport needs
+// protection if that repair is late, or if one more request would have been for two separate losses. A single one
+// also occurs at low loss rates, and copies double the queue that a collapse of the link leaves.
 func (c *Controller) ObserveRepair(now, age time.Duration) {
-	if now-age > c.protection.stallEnd && age-c.delay.ownQueueDelay+c.roundTripTime > lateQueueDelay && !c.IsRecovering(now) {
-		c.protection.lateRepairExpiry = now + protectionDuration
+	p, readyTime := &c.protection, now-age
+	switch {
+	case readyTime <= p.stallEnd || age-c.delay.ownQueueDelay+c.roundTripTime <= lateQueueDelay || c.IsRecovering(now):
+	case age >= lateQueueDelay || now < p.lateRepairExpiry || now < p.warningExpiry && readyTime > p.warningExpiry-protectionDuration:
+		p.lateRepairExpiry = now + protectionDuration
+	case now >= p.warningExpiry:
+		p.warningExpiry = now + protectionDuration
 	}
 }
 

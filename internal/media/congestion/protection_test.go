@@ -19,6 +19,28 @@ func TestOnlyLateRepairsStartProtection(t *testing.T) {
 	require.False(t, path.controller.NeedsProtection(path.now+protectionDuration))
 }
 
+// Copies double the bytes that a collapsing link accepts before feedback can show the collapse.
+func TestNearlyLateRepairsStartProtectionOnlyAtSecondLoss(t *testing.T) {
+	const age = lateQueueDelay - 20*time.Millisecond
+	path := newTestPath(5000)
+	observeLoss := func() {
+		path.losePackets(1)
+		path.exchangeBursts(t, 20)
+		path.controller.ObserveRepair(path.now, age)
+	}
+	path.exchangeBursts(t, 20)
+	observeLoss()
+	path.controller.ObserveRepair(path.now+time.Millisecond, age)
+	require.False(t, path.controller.NeedsProtection(path.now), "two packets of one loss burst")
+
+	path.now += protectionDuration
+	path.exchangeBursts(t, 20)
+	observeLoss()
+	require.False(t, path.controller.NeedsProtection(path.now), "a loss after protectionDuration")
+	observeLoss()
+	require.True(t, path.controller.NeedsProtection(path.now))
+}
+
 // losePackets sends packetCount packets that the next feedback reports as lost.
 func (p *testPath) losePackets(packetCount int) {
 	for range packetCount {
