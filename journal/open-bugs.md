@@ -8,7 +8,7 @@
 - roster-loads-exceed-timeout: loading 2,000 rosters at once failed twice under load, with 16.5 s against 15 s. One later run passed.
 - joins-exceed-5s-untraced: simulated joins of over 5 s in `breakout-rooms.yaml` (seed 7001) and `school-day-hundredth.yaml` were never traced. Both runs now have none.
 - `random-overload` 991199 and 4100642 have freezes. Seeds repeat only on one binary.
-- The kernel's tbf appears to pass a segmented burst whole. At 400 kbps the estimator then takes its own queue for a download's, and its estimate is 5 to 30 times too high (bugs/screen-keyframe-loop.md).
+- Behind the kernel's tbf at 400 kbps, the estimate was 5 to 30 times too high (bugs/screen-keyframe-loop.md). That was not measured again after the fix of bugs/token-bucket-oscillates.md.
 - In the simulator, repeated changes of a route leave an enhancement ratio of 0.91, against 0.95 on 334e8e1.
 - In 2 of 21 soaks with a 300 ms round trip, tiles stayed suspended for over 6 s after their link had recovered.
 - Lesson model: two of 5,000 seeds fail, by their traces through limits of the model. In 3747 it keeps a member whose session expires while its second join waits. In 3785 it expects the old `lesson_id` in a join that is answered, after a store outage, once the next lesson has begun.

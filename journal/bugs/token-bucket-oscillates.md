@@ -23,3 +23,35 @@
 **Test.** `TestSmallTokenBucketGetsACeilingDespiteApparentVariation`. `TestTokenBucketThatAggregatesBurstsKeepsItsLayer` passes since the [deletion of rules](../rule-ablation.md). Which change fixed the model is not known, and Chromium was not measured again.
 
 **State at 3360fe69.** Behind a small token bucket that delivers whole bursts, such as Linux's `tbf`, a viewer can alternate between layers. A model of that link no longer does; browsers were not measured again.
+
+## Chromium, measured again
+
+It had not gone. In 12 steps of 15 s from 10 Mbps to 750, 820 or 850 kbps, Chromium returned to 720p in 9, and 33 times in all.
+
+**Cause.** A trace of the packets confirmed the guess: `tbf` queues a GSO packet whole. Its segments arrive together, after a gap that covers the serialization of all of them. The estimator took that for a fast link behind other traffic's queue, which lifts the capacity bound. The model lacked keyframes and pacing. The simulator showed the bug once a temporary patch merged the arrival times of such bursts in the feedback.
+
+**Fix.**
+
+- Queued packets that arrive together count as one, if the gap before them fits their size at the capacity bound. One of them must first have shown a wait that jitter cannot explain.
+- The own queue ends a trial of the bound also above a delay that passed for other traffic's, and it renews the suspicion of a token bucket whichever padding has caused it.
+
+| Measurement | Before | After |
+|---|---|---|
+| Chromium, 12 steps: steps with a return to 720p, and returns | 9, 33 | 0, 0 |
+| Patched simulator, 720 to 880 kbps, 12 seeds: main tile frozen, s per hour | 355 | 2 |
+| The same: reversals per minute at p95 | 47 | 3.9 |
+| The model, 23 rates from 650 to 1,200 kbps for 60 s each: layer changes | 19 | 1 |
+
+| Failed attempt | Result |
+|---|---|
+| `gso_max_segs 1` on the device, as a control | No control: the kernel segments after the queue |
+| No varying state beside other traffic, or at a long own queue | 283 to 357 s frozen per hour |
+| The first rule without the second | 78 layer changes in the model |
+| The first rule without its test for jitter | Beside a download's start with 12 ms of jitter, thumbnails froze 1.4% longer. It also changed runs on shared links, where two tests then failed on their fixed seeds |
+| That test for every gap instead of once | Aggregates inflate the measured jitter: 37 to 145 s frozen per hour |
+
+Two builds between those, without the last parts of the first rule, had returns in 2 of 12 steps each.
+
+**Still open.** The first overload can pass for other traffic's, and the backoff's trial then grants a layer that does not fit. In 1 of 16 simulated runs without aggregation, four viewers with separate buckets formed a provider group, whose share lifted their bounds, and alternated 30 to 50 times in 30 s.
+
+**Test.** `TestTokenBucketThatAggregatesBurstsKeepsItsLayer` now has 22 rates. `TestNarrowTokenBucketThatAggregatesBurstsKeepsBaseLayer` is expected to fail.

@@ -119,8 +119,14 @@ func (c *Controller) updateBoundTrial(now time.Duration, r report) {
 	if d.isOwnQueue {
 		b.maxQueueBytes = max(b.maxQueueBytes, min(b.rate, c.capacity.latest).getBytesIn(d.ownQueueDelay))
 	}
-	hasQueue := d.queueDelay > toleratedQueueDelay+3*d.jitter && !d.hasForeignQueue() || c.queue.isOverflowing(now) || c.loss.score >= lossScoreThreshold/4
-	isOverloaded := c.capacity.estimate*keepShare < c.allocatedRate || hasQueue && (b.trialStart > 0 || c.getState(now) != stateSteady)
+	queueDelay := d.queueDelay
+	if d.hasForeignQueue() {
+		// The first bursts of a trial use saved tokens, so the start of its queue can pass for other traffic's.
+		queueDelay = d.ownQueueDelay
+	}
+	hasQueue := queueDelay > toleratedQueueDelay+3*d.jitter || c.queue.isOverflowing(now) || c.loss.score >= lossScoreThreshold/4
+	// The padding of a backoff empties a token bucket too, in stateSteady.
+	isOverloaded := c.capacity.estimate*keepShare < c.allocatedRate || hasQueue && (b.trialStart > 0 || d.isOwnQueue || c.getState(now) != stateSteady)
 	if isOverloaded || now < b.reboundEnd && (hasQueue || d.isOwnQueue || b.trialStart > 0) {
 		b.reboundEnd = now + stateDuration
 	}

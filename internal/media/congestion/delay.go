@@ -9,6 +9,11 @@ const (
 	// burstGap is the largest distance between the send times of two packets of one burst.
 	burstGap = 500 * time.Microsecond
 
+	// maxAggregateSpacing is the resolution of the arrival times in feedback.
+	maxAggregateSpacing = 250 * time.Microsecond
+	// aggregateJitters is twice the range of a uniform jitter, in units of its mean difference.
+	aggregateJitters = 6
+
 	// baseDelayWindow is the age at which a minimum of the delay is replaced. It absorbs clock drift
 	// and route changes, and exceeds the time for which a shared queue may stay full.
 	baseDelayWindow = 10 * time.Second
@@ -73,6 +78,10 @@ func (t *transfer) addPacket(byteCount, seconds float32, continuesTrain bool) {
 type delayTracker struct {
 	previousSendTime, previousArrival time.Duration
 	hasPrevious                       bool
+	// unusedGap is the part of the gap before the latest queued burst that its packets have not needed at the known capacity.
+	unusedGap time.Duration
+	// hasAggregates means that queued packets have arrived together although jitter cannot have delayed the first one so much.
+	hasAggregates bool
 	// isQueueLikely suspends the measurement of jitter, which relies on a correct capacity.
 	isQueueLikely bool
 	// followsRepetition means that a packet since the previous one was repeated, so its size and fate are unknown.
@@ -118,7 +127,7 @@ func (d *delayTracker) reset() {
 
 // interruptSequence notes that the next packet does not follow the previous one.
 func (d *delayTracker) interruptSequence() {
-	d.hasPrevious, d.isInBurst, d.isInBusyPeriod = false, false, false
+	d.hasPrevious, d.isInBurst, d.isInBusyPeriod, d.unusedGap = false, false, false, 0
 }
 
 // getSpacingNoise returns the standard deviation of the duration of one train, in seconds.
@@ -135,7 +144,8 @@ func (d *delayTracker) hasForeignQueue() bool { return d.floorDelay-d.baseDelay 
 // isCauseUndecided reports whether a standing delay needs a burst to decide its cause.
 func (d *delayTracker) isCauseUndecided() bool { return !d.isOwnQueue && d.delayedGaps.trainCount >= 2 }
 
-func (d *delayTracker) addPacket(sendTime, arrival time.Duration, ipBytes int32, capacity rate) {
+// addPacket takes a received packet. boundRate is the capacity without the rebound of a token bucket, if that is lower.
+func (d *delayTracker) addPacket(sendTime, arrival time.Duration, ipBytes int32, capacity, boundRate rate) {
 	delay := arrival - sendTime
 	if d.floorDelay != unknownDelay && (delay-d.floorDelay).Abs() > maxDelayStep {
 		d.reset()
@@ -151,12 +161,12 @@ func (d *delayTracker) addPacket(sendTime, arrival time.Duration, ipBytes int32,
 	d.reportMinDelay = min(d.reportMinDelay, delay)
 	d.floorDelay = min(d.floorDelay, delay)
 	if d.hasPrevious {
-		d.classifyPacket(sendTime, arrival, ipBytes, capacity)
+		d.classifyPacket(sendTime, arrival, ipBytes, capacity, boundRate)
 	}
 	d.previousSendTime, d.previousArrival, d.hasPrevious, d.followsRepetition = sendTime, arrival, true, false
 }
 
-func (d *delayTracker) classifyPacket(sendTime, arrival time.Duration, ipBytes int32, capacity rate) {
+func (d *delayTracker) classifyPacket(sendTime, arrival time.Duration, ipBytes int32, capacity, boundRate rate) {
 	serialization := capacity.getDuration(float32(ipBytes))
 	isIdle := d.previousDeparture <= sendTime
 	holdChange := d.updateExpectedHold(sendTime, serialization)
@@ -164,7 +174,11 @@ func (d *delayTracker) classifyPacket(sendTime, arrival time.Duration, ipBytes i
 	// wait is how long the predecessor still occupied the bottleneck after this packet reached it.
 	wait := d.previousArrival - sendTime - d.floorDelay
 	isInBurst := sendTime-d.previousSendTime <= burstGap
+	if isInBurst && d.unusedGap > 0 && d.extendAggregate(byteCount, arrival-d.previousArrival, min(capacity, boundRate)) {
+		return
+	}
 	isInBusyPeriod := isInBurst || wait > 3*d.jitter
+	d.unusedGap = 0
 	switch {
 	case isInBurst:
 		burstSeconds := seconds - holdChange
@@ -179,6 +193,7 @@ func (d *delayTracker) classifyPacket(sendTime, arrival time.Duration, ipBytes i
 		}
 	case isInBusyPeriod && !d.followsRepetition:
 		d.delayedGaps.addPacket(byteCount, seconds, false)
+		d.unusedGap = arrival - d.previousArrival - serialization
 	}
 	isMeasured := isInBurst || isInBusyPeriod && !d.followsRepetition
 	if isMeasured {
@@ -197,6 +212,27 @@ func (d *delayTracker) classifyPacket(sendTime, arrival time.Duration, ipBytes i
 		d.addJitterSample(idleDelay - d.previousIdleDelay)
 	}
 	d.previousIdleDelay = idleDelay
+}
+
+// extendAggregate counts a packet as part of the first one of its burst, and reports true, if the bottleneck has queued
+// them as one. Linux's tbf does so with a GSO packet. The packets then arrive together, after a gap that covers the
+// serialization of all. Their spacing measures no capacity, and would attribute the own queue to other traffic.
+// Where that traffic is known, it explains the gap, and jitter the spacing.
+func (d *delayTracker) extendAggregate(byteCount float32, spacing time.Duration, capacity rate) bool {
+	serialization := capacity.getDuration(byteCount)
+	if spacing > maxAggregateSpacing || serialization <= 2*burstGap || d.unusedGap < serialization*3/4 || d.hasForeignQueue() {
+		return false
+	}
+	// Jitter also delivers packets together. Aggregates inflate its estimate, so one proof holds for the path.
+	if d.hasAggregates = d.hasAggregates || serialization > aggregateJitters*d.jitter; !d.hasAggregates {
+		return false
+	}
+	d.unusedGap -= serialization
+	d.busyPeriods.addPacket(byteCount, toSeconds(spacing), true)
+	if d.delayedGaps.trainCount > 0 {
+		d.delayedGaps.addPacket(byteCount, toSeconds(spacing), true)
+	}
+	return true
 }
 
 func (d *delayTracker) addJitterSample(difference time.Duration) {

@@ -83,7 +83,7 @@ func (c *Controller) readStatuses(now time.Duration, parser *twcc.Parser) report
 			// The size is clamped, so the rest of the repeated packets before it would look like other traffic.
 			c.delay.interruptSequence()
 		}
-		c.delay.addPacket(sendTime, status.Arrival, ipBytes, c.capacity.estimate)
+		c.delay.addPacket(sendTime, status.Arrival, ipBytes, c.capacity.estimate, c.bound.rate)
 	}
 	sendSpan, arrivalSpan := c.delay.previousSendTime-previousSendTime, c.delay.previousArrival-previousArrival
 	// Longer spans mean that the transport was idle or the receiver's clock stepped.
