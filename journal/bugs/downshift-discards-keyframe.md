@@ -27,3 +27,14 @@ The wait idles the link, so more keyframes lose a layer. In the case above, the 
 **At 650 kbps.** `large-keyframe-at-650-kbps` has keyframes of 10 pictures with a variation of 0.4, from uplinks of 800 to 1,100 kbps. It fails 6 of 24 seeds on b5090c41, and 20 of 100 now. In two traces, the cursor had the whole layer and projected a delay of 380 ms, but the pictures arrived after over 500 ms. The likely rest is their wait on the uplink, which the forwarder does not see.
 
 Two attempts were not kept. Counting each packet's headers in that projection lowered the violations of `oversized-keyframe-from-narrow-uplink` from 54 to 34 in 100 paired seeds, and with a freeze delay of 500 ms to 26. The new case kept its 23 to 25, and with the first, 10 instead of 4 of 48 runs of `narrow-uplink.yaml` failed.
+
+**The wait on the uplink** now counts. At each keyframe, the log compares the first packet's arrival and RTP timestamp with those of the 200 packets before it. The excess is added to the delay with which a cursor decides whether the next layer is in time. Simulated on 100 paired unused seeds from 850001:
+
+| Case | Failed runs | Violations of check 9 | Enhancement ratio |
+|---|---|---|---|
+| `large-keyframe-at-650-kbps` | 18 → 8 | 25 → 8 | |
+| `oversized-keyframe-from-narrow-uplink` | 30 → 15 | 52 → 28 | 0.739 → 0.712 |
+
+**Cost.** That ratio, and a keyframe that meets a stall of its uplink can start every viewer at a lower layer. **Test.** `TestKeyframeLayersAllowForQueueOfUplink`.
+
+**Spending the keyframe budget on base-layer viewers first** gained nothing. Urgent requests could follow a keyframe after 300 ms while the budget had room, and upshifts waited 1 s longer for 5 s after an urgent one. On the same seeds, 16 and 30 runs failed instead of 18 and 30.

@@ -11,7 +11,21 @@ const (
 	pictureDeadline = 400 * time.Millisecond
 	// freezeDelay is the delay of a keyframe from which the late pictures behind it are a freeze.
 	freezeDelay = pictureDeadline + maxSmoothSkip
+	// uplinkDelayPacketCount packets cover over a second of a camera. Older ones may predate a change of route.
+	uplinkDelayPacketCount = 200
 )
+
+// measureUplinkDelay returns how much longer packet took from its capture to the log than the fastest recent one.
+// A keyframe that follows a large picture or another keyframe has spent that part of its deadline in the uplink's queue.
+func (l *Log) measureUplinkDelay(packet *Packet) (delay time.Duration) {
+	for sequence := max(l.tail, int64(packet.Sequence)-uplinkDelayPacketCount); sequence < int64(packet.Sequence); sequence++ {
+		if earlier := l.findEntry(sequence); len(earlier.Payload) > 0 {
+			captureInterval := time.Duration(int32(packet.Timestamp-earlier.Timestamp)) * time.Second / VideoClockRate
+			delay = max(delay, packet.ArrivalTime-earlier.ArrivalTime-captureInterval)
+		}
+	}
+	return delay
+}
 
 // dropLateLayers leaves out the enhancement layers of a keyframe that the link cannot deliver within remainingTime.
 // It also lowers the target, so that the allocator decides whether they are worth another keyframe.
@@ -36,7 +50,7 @@ func (c *Cursor) mustTruncateKeyframe(now time.Duration, packet *Packet) (isTrun
 		return false, true
 	}
 	// The wait for a repair from the publisher says nothing about this link, so the delay counts from the latest repair.
-	layerBytes, isComplete, delay := 0, false, c.measureQueueDelay(now, start)
+	layerBytes, isComplete, delay := 0, false, c.log.keyframeUplinkDelay+c.measureQueueDelay(now, start)
 	for sequence := int64(start.Sequence); sequence < c.log.head && !isComplete; sequence++ {
 		entry := c.log.findEntry(sequence)
 		if entry.missing {

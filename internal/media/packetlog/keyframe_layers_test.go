@@ -2,6 +2,7 @@ package packetlog
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -18,6 +19,24 @@ func TestKeyframeEndsBeforeLayerThatWouldBeLate(t *testing.T) {
 	sender.sendPicture(false)
 	require.Equal(t, "011.011.", sender.readLayers(cursor))
 	require.Equal(t, 1, cursor.GetTargetLayer())
+}
+
+func TestKeyframeLayersAllowForQueueOfUplink(t *testing.T) {
+	for uplinkDelay, expectedLayers := range map[time.Duration]string{0: "011222.", 300 * time.Millisecond: "011."} {
+		sender := newTestSender(1)
+		cursor := startCursor(t, sender, 2)
+		cursor.SetLinkKbps(80)
+		picture := sender.buildPicture(true, 3)
+		sender.now += uplinkDelay
+		for index := range picture {
+			picture[index].ArrivalTime = sender.now
+			if picture[index].Layer == 2 {
+				picture[index].Payload = append(picture[index].Payload, make([]byte, 700)...)
+			}
+		}
+		sender.insertPackets(picture...)
+		require.Equal(t, expectedLayers, sender.readLayers(cursor), "uplink delay of %v", uplinkDelay)
+	}
 }
 
 func TestKeyframeWaitsForLayerThatCouldBeLate(t *testing.T) {

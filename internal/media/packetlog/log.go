@@ -51,6 +51,8 @@ type Log struct {
 	keyframeKbps [LayerCount]uint16
 	// maxKeyframeBytes is keyframe.Sizes.GetMaxBytes.
 	maxKeyframeBytes [LayerCount]int32
+	// keyframeUplinkDelay is measureUplinkDelay for the newest keyframe, or 0 if its first packet was a repair.
+	keyframeUplinkDelay time.Duration
 
 	// repairs lists the missing packets that may still be requested, oldest first.
 	repairs []repair
@@ -177,7 +179,10 @@ func (l *Log) InsertPacket(now time.Duration, packet *Packet) *Packet {
 		return entry
 	}
 	if entry.IsKeyframeStart() && sequence > l.keyframe {
-		l.keyframe, l.replayBytes, l.isIndependent = sequence, 0, entry.IsIndependent
+		l.keyframe, l.replayBytes, l.isIndependent, l.keyframeUplinkDelay = sequence, 0, entry.IsIndependent, 0
+		if sequence >= firstMissing {
+			l.keyframeUplinkDelay = l.measureUplinkDelay(entry)
+		}
 	}
 	if entry.EndOfFrame && !entry.Marker && !entry.Intra {
 		// A picture's top layer is unreferenced in any mode.
