@@ -338,3 +338,16 @@ The scenarios that pin 32 cores had no real run. Seven were simulated on d40e4b6
 Not run in this check: `herding`, `provider-collapse`, `overflow-400`, `first-frame-crash-20k`, `class-capacity`, `lecture-capacity`, `school-day`, `shard-power-loss` and `worst-cases/`, and those with recorded runs of their own: `school-hour`, `forwarder-crash-20k`, `closure-day-twentieth`, `store-overload`, `school-line`, `lively-galleries`, `halved-narrow-links` and `relayed-assembly`.
 
 The [soak](soak.md#fourth-run) passed.
+
+#### The four scenarios without a test
+
+Simulated again at full size, on unused seeds from 9610001, before the fixes of [copies](bugs/late-downshifts-regressed.md#copies-before-a-collapse) and [token buckets](bugs/token-bucket-oscillates.md#chromium-measured-again).
+
+| Scenario | Runs | Result | Expected failure |
+|---|---|---|---|
+| `overflow-exhausted` | 9 with packets, 60 without | The low enhancement did not recur. One run with packets admitted 91.5% of the members of running classes, against 95% | That of [running-classes-refused](bugs/running-classes-refused.md) |
+| `school-line` | 9 | 7 fail: 77 to 99% smooth against 97%, up to 2.4 reversals against 2, a utilization of 0.797 against 0.8, and one suspension of 433 ms | `TestSchoolLineKeepsSessionsSmooth`, at a quarter of its size |
+| `busy-households` | 6 | 96% of the upshifts are timely, so that miss is gone. 3 fail: a downshift of 2.07 s, a suspension of 5.3 s, and three violations of check 12 | `TestBusyHouseholdsKeepPromises`, with the links that have downloads |
+| `school-day-hundredth` | 1 | 89.4% stay in their origin zone, against 90% | `TestFirstPeriodOfSchoolDayStaysInOriginZones` |
+
+In the school day's first period, only 60 to 73% stay. Its assembly of about 2,400 needs more than the 2,080 Mbps of one zone.

@@ -39,3 +39,5 @@ The last row is the first valid run with all viewers present. Its recovery meets
 **Test.** `TestSurvivorCarriesMembersBeyondTheReserve/crash-of-a-full-core`. Since service-batching.md that simulation refuses no join in 20 seeds, so only real processes can show the bug. It lacks the load of 20,000 offers on the gateways.
 
 **State at 3360fe69.** A forwarder on 13 cores is at its CPU limit with 20,000 viewers, and refuses 5% while they arrive.
+
+**An expected failure.** The scenario, simulated on one core at `--scale 0.077`, refused nobody in 2 seeds, and neither did 8 seeds at a tenth of that size. That shows no fix, because the CPU model is too cheap here: this load takes 62% of a modelled core, whereas 20,157 viewers need 13.9 of 13 real cores, or 106%. `TestOneForwarderAdmitsLoadOf20000ViewersAtMeasuredCost` raises the CPU factor by that ratio, and about 30% are refused. That is more than on real processes, whose runs predate [the present admission margin](admission-leaves-no-margin.md).

@@ -75,3 +75,13 @@ Figures are simulated, on 100 paired unused seeds from 760001, against 4cab3940.
 **Failed attempts.** Limiting base layers at the first such loss emptied the link before a group of five had measured it: 59 instead of 0 late downshifts in 48 runs. Counting delay that jitter explains froze 1.4% of the time at 30 ms, but delayed the recovery of lossy links from 3.8 to 6.7 s.
 
 **Test.** `TestFewViewersKeepMainTilesOnLinkBelowTheirBaseLayers`. Its four fixed seeds judge only freezes, while a fifth of all seeds had late downshifts. It now also bounds the failed runs of 32 seeds, as `short-queue`, `fifteen-viewers-fit-in-time` and `freezes-are-brief` do for theirs. Outside those seeds, the first two also break check 12 in 1 of 96 runs each.
+
+**One controller for groups of any size** was tried: a fair share from two congested viewers, and no backoff, so that the group's ramp is the only padding trial. Simulated on 100 paired unused seeds from 850001, every small shared link got worse. It was not kept.
+
+| Case | Unchanged | Groups from two | And no backoff | No backoff alone |
+|---|---|---|---|---|
+| Three viewers with three tiles each: late downshifts | 0 | 148 | 131 | 299 |
+| Three viewers with one tile each: late downshifts | 3 | 42 | 40 | 160 |
+| Five viewers at a queue of 500 ms: late downshifts | 90 | 114 | 148 | 216 |
+
+Beside simultaneous downloads on separate links, the enhancement ratio rose from 0.75 to 0.78, but main tiles froze for 116 instead of 101 s per hour.

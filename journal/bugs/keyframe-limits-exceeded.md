@@ -44,3 +44,13 @@ On real processes, two classes of 60 that fill in 12 s had 11 keyframes, against
 **Cost.** The school hour's median time to the first frame rises from 490 to 619 ms. A newcomer who waited gets the top layer up to 1.5 s later.
 
 **Test.** `TestLimitKeyframesOfConsecutiveJoins`. `TestNewcomersShareKeyframes` accepts 13 keyframes in up to 5 of 12 runs, and no more.
+
+## Newcomers at a fresh keyframe
+
+In three traced runs with 13 keyframes, the extra ones were of two kinds: distant newcomers who cannot wait, and downshifts 0.3 to 0.9 s after a join. Those viewers had found a fresh keyframe, or had no time left to wait, so they started at the top layer.
+
+**An attempt that works, and is not in use.** A newcomer also started at layer 1 if a deferred request would have had to wait, whether or not it made one. On 100 paired unused seeds of three classes of 75, runs with 13 keyframes fell from 10 to 1, and to 2 if only sources with ten viewers or more did so. The first frame took 1,255 ms at p99 throughout. `forwarder-crash.yaml` passed 2 of 3 new seeds with the first form, and 3 of 3 others with the second.
+
+Either form changes when viewers start, and so redraws the eight fixed seeds of two shared-link cases, of which each seed must pass. The first then failed `short-queue`, and the second `fifteen-viewers-fit-in-time`. That is no regression: the latter fails 6 of 500 unused seeds with the rule, and 9 without. A threshold above that case's 15 viewers would only serve its seeds. The rule needs those two cases to judge a rate first.
+
+Without it, `forwarder-crash.yaml` passed 3 of 3 further new seeds, each with 12 keyframes.

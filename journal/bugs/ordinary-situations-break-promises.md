@@ -57,3 +57,19 @@ The long suspensions were reproduced with 100 viewers with thumbnails, and [are 
 ## Not reproduced
 
 An undeclared assembly over several forwarders passed 4 seeds in the simulator, as 750 viewers at four times the CPU cost. Its cause on real processes is unknown.
+
+## Three new seeds each
+
+Simulated on seeds 872001 to 872003, after the fixes of [copies](late-downshifts-regressed.md#copies-before-a-collapse) and of the keyframe's wait on the uplink.
+
+| Situation | Passed | Failures |
+|---|---|---|
+| A provider declines, recovers and falls again | 3 | |
+| Joins fill a school line | 3 | |
+| The line of one class falls back | 2 | Two downshifts of 2.9 s |
+| A household's link halves beside a download | 0 | Four downshifts that never complete, all at a queue of over 400 ms |
+| An undeclared assembly, as 750 viewers at four times the CPU cost | 3 | |
+| A large keyframe at 650 kbps | 3 | None, but 11 of 100 other seeds fail, against 25 before |
+| A downshift while the owner is paused | 3 | |
+
+Two builds with [a further rule for newcomers](keyframe-limits-exceeded.md#newcomers-at-a-fresh-keyframe) ran seeds 870001 to 870003. The household failed all six runs, the decline one, and the keyframe one. The others passed; the assembly ran with one of those builds.

@@ -31,3 +31,5 @@
 **After the [fixes of base layers after a fall](shared-link-late-downshift.md#base-layers-after-a-fall),** `near-base-layers` fails 4 of 100 unused seeds, and `school-line.yaml` breaks check 9 in none of 12.
 
 If the line of five viewers with five tiles each falls to 1,100 kbps each, 12 of 100 runs still suspend a tile that fits for 3.5 s. The overflow's one measurement is up to a fifth too low, and only the next ramp corrects it. Dividing it by the congested members alone halved those violations, but on a line of 400 kbps each, failed runs rose from 5 to 11 of 100. `TestFewViewersKeepMainTilesOnLinkBelowTheirBaseLayers/just-above-base-layers` is expected to fail.
+
+**The deleted decisive cut is not the missing rule.** It was restored for a test: one cut to the cautious load after 1 s of constant delay. On 100 paired unused seeds of `near-base-layers`, neither build broke check 12, and check 9 rose from 13 to 28 violations. On 40 seeds of a decline with a second fall, it removed the one failed run, and lowered the enhancement ratio from 0.969 to 0.954. It was not kept.
