@@ -74,6 +74,8 @@ func TestReplacedDataIsKeptUntilItsReplacementServes(t *testing.T) {
 	s := startTestStore(t, 3)
 	path := s.writeBackup()
 	s.writeKeys(5)
+	// The other two members can acknowledge a write that member 0 has not received.
+	s.requireKeysOn(0)
 	s.killMembers(0, 1, 2)
 	s.restoreBackup(0, path)
 	s.restoreBackup(0, path)
