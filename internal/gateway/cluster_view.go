@@ -56,7 +56,7 @@ func (v *clusterView) getIncarnation() uint64 { return v.membership.GetIncarnati
 
 // ReportFailedPath omits a forwarder that is only slow.
 func (v *clusterView) ReportFailedPath(path lease.Path) {
-	if path.Kind == lease.PathRefused || !v.forwarders.IsAnswering(path.Target) {
+	if v.forwarders.AllowReport(path) {
 		v.membership.ReportFailedPath(path)
 	}
 }

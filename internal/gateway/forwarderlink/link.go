@@ -39,6 +39,7 @@ type link struct {
 	abortStream                 context.CancelCauseFunc
 	isConnected                 bool
 	lastUseTime, lastAnswerTime time.Time
+	controlReports              lease.SlowPathFilter
 }
 
 type channel struct {
@@ -110,9 +111,11 @@ func (l *link) run(ctx context.Context, dial func(string) (*grpc.ClientConn, err
 		}
 		logger.Info("control stream ended", "error", err)
 		l.resetChannels()
-		if status.Code(err) == codes.Unavailable && sendProbe(ctx, connection, reconnectInterval) == codes.Unavailable {
+		probeContext, cancelProbe := context.WithTimeout(ctx, reconnectInterval)
+		if status.Code(err) == codes.Unavailable && sendProbe(probeContext, connection) == codes.Unavailable {
 			reportFailedPath(lease.Path{Kind: lease.PathRefused, Target: l.forwarder.Incarnation})
 		}
+		cancelProbe()
 		clock.Sleep(ctx, reconnectInterval)
 	}
 }
@@ -173,6 +176,7 @@ func (l *link) receiveEvents(stream clusterpb.Forwarder_ControlClient) error {
 		for events := range clusterpb.SplitByMeeting(batch.Events) {
 			if slices.ContainsFunc(events, func(event *clusterpb.Event) bool { return event.RequestId != 0 }) {
 				l.lastAnswerTime = now
+				l.controlReports.RecordAnswer()
 			}
 			if receiver := l.channels[events[0].MeetingId]; receiver != nil {
 				receiver.handler.HandleForwarderEvents(l.forwarder.Incarnation, events...)

@@ -11,10 +11,11 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/lease"
 )
 
-// probeInterval is also the timeout of a probe.
+// probeInterval is also the wait for an answer after which a probe is reported.
 const probeInterval = 500 * time.Millisecond
 
 // SetProbeTargets replaces the forwarders whose control port is tested.
@@ -43,36 +44,42 @@ func (p *Pool) runProbes(ctx context.Context, target *clusterpb.Node) {
 		return
 	}
 	defer connection.Close()
-	for ctx.Err() == nil {
-		nextProbe := time.After(probeInterval)
-		if sendProbe(ctx, connection, probeInterval, grpc.WaitForReady(true)) == codes.DeadlineExceeded {
-			p.reportFailedPath(lease.Path{Kind: lease.PathProbe, Target: target.Incarnation})
-		}
+	var reports lease.SlowPathFilter
+	// A probe has no timeout, because a late answer also shows that the path works.
+	results := make(chan codes.Code, 1)
+	startProbe := func() { p.workers.Go(func() { results <- sendProbe(ctx, connection, grpc.WaitForReady(true)) }) }
+	for startProbe(); clock.Sleep(ctx, probeInterval); {
 		select {
-		case <-ctx.Done():
-		case <-nextProbe:
+		case code := <-results:
+			if code == codes.Unimplemented {
+				reports.RecordAnswer()
+			}
+			startProbe()
+		default:
+			if reports.AllowReport(time.Now()) {
+				p.reportFailedPath(lease.Path{Kind: lease.PathProbe, Target: target.Incarnation})
+			}
 		}
 	}
 }
 
 // sendProbe returns codes.Unimplemented if a forwarder answers. Without grpc.WaitForReady, a refused connection gives codes.Unavailable.
-func sendProbe(ctx context.Context, connection *grpc.ClientConn, timeout time.Duration, options ...grpc.CallOption) codes.Code {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+func sendProbe(ctx context.Context, connection *grpc.ClientConn, options ...grpc.CallOption) codes.Code {
 	_, err := grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{}, options...)
 	return status.Code(err)
 }
 
-// IsAnswering reports whether the forwarder has answered a request of any meeting within probeInterval.
-// A request that it has not answered then waits in a queue, and is no sign of a failed path.
-func (p *Pool) IsAnswering(incarnation uint64) bool {
+// AllowReport reports whether path may be reported as failed now. It is false if its target is a forwarder that has answered
+// a request of any meeting within probeInterval. A request that it has not answered then waits in a queue.
+func (p *Pool) AllowReport(path lease.Path) bool {
 	p.mutex.Lock()
-	l := p.links[incarnation]
+	l := p.links[path.Target]
 	p.mutex.Unlock()
-	if l == nil {
-		return false
+	if l == nil || path.Kind == lease.PathRefused {
+		return true
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return time.Since(l.lastAnswerTime) < probeInterval
+	now := time.Now()
+	return now.Sub(l.lastAnswerTime) >= probeInterval && (path.Kind != lease.PathControl || l.controlReports.AllowReport(now))
 }

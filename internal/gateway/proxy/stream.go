@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/lease"
 )
 
 const (
@@ -50,6 +51,8 @@ type endpoint struct {
 
 	mutex sync.Mutex
 	queue frameQueue
+	// silenceReports keeps a peer that is only slow from being replaced.
+	silenceReports lease.SlowPathFilter
 }
 
 // newEndpoint returns an endpoint that ends with ctx, or when nothing is received in time.
@@ -105,7 +108,7 @@ func (e *endpoint) monitorPeer(reportSilence func()) {
 			return
 		case <-ticker.C:
 			missedCount := e.missedHeartbeatCount.Add(1)
-			if missedCount > lateHeartbeatCount {
+			if missedCount > lateHeartbeatCount && e.allowSilenceReport() {
 				reportSilence()
 			}
 			if missedCount+e.peerSilentIntervalCount.Load() > maxMissedHeartbeatCount {
@@ -114,6 +117,12 @@ func (e *endpoint) monitorPeer(reportSilence func()) {
 			e.wakeSender()
 		}
 	}
+}
+
+func (e *endpoint) allowSilenceReport() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.silenceReports.AllowReport(time.Now())
 }
 
 // exchangeFrames returns the cause of the endpoint's end. Its goroutines return once the
@@ -153,6 +162,9 @@ func (e *endpoint) receiveFrames(stream batchStream, handleFrame func(*clusterpb
 		}
 		e.missedHeartbeatCount.Store(0)
 		e.peerSilentIntervalCount.Store(batch.SilentIntervalCount)
+		e.mutex.Lock()
+		e.silenceReports.RecordAnswer()
+		e.mutex.Unlock()
 		for _, frame := range batch.Frames {
 			for _, connectionID := range frame.ConnectionIds {
 				handleFrame(frame, connectionID)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
+	"github.com/galewood-learning/galemeet/internal/lease/leasetest"
 )
 
 func TestTimeoutAfterOwnersFirstMessageClosesConnection(t *testing.T) {
@@ -81,5 +82,22 @@ func TestTimeSpentOnABatchIsNoSilenceOfThePeer(t *testing.T) {
 		stream <- &clusterpb.ProxyBatch{Frames: slices.Repeat([]*clusterpb.ProxyFrame{{ConnectionIds: []uint64{1}}}, 5000)}
 		require.ErrorIs(t, e.receiveFrames(stream, func(*clusterpb.ProxyFrame, uint64) { time.Sleep(time.Millisecond) }), io.EOF)
 		require.NoError(t, context.Cause(e.ctx))
+	})
+}
+
+func TestSlowPeerIsNotReportedAsOneLastingFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reportTimes, stream := make(chan time.Time, 1000), make(batchSource, 1)
+		e := newEndpoint(t.Context(), func() { reportTimes <- time.Now() })
+		for range 30 {
+			time.Sleep(time.Second + time.Millisecond)
+			stream <- &clusterpb.ProxyBatch{}
+			require.ErrorIs(t, e.receiveFrames(stream, nil), io.EOF)
+		}
+		require.NoError(t, context.Cause(e.ctx))
+		require.Less(t, leasetest.MeasureLongestFailure(reportTimes), time.Second)
+
+		time.Sleep(time.Minute)
+		require.ErrorIs(t, context.Cause(e.ctx), errPeerSilent)
 	})
 }
