@@ -22,7 +22,9 @@ const (
 // socketHost is the Host and the Observer of a Client. A mutex takes the role of the event loop.
 type socketHost struct {
 	httpClient *http.Client
-	startTime  time.Time
+	// gatewayClient is httpClient with this session's own TLS session cache.
+	gatewayClient *http.Client
+	startTime     time.Time
 	// socket is nil for a session without media.
 	socket     *net.UDPConn
 	goroutines sync.WaitGroup
@@ -49,13 +51,14 @@ type socketHost struct {
 
 func newSocketHost(httpClient *http.Client) *socketHost {
 	host := &socketHost{
-		httpClient: httpClient,
-		startTime:  time.Now(),
-		events:     make(chan Event, eventQueueLength),
-		joined:     make(chan struct{}),
-		closed:     make(chan struct{}),
-		waiters:    make(map[uint64]chan<- error),
-		assemblers: make(map[signaling.SourceID]*PictureAssembler),
+		httpClient:    httpClient,
+		gatewayClient: cloneWithSessionCache(httpClient),
+		startTime:     time.Now(),
+		events:        make(chan Event, eventQueueLength),
+		joined:        make(chan struct{}),
+		closed:        make(chan struct{}),
+		waiters:       make(map[uint64]chan<- error),
+		assemblers:    make(map[signaling.SourceID]*PictureAssembler),
 	}
 	host.paths = pathSelector{host: host, routes: make(map[netip.AddrPort]*route)}
 	return host
@@ -79,7 +82,7 @@ func (h *socketHost) OpenBackupConnection(connection ConnectionID, gatewayURL st
 
 func (h *socketHost) openWebSocket(connection ConnectionID, gatewayURL string, onOpen func()) *WebSocket {
 	h.goroutines.Add(1)
-	return OpenBackupWebSocket(gatewayURL, h.httpClient, onOpen,
+	return OpenBackupWebSocket(gatewayURL, h.gatewayClient, onOpen,
 		func(message *signaling.ServerMessage, _ int) {
 			h.PostTask(func(now time.Duration) { h.engine.HandleMessage(now, connection, message) })
 		},

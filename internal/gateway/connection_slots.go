@@ -49,6 +49,8 @@ type slotHolder struct {
 	// closeWithError closes the connection without blocking.
 	closeWithError          func(*signaling.Error)
 	hasPassedJoin, isJoined atomic.Bool
+	// onJoined, unless nil, is called before the join's acknowledgement is sent.
+	onJoined func()
 
 	// slots.mutex guards the remaining fields. queue is the list that has element, or nil.
 	hasSlot bool
@@ -123,6 +125,9 @@ func (h *slotHolder) Send(payload []byte) {
 	case bytes.Contains(payload, joinedField):
 		h.isJoined.Store(true)
 		h.SetWaiting(false)
+		if h.onJoined != nil {
+			h.onJoined()
+		}
 		if !h.completeJoin() {
 			defer h.closeWithError(errTooManyConnections)
 		}

@@ -130,7 +130,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	committer := store.NewCommitter(storeClient, store.CommitterOptions{IsCongested: clientListener.gate.IsCongested, PacesSmallGroups: true})
 	defer committer.Close()
 
-	endpoint := &signalEndpoint{hub: socket.NewHub(clientListener.gate.IsCongested), metrics: counters, refusals: refusals, slots: &connectionSlots{limits: limits}}
+	endpoint := &signalEndpoint{hub: socket.NewHub(clientListener.gate.IsCongested), metrics: counters, refusals: refusals, slots: &connectionSlots{limits: limits}, tickets: clientListener.tickets}
 	g := newGateway(environment, options, keyring, endpoint, rosterstore.New(committer))
 	g.store, g.cluster.shards = storeClient, storeClient.GetShards()
 	g.revocations.CheckSchoolUnregistered = g.schools.CheckUnregistered

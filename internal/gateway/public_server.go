@@ -38,7 +38,8 @@ const (
 // publicListener accepts the clients' connections from gate, with TLS unless it is turned off.
 type publicListener struct {
 	net.Listener
-	gate *socket.Gate
+	gate    *socket.Gate
+	tickets *reconnectionTickets
 	// certificate is nil without TLS.
 	certificate *pki.CertificateReloader
 }
@@ -66,7 +67,11 @@ func listenPublicly(cluster *config.Cluster, options *Options, maxQueueLength in
 			return nil, err
 		}
 	}
-	scheme, gateOptions := "http", socket.GateOptions{MaxQueueLength: maxQueueLength, Refusal: plainOverloadResponse, ReportShed: reportShed, WaitForBacklog: meeting.WaitForQueuedParses}
+	tickets := &reconnectionTickets{retention: cluster.Gateway.MemberTimeout}
+	scheme, gateOptions := "http", socket.GateOptions{
+		MaxQueueLength: maxQueueLength, Refusal: plainOverloadResponse, ReportShed: reportShed,
+		WaitForBacklog: meeting.WaitForQueuedParses, IsReconnection: tickets.redeemTicket,
+	}
 	var certificate *pki.CertificateReloader
 	if !options.PlainHTTP {
 		if certificate, err = pki.NewCertificateReloader(cluster.ResolvePath(cluster.Gateway.TLSCertificateFile), cluster.ResolvePath(cluster.Gateway.TLSKeyFile)); err != nil {
@@ -82,15 +87,20 @@ func listenPublicly(cluster *config.Cluster, options *Options, maxQueueLength in
 	options.PublicURL = strings.TrimSuffix(cmp.Or(options.PublicURL, scheme+"://"+listener.Addr().String()), "/")
 	gate := socket.NewGate(listener, gateOptions)
 	if options.PlainHTTP {
-		return &publicListener{socket.WrapListener(gate), gate, nil}, nil
+		return &publicListener{socket.WrapListener(gate), gate, tickets, nil}, nil
 	}
-	return &publicListener{tls.NewListener(socket.WrapListener(gate), newPublicTLSConfig(certificate, gate.IsCongested)), gate, certificate}, nil
+	return &publicListener{tls.NewListener(socket.WrapListener(gate), newPublicTLSConfig(certificate, gate.IsCongested)), gate, tickets, certificate}, nil
 }
 
 // newPublicTLSConfig omits the post-quantum key exchange while isCongested, which saves a quarter of a handshake.
 func newPublicTLSConfig(certificate *pki.CertificateReloader, isCongested func() bool) *tls.Config {
-	// WebSockets need HTTP/1.1. A client keeps its connection for a lesson, so session tickets save nothing.
-	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: certificate.GetCertificate, NextProtos: []string{"http/1.1"}, SessionTicketsDisabled: true}
+	// WebSockets need HTTP/1.1.
+	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: certificate.GetCertificate, NextProtos: []string{"http/1.1"}}
+	// A client keeps its connection for a lesson, so no session is resumed. The tickets are those of reconnectionTickets.
+	tlsConfig.WrapSession = func(state tls.ConnectionState, _ *tls.SessionState) ([]byte, error) {
+		return []byte(ticketPrefix + computeTicket(&state)), nil
+	}
+	tlsConfig.UnwrapSession = func([]byte, tls.ConnectionState) (*tls.SessionState, error) { return nil, nil }
 	// A message is useless until it is complete, and each small record would cost a system call.
 	tlsConfig.DynamicRecordSizingDisabled = true
 	classicalConfig := tlsConfig.Clone()

@@ -50,8 +50,8 @@ type relay struct {
 	silentForwarder atomic.Uint64
 }
 
-// runRelay returns when the connection has ended.
-func runRelay(endpoint *signalEndpoint, client *socket.Socket) {
+// runRelay returns when the connection has ended. ticket is its result of computeTicket.
+func runRelay(endpoint *signalEndpoint, client *socket.Socket, ticket string) {
 	r := &relay{endpoint: endpoint, client: client, openTime: clock.ReadBootTime()}
 	var hasSlot bool
 	if r.slot, hasSlot = endpoint.slots.addConnection(client, r.closeExcessConnection); hasSlot {
@@ -60,6 +60,10 @@ func runRelay(endpoint *signalEndpoint, client *socket.Socket) {
 		r.idleTimer = time.AfterFunc(excessConnectionTimeout, r.slot.evict)
 	}
 	defer r.slot.releaseSlot()
+	if ticket != "" {
+		r.slot.onJoined = func() { endpoint.tickets.addTicket(ticket) }
+		defer endpoint.tickets.expireTicket(ticket)
+	}
 	payload, err := client.Read()
 	for ; err == nil && !client.IsClosed(); payload, err = client.Read() {
 		r.handlePayload(payload)

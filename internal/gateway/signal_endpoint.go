@@ -25,6 +25,7 @@ type signalEndpoint struct {
 	metrics    *metrics
 	slots      *connectionSlots
 	refusals   *refusalPeriod
+	tickets    *reconnectionTickets
 	isDraining atomic.Bool
 	// hasHeldLease is false while the gateway starts.
 	hasHeldLease atomic.Bool
@@ -63,7 +64,7 @@ func (e *signalEndpoint) ServeHTTP(writer http.ResponseWriter, request *http.Req
 		return
 	}
 	// Returning frees the request, and the stack that the TLS handshake has grown.
-	go runRelay(e, client)
+	go runRelay(e, client, computeTicket(request.TLS))
 }
 
 func (e *signalEndpoint) closeSocket(client *socket.Socket, refusal *signaling.Error) {

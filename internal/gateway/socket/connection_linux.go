@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"net"
 	"syscall"
 	"unsafe"
 
@@ -17,4 +18,16 @@ func writeWithoutBlocking(raw syscall.RawConn, content []byte) (byteCount int) {
 		}
 	})
 	return byteCount
+}
+
+// peekWithoutBlocking copies the received bytes of connection to buffer, leaves them unread, and returns their number.
+func peekWithoutBlocking(connection net.Conn, buffer []byte) (byteCount int) {
+	socket, isSocket := connection.(syscall.Conn)
+	if !isSocket {
+		return 0
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { byteCount, _, _ = unix.Recvfrom(int(descriptor), buffer, unix.MSG_PEEK) })
+	}
+	return max(byteCount, 0)
 }

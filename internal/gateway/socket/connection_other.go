@@ -2,7 +2,13 @@
 
 package socket
 
-import "syscall"
+import (
+	"net"
+	"syscall"
+)
 
 // writeWithoutBlocking leaves all bytes to flushBacklog.
 func writeWithoutBlocking(syscall.RawConn, []byte) int { return 0 }
+
+// peekWithoutBlocking returns no bytes, so the gate recognizes no reconnection.
+func peekWithoutBlocking(net.Conn, []byte) int { return 0 }

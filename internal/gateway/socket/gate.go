@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,7 +36,7 @@ const (
 // renewals. The connected clients then reconnect, which adds more handshakes. Accept yields
 // before it returns a connection, so handshakes get only the processor time that nothing else
 // is waiting for. A waiting connection has no goroutine and is not read, and its refusal needs no
-// handshake (journal/gateway-overload.md).
+// handshake (journal/gateway-overload.md). Members who reconnect are served before the others.
 type Gate struct {
 	net.Listener
 	options GateOptions
@@ -43,8 +44,12 @@ type Gate struct {
 	mutex    sync.Mutex
 	hasInput *sync.Cond
 	// queue is in order of arrival.
-	queue    []queuedConnection
-	isClosed bool
+	queue []queuedConnection
+	// The first inspectedCount entries of queue have waited for reorderDelay, and are no reconnections.
+	inspectedCount int
+	// reconnections has the others that have waited for that long, in order of arrival.
+	reconnections []queuedConnection
+	isClosed      bool
 	// recoveryTime ends the congestion.
 	recoveryTime time.Time
 }
@@ -64,6 +69,8 @@ type GateOptions struct {
 	ReportShed func()
 	// WaitForBacklog returns when the work that is queued outside the Go scheduler has had its turn.
 	WaitForBacklog func()
+	// IsReconnection reports whether the first bytes of a connection come from a member. It must not retain them.
+	IsReconnection func(firstBytes []byte) bool
 }
 
 var requestBuffers = sync.Pool{New: func() any { return new([requestBufferBytes]byte) }}
@@ -99,11 +106,31 @@ func (g *Gate) fillQueue() {
 
 // shedOldest requires g.mutex.
 func (g *Gate) shedOldest(now time.Time) {
-	for len(g.queue) > 0 && (g.isClosed || len(g.queue) > g.options.MaxQueueLength || now.Sub(g.queue[0].arrivalTime) > maxQueueDelay) {
-		go g.refuseConnection(g.takeConnection(0))
-		g.options.ReportShed()
+	g.separateReconnections(now)
+	for _, queue := range [...]*[]queuedConnection{&g.queue, &g.reconnections} {
+		for len(*queue) > 0 && (g.isClosed || g.countConnections() > g.options.MaxQueueLength || now.Sub((*queue)[0].arrivalTime) > maxQueueDelay) {
+			go g.refuseConnection(g.takeConnection(queue, 0))
+			g.options.ReportShed()
+		}
 	}
 }
+
+// separateReconnections inspects each connection once, when it loses its position to newer ones. It requires g.mutex.
+func (g *Gate) separateReconnections(now time.Time) {
+	for g.inspectedCount < len(g.queue) && now.Sub(g.queue[g.inspectedCount].arrivalTime) > reorderDelay {
+		buffer := requestBuffers.Get().(*[requestBufferBytes]byte)
+		if entry := g.queue[g.inspectedCount]; g.options.IsReconnection(buffer[:peekWithoutBlocking(entry.Conn, buffer[:])]) {
+			g.reconnections = append(g.reconnections, entry)
+			g.takeConnection(&g.queue, g.inspectedCount)
+		} else {
+			g.inspectedCount++
+		}
+		requestBuffers.Put(buffer)
+	}
+}
+
+// countConnections requires g.mutex.
+func (g *Gate) countConnections() int { return len(g.queue) + len(g.reconnections) }
 
 // refuseConnection ignores errors, which mean that the client has gone.
 func (g *Gate) refuseConnection(connection net.Conn) {
@@ -127,19 +154,22 @@ func (g *Gate) IsCongested() bool {
 	return now.Before(g.recoveryTime)
 }
 
-// isAnyWaitAbove requires g.mutex.
+// isAnyWaitAbove requires g.mutex, and a delay of at most reorderDelay.
 func (g *Gate) isAnyWaitAbove(delay time.Duration) bool {
-	return len(g.queue) > 0 && time.Since(g.queue[0].arrivalTime) > delay
+	return len(g.reconnections) > 0 || len(g.queue) > 0 && time.Since(g.queue[0].arrivalTime) > delay
 }
 
-// takeConnection removes the first or the last entry. It requires g.mutex.
-func (g *Gate) takeConnection(index int) net.Conn {
-	connection := g.queue[index].Conn
-	g.queue[index] = queuedConnection{}
+// takeConnection removes an entry of g.queue or g.reconnections. It requires g.mutex.
+func (g *Gate) takeConnection(queue *[]queuedConnection, index int) net.Conn {
+	connection := (*queue)[index].Conn
 	if index == 0 {
-		g.queue = g.queue[1:]
+		(*queue)[0] = queuedConnection{}
+		*queue = (*queue)[1:]
 	} else {
-		g.queue = g.queue[:index]
+		*queue = slices.Delete(*queue, index, index+1)
+	}
+	if queue == &g.queue && index < g.inspectedCount {
+		g.inspectedCount--
 	}
 	return connection
 }
@@ -150,13 +180,16 @@ func (g *Gate) Accept() (net.Conn, error) {
 	runtime.Gosched()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for g.shedOldest(time.Now()); len(g.queue) == 0; g.hasInput.Wait() {
+	for g.shedOldest(time.Now()); g.countConnections() == 0; g.hasInput.Wait() {
 		if g.isClosed {
 			return nil, net.ErrClosed
 		}
 	}
-	if g.isAnyWaitAbove(reorderDelay) {
-		return g.takeConnection(len(g.queue) - 1), nil
+	switch {
+	case len(g.reconnections) > 0:
+		return g.takeConnection(&g.reconnections, len(g.reconnections)-1), nil
+	case g.isAnyWaitAbove(reorderDelay):
+		return g.takeConnection(&g.queue, len(g.queue)-1), nil
 	}
-	return g.takeConnection(0), nil
+	return g.takeConnection(&g.queue, 0), nil
 }

@@ -199,11 +199,13 @@ func (l pipeListener) Accept() (net.Conn, error) {
 	return nil, net.ErrClosed
 }
 
+func rejectReconnection([]byte) bool { return false }
+
 func TestCongestedGateServesNewestAndRefusesOldest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var shedCount atomic.Int32
 		listener := make(pipeListener)
-		gate := NewGate(listener, GateOptions{MaxQueueLength: 3, Refusal: "refusal", ReportShed: func() { shedCount.Add(1) }, WaitForBacklog: func() {}})
+		gate := NewGate(listener, GateOptions{MaxQueueLength: 3, IsReconnection: rejectReconnection, Refusal: "refusal", ReportShed: func() { shedCount.Add(1) }, WaitForBacklog: func() {}})
 		clientEnds := map[net.Conn]net.Conn{}
 		addConnection := func(followingPause time.Duration) net.Conn {
 			connection, clientEnd := net.Pipe()
@@ -256,7 +258,7 @@ func TestCongestedGateServesNewestAndRefusesOldest(t *testing.T) {
 func TestGateRefusesConnectionsWhileABacklogLasts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		listener, backlog, accepted := make(pipeListener), make(chan struct{}), make(chan net.Conn, 1)
-		gate := NewGate(listener, GateOptions{MaxQueueLength: 3, Refusal: "refusal", ReportShed: func() {}, WaitForBacklog: func() { <-backlog }})
+		gate := NewGate(listener, GateOptions{MaxQueueLength: 3, IsReconnection: rejectReconnection, Refusal: "refusal", ReportShed: func() {}, WaitForBacklog: func() { <-backlog }})
 		defer func() { _ = gate.Close() }()
 		go func() {
 			connection, _ := gate.Accept()

@@ -1,6 +1,7 @@
 package generator
 
 import (
+	"crypto/tls"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -40,6 +41,8 @@ type session struct {
 	plan          *scenario.Session
 	seed          uint64
 	sourceAddress netip.Addr
+	// tlsConfig is nil until the first connection.
+	tlsConfig *tls.Config
 	// connection is nil, or has connectionID. The same holds for backup and backupID.
 	connection, backup     gatewayConnection
 	connectionID, backupID client.ConnectionID

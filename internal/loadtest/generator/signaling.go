@@ -68,9 +68,10 @@ func (s *session) connectToGateway(id client.ConnectionID, gatewayURL string, on
 		return connection
 	}
 	connection := &signalingConnection{generator: s.loop.generator, recordDelay: s.loop.recordSignalingDelay, source: s.sourceAddress, uplink: uplink, downlink: downlink}
-	httpClient := &http.Client{Transport: &http.Transport{
-		DialContext: connection.dialGateway, TLSClientConfig: s.loop.generator.tlsConfig, DisableKeepAlives: true,
-	}}
+	if s.tlsConfig == nil {
+		s.tlsConfig = client.AddSessionCache(s.loop.generator.tlsConfig)
+	}
+	httpClient := &http.Client{Transport: &http.Transport{DialContext: connection.dialGateway, TLSClientConfig: s.tlsConfig, DisableKeepAlives: true}}
 	connection.WebSocket = client.OpenBackupWebSocket(gatewayURL, httpClient, onOpen,
 		func(message *signaling.ServerMessage, byteCount int) {
 			s.postMessage(id, connection.getDeliveryTime(), message, byteCount)
