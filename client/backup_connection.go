@@ -27,7 +27,7 @@ type backupConnection struct {
 	// id is zero unless the connection is open.
 	id       ConnectionID
 	openTime time.Duration
-	// isUsed applies until the next acknowledged join or resume, so each adds at most one connection to a gateway's load.
+	// isUsed applies until the next acknowledged join or resume, or a newcomer's refused handshake, so each adds at most one connection to a gateway's load.
 	isUsed bool
 }
 

@@ -135,3 +135,21 @@ func TestEachResumeMayOpenABackupConnection(t *testing.T) {
 	h.waitForNextConnection()
 	require.Len(t, h.backupURLs, 2)
 }
+
+func TestRefusedBackupConnectionAnswersEachStalledJoin(t *testing.T) {
+	h := startMonitoredEngine(t)
+	for attemptIndex := range 2 {
+		h.completeHandshake(testRoundTripTime, testRoundTripTime)
+		h.waitForNextConnection()
+		require.Len(t, h.backupURLs, attemptIndex+1)
+		h.events = nil
+		h.engine.HandleConnectionClosed(h.now, h.backup, errGatewayOverloaded)
+		ended := filterEvents[AttemptEndedEvent](h.events)
+		require.Len(t, ended, 2)
+		require.ErrorIs(t, ended[0].Err, ErrNoAnswer, "the stalled attempt may have been applied")
+		var refusal *signaling.Error
+		require.ErrorAs(t, ended[1].Err, &refusal)
+		require.Equal(t, signaling.CodeOverloaded, refusal.Code)
+		h.waitForNextConnection()
+	}
+}

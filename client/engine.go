@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -179,6 +180,10 @@ func (e *Engine) applyNotifications(now time.Duration, message *signaling.Server
 
 // HandleConnectionClosed reports that a WebSocket failed to open, or has ended.
 func (e *Engine) HandleConnectionClosed(now time.Duration, connection ConnectionID, cause error) {
+	if errors.Is(cause, errGatewayOverloaded) {
+		// The gateway has answered a backup connection, so that replaces a stalled one too.
+		e.HandleBackupOpened(now, connection)
+	}
 	if e.membership.connection.isCurrent(connection) {
 		e.membership.handleConnectionClosed(now, cause)
 	}

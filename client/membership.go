@@ -99,6 +99,7 @@ func (m *membership) handleConnectionClosed(now time.Duration, cause error) {
 	}
 	mean := min(signaling.OverloadRetryInterval<<min(m.overloadCount, 8), signaling.MaxOverloadRetryInterval)
 	m.overloadCount++
+	m.connection.backup.isUsed = false
 	retryAfter := mean/2 + time.Duration(m.random.Int64N(int64(mean)))
 	m.handleConnectionError(now, &signaling.Error{Code: signaling.CodeOverloaded, Message: cause.Error(), RetryAfterMs: uint32(retryAfter.Milliseconds())})
 }

@@ -30,6 +30,7 @@ var (
 	errNotJoined      = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the connection has no acknowledged join"}
 	errQueueFull      = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "the meeting has too many queued messages; reconnect and repeat any unanswered request", SameGateway: true}
 	errStoreSlow      = &signaling.Error{Code: signaling.CodeOutcomeUnknown, Message: "the store has not confirmed the join yet"}
+	errAdmissionSlow  = &signaling.Error{Code: signaling.CodeUnavailable, Message: "no forwarder has admitted the join in time"}
 	errRosterMissing  = &signaling.Error{Code: signaling.CodeUnavailable, Message: "the store is unavailable, so the roster cannot be loaded"}
 )
 
@@ -110,6 +111,8 @@ func (m *Meeting) Attach(connection Connection, source Source, claims auth.Claim
 		claims:     claims,
 		origin:     roster.Origin{ParticipantID: claims.ParticipantID, SessionID: join.Join.SessionID, ConnectionSequence: join.Join.ConnectionSequence},
 	}
+	// A client repeats a slow join. In the queue for a parse slot, that would delay its subscription.
+	client.joins.last.Store(join)
 	if !join.Join.Resume && GetNamedLessonID(&claims, join.Join) == 0 {
 		client.isRoutedToOpenLesson, client.routingEpoch = true, m.lessons.Load().epoch
 	}
@@ -161,6 +164,10 @@ func (c *Client) Deliver(payload []byte) {
 	message, err := &Message{}, ErrReconnect
 	m.services.OnPanic.RunTask(func() { message, err = c.joins.ParseMessage(context.Background(), payload) })
 	m.queueTask(func() {
+		if c.isJoined && message.Join == nil {
+			// No repetition of the join follows another message.
+			c.joins.Clear()
+		}
 		switch {
 		case c.isClosed:
 		case err == nil:
@@ -306,6 +313,12 @@ func (m *Meeting) removeClient(client *Client) {
 	}
 }
 
+// isAwaitingAdmission reports whether the client's join of a new session waits for a forwarder, and has not been in the lobby.
+func (c *Client) isAwaitingAdmission() bool {
+	s := c.session
+	return c.join != nil && !c.hasWaited && s != nil && s.index != 0 && !s.isSubmitted && !s.isCommitted
+}
+
 func (m *Meeting) expireUnjoinedClients() {
 	for client := range sortClients(m.unjoined) {
 		isOverdue := client.join != nil && !client.hasWaited && !client.hasJoined && client.firstJoinDeadline != 0 && m.now >= client.firstJoinDeadline
@@ -318,6 +331,9 @@ func (m *Meeting) expireUnjoinedClients() {
 			m.refuseJoin(client, errTimetableUnknown)
 		case isOverdue && client.session != nil && client.session.isSubmitted:
 			m.refuseJoin(client, errStoreSlow)
+		case client.isAwaitingAdmission() && (isOverdue || age+tickInterval > firstJoinTimeout):
+			// The admission's own timeout starts only after the read of the schedule.
+			m.refuseJoin(client, errAdmissionSlow)
 		}
 	}
 }

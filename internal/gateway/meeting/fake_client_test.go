@@ -104,7 +104,7 @@ func encodeRequest(message signaling.ClientMessage) []byte {
 func (p *participant) connect(owner *Meeting) {
 	p.join.ConnectionSequence++
 	p.lastRequestID++
-	message, err := ParseMessage(encodeRequest(signaling.ClientMessage{RequestID: p.lastRequestID, Join: &p.join}))
+	message, err := new(JoinCache).ParseMessage(p.cluster.t.Context(), encodeRequest(signaling.ClientMessage{RequestID: p.lastRequestID, Join: &p.join}))
 	require.Nil(p.cluster.t, err)
 	p.connection, p.messages = &fakeConnection{cluster: p.cluster}, nil
 	p.upstream = owner.Attach(p.connection, Source{"edge", time.Since(p.cluster.startTime) - p.connectionAge}, p.claims, message)

@@ -12,21 +12,17 @@ var payloadHashSeed = maphash.MakeSeed()
 
 // JoinCache has the last join of one connection, so that an identical retry needs neither parsing nor a parse slot.
 // The zero value is empty. It is safe for concurrent use.
-type JoinCache struct{ last atomic.Pointer[parsedJoin] }
-
-type parsedJoin struct {
-	payloadHash uint64
-	message     *Message
-}
+type JoinCache struct{ last atomic.Pointer[Message] }
 
 // ParseMessage is ParseMessageContext. The caller must not modify a join that it returns.
 func (c *JoinCache) ParseMessage(ctx context.Context, payload []byte) (*Message, *signaling.Error) {
 	if last := c.last.Load(); last != nil && last.payloadHash == maphash.Bytes(payloadHashSeed, payload) {
-		return last.message, nil
+		return last, nil
 	}
 	message, err := ParseMessageContext(ctx, payload)
 	if err == nil && message.Join != nil {
-		c.last.Store(&parsedJoin{maphash.Bytes(payloadHashSeed, payload), message})
+		message.payloadHash = maphash.Bytes(payloadHashSeed, payload)
+		c.last.Store(message)
 	}
 	return message, err
 }

@@ -237,6 +237,31 @@ func TestRepeatedJoinDoesNotPostponeItsRefusal(t *testing.T) {
 // maxAnswerDelay is the documented 2.5 s without a margin for the network and late timers.
 const maxAnswerDelay = 2400 * time.Millisecond
 
+func TestSlowReadAndSlowAdmissionTogetherEndBeforeTheClientsTimeout(t *testing.T) {
+	for offset := time.Millisecond; offset < tickInterval; offset += 90 * time.Millisecond {
+		runMeeting(t, func(t *testing.T, c *fakeCluster) {
+			c.addTeacher()
+			c.update(func() {
+				c.forwarders[1].isSilent = true
+				c.owner.services.ReadAssignment = func(_ string, handleResult func(*clusterpb.Assignment, error)) {
+					time.AfterFunc(1800*time.Millisecond, func() { handleResult(nil, nil) })
+				}
+			})
+			c.advance(offset)
+			student := c.newParticipant("a", signaling.RoleStudent)
+			student.connect(c.owner)
+			for attempt := range 3 {
+				c.advance(firstJoinTimeout + time.Millisecond)
+				require.NotNil(t, student.findAnswer(), "join %d at offset %v", attempt, offset)
+				require.Equal(t, signaling.CodeUnavailable, student.findAnswer().Error.Code)
+				student.lastRequestID++
+				student.notify(signaling.ClientMessage{RequestID: student.lastRequestID, Join: &student.join})
+			}
+			c.advance(firstJoinTimeout)
+		})
+	}
+}
+
 func TestRequestsAreRefusedInTimeDuringStoreOutage(t *testing.T) {
 	for offset := time.Millisecond; offset < tickInterval; offset += 90 * time.Millisecond {
 		runMeeting(t, func(t *testing.T, c *fakeCluster) {

@@ -45,6 +45,8 @@ type Message struct {
 	offer *negotiation.Offer
 	// isUntranscribed is the value of roster.Request.IsUntranscribed.
 	isUntranscribed bool
+	// payloadHash is set for a join that a JoinCache has parsed.
+	payloadHash uint64
 }
 
 // ParseMessage decodes payload and checks every limit that does not depend on the meeting.
