@@ -24,7 +24,7 @@
 // # Partial failures
 //
 // A node reports each failed path through its zone controllers. While a gateway reports a forwarder, all gateways probe
-// it. After 2 s the leader acts, if another node can take over:
+// it. After 2 s without any answer, however late, the leader acts, if another node can take over:
 //
 //   - From a meeting's owner to its forwarder: The meeting gets an owner that reaches it.
 //   - From a gateway to several forwarders that others reach and to the other probed ones of their zones, to the store

@@ -11,7 +11,8 @@
 // Each gateway limits its commits in flight to what the store answers within 0.3 s, and refuses what has waited for 1
 // s. A slow leader of the store gets up to 6 s for a commit.
 //
-// The gateway cannot tell a resuming member from a newcomer before the handshake: it refuses both, members retry
+// Before the handshake, the gateway recognizes only its own members, by their session tickets, and serves those first.
+// It cannot tell another gateway's resuming member from a newcomer: it refuses both, members retry
 // sooner, and member_timeout pauses in its meetings for up to 2 minutes. It pauses again only after member_timeout plus
 // 10 s without a refusal. An owner lists itself in gateway_urls, so a member whom other gateways refuse also tries it.
 // Offers are parsed one per core at a time, so that heartbeats stay on time. New connections wait behind them, and a

@@ -2,7 +2,7 @@
 
 - **Found by** a model developer who traced the [school hours above the capacity](overload-freezes.md#school-hours-on-real-processes).
 - **Symptom:** with saturated control cores, hundreds of members lost their WebSockets at once, and could not reconnect for 10 to 70 s. Their rosters and subscriptions stopped, so tiles froze. A run had thousands of safety violations.
-- **Cause:** a gateway with a fifth of a core pauses for 0.2 to 0.8 s in each garbage collection. The other gateways report a proxy stream that is silent for 0.6 s. A voter counts reports that are up to 2 s apart as one failure, so a few late heartbeats confirmed a failure of 2 s. The leader then demoted the gateway, which closes the connections of all members of its meetings. Their handshakes made the next gateway late. Late answers to probes and commands were counted in the same way.
+- **Cause:** a gateway that gets an eighth of a core is 0.2 to 0.8 s late during each garbage collection. The other gateways report a proxy stream that is silent for 0.6 s. A voter counts reports that are up to 2 s apart as one failure, so a few late heartbeats confirmed a failure of 2 s. The leader then demoted the gateway, which closes the connections of all members of its meetings. Their handshakes made the next gateway late. Late answers to probes and commands were counted in the same way.
 - **Fix:** after a path has delivered anything, its source sends no report until the voters have forgotten the previous one (`lease.SlowPathFilter`). A probe no longer has a timeout, so a late answer counts. Reports of an unconfirmed mute are not filtered.
 - **Wrong guess:** a regression since 4cab3940, by the socket buffers, the earlier re-homing or the shared keyframes. 4cab3940 collapses in the same way on a slow host.
 - **Cost:** a path that fails within 3 s of a report from which it had recovered is acted on up to 3 s later. One that delivers something every 2 s is never acted on.

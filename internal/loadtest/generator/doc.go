@@ -23,7 +23,7 @@
 //   - Downlink: The forwarder's egress limit (50 ms of queue), then the provider's queue, then the access link. All
 //     workers share the first two through shared memory.
 //   - Signaling: The link's delay and jitter below TLS, one round trip for TCP's handshake, and a retransmission
-//     timeout per lost segment.
+//     timeout per lost segment. A session keeps its TLS session tickets.
 //   - Abrupt leave, address change: The old TCP connection stays open but acknowledges nothing. As with NAT rebinding,
 //     nothing tells the client of its new address.
 //
