@@ -296,7 +296,6 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 	if delete(m.unjoined, client); !join.Resume {
 		client.acknowledgementTime = m.now
 	}
-	client.joins.Clear()
 	client.confirmsRecording = join.ConfirmsRecording
 	reply.Disconnections = m.getDisconnections()
 	m.addJoinNotice(client, participant, reply)

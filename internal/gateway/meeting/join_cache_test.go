@@ -27,3 +27,19 @@ func TestJoinCacheParsesOnlyChangedJoins(t *testing.T) {
 		require.Equal(t, signaling.CodeInvalidRequest, err.Code)
 	}
 }
+
+func TestRepetitionOfAnAcknowledgedJoinIsNotParsedAgain(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		student := c.addStudent("a")
+		payload := encodeRequest(signaling.ClientMessage{RequestID: student.lastRequestID, Join: &student.join})
+		attachedJoin := student.upstream.joins.last.Load()
+		require.NotNil(t, attachedJoin)
+		student.upstream.Deliver(payload)
+		c.advance(stepDuration)
+		require.Same(t, attachedJoin, student.upstream.joins.last.Load())
+
+		student.notify(signaling.ClientMessage{Subscribe: &signaling.Subscribe{}})
+		c.advance(stepDuration)
+		require.Nil(t, student.upstream.joins.last.Load(), "the join is still in memory")
+	})
+}
