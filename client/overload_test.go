@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 func TestRefusedHandshakeEndsAttemptWithGrowingRetryInterval(t *testing.T) {
@@ -51,4 +52,21 @@ func TestAnnouncedHeartbeatIntervalExtendsTimeoutOfOneConnection(t *testing.T) {
 		h.advanceTime(time.Millisecond)
 		require.Len(t, h.openedURLs, index+2)
 	}
+}
+
+func TestJoinThatLosesItsConnectionIsRefusedInTimeByOverloadedGateway(t *testing.T) {
+	knownbug.ExpectFailure(t, "overload-delays-join-answers", "the time until the refusal", func(t *testing.T) {
+		h := startEngine(t, Config{DisableMedia: true})
+		startTime := h.now
+		h.isGatewaySilent = true
+		h.advanceTime(100 * time.Millisecond)
+		h.receive(&signaling.ServerMessage{HeartbeatIntervalMs: 3000})
+		for len(h.openedURLs) == 1 {
+			require.Less(t, h.now-startTime, time.Minute, "the engine opens no further connection")
+			h.advanceTime(time.Millisecond)
+		}
+		h.advanceTime(signaling.OverloadRefusalDelay + 100*time.Millisecond)
+		h.engine.HandleConnectionClosed(h.now, h.connection, errGatewayOverloaded)
+		require.LessOrEqual(t, h.now-startTime, maxJoinAnswerTime, "the time until the refusal")
+	})
 }

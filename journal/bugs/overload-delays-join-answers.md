@@ -12,4 +12,4 @@
 
 **Not done.** Refused handshakes still double the client's timeout for a first message. The traces that both clients share require that.
 
-**Still open.** If the address changes after the gateway's first message, the client waits for 4 s, and an overloaded gateway needs over 1 s to refuse the next connection.
+**Still open.** If the address changes after the gateway's first message, the client waits for 4 s, and an overloaded gateway needs over 1 s to refuse the next connection. `TestJoinThatLosesItsConnectionIsRefusedInTimeByOverloadedGateway` is an expected failure.
