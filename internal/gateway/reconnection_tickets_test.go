@@ -14,13 +14,13 @@ import (
 	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
-// recordingConnection passes a copy of each write to writes.
-type recordingConnection struct {
+// writeRecorder passes a copy of each write to writes.
+type writeRecorder struct {
 	net.Conn
 	writes chan []byte
 }
 
-func (c recordingConnection) Write(content []byte) (int, error) {
+func (c writeRecorder) Write(content []byte) (int, error) {
 	c.writes <- append([]byte(nil), content...)
 	return c.Conn.Write(content)
 }
@@ -39,7 +39,7 @@ func TestClientHelloHasTheTicketOfTheClientsLastConnection(t *testing.T) {
 		writes, readErrors := make(chan []byte, 16), make(chan error)
 		go func() {
 			// The read also takes the ticket.
-			_, err := tls.Client(recordingConnection{connection, writes}, clientConfig).Read(make([]byte, 1))
+			_, err := tls.Client(writeRecorder{connection, writes}, clientConfig).Read(make([]byte, 1))
 			readErrors <- err
 		}()
 		accepted, err := listener.Accept()
