@@ -4,7 +4,7 @@ info:
   version: "1"
   description:
     Every gateway serves this API for the whole cluster. docs/api.md has examples.
-    The scope of an operation is its tag. A token with the scope read may also call every GET.
+    The scope of an operation is its tag. A token with the scope read may also call every GET but those below /v1/webhook/.
     The scope fleet permits the operations below /v1/webhook/ only together with read or meetings.
     A token's meeting prefix that ends with one of -_.:@+= covers every ID that starts with it.
     No token's prefix covers a registered school with a longer name, so school-1 and school-1- omit school-1-b.math once school-1-b is registered.
@@ -67,7 +67,7 @@ paths:
     get:
       operationId: listMeetings
       tags: [meetings]
-      summary: List the meetings that have members. A meeting has one entry for each of its running lessons.
+      summary: List the meetings that have members, in order of their ID. A meeting has one entry for each of its running lessons.
       parameters: [{$ref: "#/components/parameters/Limit"}, {$ref: "#/components/parameters/PageToken"}]
       responses:
         "200":

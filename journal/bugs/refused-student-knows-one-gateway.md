@@ -10,6 +10,6 @@
 
 **Cost.** One short message per refused connection.
 
-**Limit.** A client that gets only `unavailable` or a refused handshake still knows only its link's gateway.
+**Still open.** A client that gets only `unavailable` or a refused handshake still knows only its link's gateway. Announcing the others after `unavailable` was not tried: each such client would then pass over all gateways during an outage. A refused handshake can carry no list. `TestNewcomerThatGetsUnavailableLearnsOfOtherGateways` is expected to fail.
 
 **Test.** `TestRefusedNewcomerLearnsOfOtherGatewaysOnce`.

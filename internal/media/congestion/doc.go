@@ -42,7 +42,7 @@
 // to 890 ms at T = 120 ms, and up to 680 ms at T = 300 ms. It assumes an estimate within 6%, a request that reaches the
 // publisher, and no loss that needs a second repair.
 //
-// No sender can fit the layers within 2 s in these cases. Each excuses only a downshift whose record shows it:
+// No sender can fit the layers within 2 s in these cases. The checker excuses only the token bucket's hidden time:
 //
 //   - min(R × T, B) / r + T / 2 exceeds 2 s, for old layers of rate R, a new capacity r, a round trip T and a queue of
 //     B bytes: No sender learns of the fall before T. By then the link has accepted min(R × T, B) bytes, and every
