@@ -28,6 +28,8 @@ type clientAddress struct {
 	priority                      uint32
 	// hasPlainCheck is set by a check without a nomination.
 	hasPlainCheck bool
+	// hasSentDTLS shows that the forwarder's ClientHello has reached the client. It is no consent, because it can be forged.
+	hasSentDTLS bool
 
 	transactionID ice.TransactionID
 	nextCheckTime time.Duration
@@ -75,9 +77,12 @@ func (l *Loop) handleDatagram(datagram []byte, origin netip.AddrPort, arrivalTim
 
 func (s *session) handleDatagram(protocol ice.Protocol, datagram []byte, origin netip.AddrPort, arrivalTime time.Duration) bool {
 	association, c := &s.association, &s.connection
-	if protocol == ice.ProtocolDTLS && s.sendContext == nil && origin != s.address && c.findAddress(origin).isAggressiveAlternative(c.findAddress(s.address)) {
-		// The client gets no responses on the path with the higher priority.
-		s.followOrigin(origin)
+	if protocol == ice.ProtocolDTLS && s.sendContext == nil {
+		client := c.findAddress(origin)
+		// The client sends on the path that it has selected.
+		if client.hasSentDTLS = true; client.isAggressiveAlternative(c.findAddress(s.address)) {
+			s.followOrigin(origin)
+		}
 	}
 	switch {
 	case protocol == ice.ProtocolRTP && s.receiveContext != nil:
@@ -134,7 +139,7 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 
 	isDelayed := origin == s.connection.previousAddress && l.now-s.connection.addressChangeTime < addressHoldTime
 	selected := s.connection.findAddress(s.address)
-	isOutranked := client.isAggressiveAlternative(selected) && client.priority < selected.priority
+	isOutranked := client.isAggressiveAlternative(selected) && !s.connection.isBetterAlternative(client)
 	if selected == nil || request.Nominated && !isDelayed && !isOutranked {
 		if origin != s.address && relayedClient.IsValid() {
 			s.repair.repairFailedPath()
@@ -142,7 +147,7 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 		s.followOrigin(origin)
 	} else {
 		// The consent then arrives with the nomination.
-		s.connection.requestConsent(client)
+		s.connection.requestConsent(client, l.sessions.arrivalAddress)
 	}
 	s.noteActivity()
 	if !s.connection.isChecked {
@@ -154,6 +159,18 @@ func (l *Loop) handleBindingRequest(datagram []byte, origin netip.AddrPort) bool
 		}
 	}
 	return true
+}
+
+// isBetterAlternative reports whether client's aggressive nomination replaces the selected address.
+// A path may work in one direction only, so its priority counts only once the client has answered there.
+func (c *connection) isBetterAlternative(client *clientAddress) bool {
+	s := c.session
+	selected := c.findAddress(s.address)
+	if !client.hasConsent || !client.isAggressiveAlternative(selected) {
+		return false
+	}
+	isSelectedUnanswered := s.consentDeadline != 0 || s.sendContext == nil && !selected.hasConsent && !selected.hasSentDTLS
+	return isSelectedUnanswered || client.priority > selected.priority
 }
 
 // findAddress returns nil if address is not registered.

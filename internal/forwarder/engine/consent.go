@@ -14,7 +14,7 @@ import (
 const (
 	// consentTimeout is the time after which a selected address without consent gets no more responses to its checks.
 	consentTimeout = time.Second
-	// consentCheckInterval separates the requests to one address. Each follows an authentic datagram from it.
+	// consentCheckInterval separates the requests to one address.
 	consentCheckInterval = 100 * time.Millisecond
 )
 
@@ -61,7 +61,7 @@ func (s *session) followOrigin(origin netip.AddrPort) {
 		s.connection.changeAddress(origin)
 	}
 	if s.consentDeadline != 0 {
-		s.connection.requestConsent(s.connection.findAddress(origin))
+		s.connection.requestSelectedConsent()
 	}
 }
 
@@ -97,8 +97,17 @@ func (c *connection) getRemotePassword(client *clientAddress) string {
 	return ice.DecryptRestartPassword(client.restartSuffix, client.remoteFragment, c.session.config.Parameters.RemoteIcePassword)
 }
 
-// requestConsent must follow an authentic datagram from client, whose destination becomes the request's source.
-func (c *connection) requestConsent(client *clientAddress) {
+// requestSelectedConsent also schedules the service that repeats the request until consentDeadline.
+// A client that gets no media may send nothing for 5 s, so a lost request cannot wait for its next datagram.
+func (c *connection) requestSelectedConsent() {
+	s := c.session
+	selected := c.findAddress(s.address)
+	c.requestConsent(selected, s.loop.sessions.localAddresses[s.address])
+	s.scheduleService(max(selected.nextCheckTime, s.loop.now+tickDuration))
+}
+
+// requestConsent sends from localAddress, which must be the destination of an authentic datagram from client.
+func (c *connection) requestConsent(client *clientAddress, localAddress netip.Addr) {
 	s, l := c.session, c.session.loop
 	if client.hasConsent || client.address == s.address && s.consentDeadline == 0 || l.now < client.nextCheckTime {
 		return
@@ -106,7 +115,7 @@ func (c *connection) requestConsent(client *clientAddress) {
 	client.nextCheckTime = l.now + consentCheckInterval
 	remote := ice.Credentials{UsernameFragment: client.remoteFragment, Password: c.getRemotePassword(client)}
 	l.queueDatagram(l.stunCodec.AppendConsentRequest(nil, client.transactionID, s.config.Credentials.UsernameFragment+client.restartSuffix, remote), client.address)
-	l.batch.messages[len(l.batch.messages)-1].Local = l.sessions.arrivalAddress
+	l.batch.messages[len(l.batch.messages)-1].Local = localAddress
 }
 
 // handleConsentResponse reports whether datagram answers the request to origin.
@@ -118,6 +127,8 @@ func (c *connection) handleConsentResponse(datagram []byte, origin netip.AddrPor
 	if id, err := c.session.loop.stunCodec.ParseResponse(datagram, c.getRemotePassword(client)); err != nil || id != client.transactionID {
 		return false
 	}
-	c.recordConsent(client)
+	if c.recordConsent(client); c.isBetterAlternative(client) {
+		c.session.followOrigin(origin)
+	}
 	return true
 }

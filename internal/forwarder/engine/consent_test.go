@@ -148,6 +148,17 @@ func TestConsentPrecedesNomination(t *testing.T) {
 	require.True(t, f.listener.getSession().canSend())
 }
 
+// After its only check, a listening Firefox sends nothing for about 5 s.
+func TestConsentRequestIsRepeatedUntilTheTimeout(t *testing.T) {
+	f := newConsentFixture(t)
+	f.sendCheck(offeredAgent, true, f.newAddress)
+	f.advanceTime(consentCheckInterval * 3 / 2)
+	require.Equal(t, 2, f.requestCount)
+	f.advanceTime(5 * consentTimeout)
+	require.Equal(t, int(consentTimeout/consentCheckInterval), f.requestCount)
+	require.Zero(t, f.packetCount)
+}
+
 // The ports of the earlier generation continue their checks after an ICE restart.
 func TestConsentRequestHasTheCredentialsOfTheSelectedPath(t *testing.T) {
 	f := newConsentFixture(t)

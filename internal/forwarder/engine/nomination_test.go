@@ -29,6 +29,12 @@ func (s *session) sendCandidateCheck(origin netip.AddrPort, fragment string, pri
 	s.loop.handleDatagram(stun.MustBuild(append(attributes, stun.NewShortTermIntegrity(s.config.Credentials.Password))...).Raw, origin, s.loop.now)
 }
 
+// sendConsentResponse answers the consent request to origin.
+func (s *session) sendConsentResponse(origin netip.AddrPort) {
+	transactionID := stun.NewTransactionIDSetter(s.connection.findAddress(origin).transactionID)
+	s.loop.handleDatagram(stun.MustBuild(append([]stun.Setter{transactionID}, offeredAgent.buildSuccess()...)...).Raw, origin, s.loop.now)
+}
+
 func TestNominationMovesSessionOnlyToThePathThatTheClientSelects(t *testing.T) {
 	otherIP, bridgeOrigin := netip.MustParseAddrPort("[2001:db8::1]:0"), netip.MustParseAddrPort("127.0.0.9:0")
 	for name, testCase := range map[string]struct {
@@ -57,6 +63,7 @@ func TestNominationMovesSessionOnlyToThePathThatTheClientSelects(t *testing.T) {
 			// The client repeats a check until its response arrives.
 			for range 2 {
 				s.sendCandidateCheck(testCase.origin, testCase.fragment, testCase.priority, true)
+				s.sendConsentResponse(testCase.origin)
 				require.Equal(t, testCase.expectsMove, s.address == testCase.origin)
 				require.Equal(t, testCase.expectsAnnouncement, s.connection.addressChangeCount > 0)
 			}
@@ -65,17 +72,63 @@ func TestNominationMovesSessionOnlyToThePathThatTheClientSelects(t *testing.T) {
 }
 
 // If a firewall drops only the responses over UDP, the client selects the candidate with the lower priority.
+// The forwarder starts the handshake, so the client sends DTLS only on a path that has delivered the ClientHello.
 func TestHandshakeFollowsThePathThatTheClientUses(t *testing.T) {
-	f := newConsentFixture(t)
-	config := f.listener.getSession().config
-	config.Key.TransportID++
-	config.Credentials = ice.GenerateCredentials()
-	owner := f.loops[0].meetings[wireMeetingKey]
-	owner.addSession(config)
-	s := owner.sessions[config.Key]
-	s.sendCandidateCheck(netip.AddrPortFrom(netip.MustParseAddr("2001:db8::1"), f.newAddress.Port()), "offered", highPriority, true)
-	s.sendCandidateCheck(f.newAddress, "offered", lowPriority, true)
-	const handshakeContentType = 22
-	s.loop.handleDatagram([]byte{handshakeContentType, 0xfe, 0xfd}, f.newAddress, f.now)
-	require.Equal(t, f.newAddress, s.address)
+	udpOrigin, bridgeOrigin := netip.MustParseAddrPort("[2001:db8::1]:0"), netip.MustParseAddrPort("127.0.0.9:0")
+	sendTCPCheck := func(s *session) { s.sendCandidateCheck(bridgeOrigin, "offered", lowPriority, true) }
+	sendDTLS := func(origin netip.AddrPort) func(*session) {
+		const handshakeContentType = 22
+		return func(s *session) { s.loop.handleDatagram([]byte{handshakeContentType, 0xfe, 0xfd}, origin, s.loop.now) }
+	}
+	for name, testCase := range map[string]struct {
+		steps           []func(*session)
+		expectedAddress netip.AddrPort
+	}{
+		"no DTLS":                       {[]func(*session){sendTCPCheck}, bridgeOrigin},
+		"DTLS over TCP":                 {[]func(*session){sendTCPCheck, sendDTLS(bridgeOrigin)}, bridgeOrigin},
+		"DTLS over UDP before TCP":      {[]func(*session){sendDTLS(udpOrigin), sendTCPCheck}, udpOrigin},
+		"DTLS over UDP after TCP check": {[]func(*session){sendTCPCheck, sendDTLS(udpOrigin)}, udpOrigin},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newConsentFixture(t)
+			f.loops[0].config.FindBridgedClient = func(origin netip.AddrPort) (netip.Addr, bool) { return udpOrigin.Addr(), origin == bridgeOrigin }
+			config := f.listener.getSession().config
+			config.Key.TransportID++
+			config.Credentials = ice.GenerateCredentials()
+			owner := f.loops[0].meetings[wireMeetingKey]
+			owner.addSession(config)
+			s := owner.sessions[config.Key]
+			s.sendCandidateCheck(udpOrigin, "offered", highPriority, true)
+			for _, runStep := range testCase.steps {
+				runStep(s)
+			}
+			require.Equal(t, testCase.expectedAddress, s.address)
+		})
+	}
+}
+
+// A listening Firefox sends no RTCP until it gets media, so only its checks can correct the selection after an ICE restart.
+func TestAggressiveNominationSelectsThePathWithConsent(t *testing.T) {
+	udpOrigin, bridgeOrigin := netip.MustParseAddrPort("[2001:db8::1]:0"), netip.MustParseAddrPort("127.0.0.9:0")
+	priorities := map[netip.AddrPort]uint32{udpOrigin: highPriority, bridgeOrigin: lowPriority}
+	for name, origins := range map[string][]netip.AddrPort{"UDP first": {udpOrigin, bridgeOrigin}, "TCP first": {bridgeOrigin, udpOrigin}} {
+		t.Run(name, func(t *testing.T) {
+			f := newConsentFixture(t)
+			s := f.listener.getSession()
+			s.loop.config.FindBridgedClient = func(origin netip.AddrPort) (netip.Addr, bool) { return udpOrigin.Addr(), origin == bridgeOrigin }
+			for _, origin := range origins {
+				s.sendCandidateCheck(origin, "restarted", priorities[origin], true)
+			}
+			require.Equal(t, bridgeOrigin, s.address)
+			require.True(t, s.canSend())
+
+			f.advanceTime(addressHoldTime)
+			s.sendCandidateCheck(udpOrigin, "restarted", highPriority, true)
+			require.Equal(t, bridgeOrigin, s.address, "after the repetition of the unanswered check")
+
+			s.sendConsentResponse(udpOrigin)
+			require.Equal(t, udpOrigin, s.address)
+			require.True(t, s.canSend())
+		})
+	}
 }

@@ -14,6 +14,9 @@ const (
 func (s *session) service(lateness time.Duration) {
 	defer s.containPanic()
 	if !s.canSend() {
+		if s.isConnected() && !s.isConsentOverdue() {
+			s.connection.requestSelectedConsent()
+		}
 		return
 	}
 	now, controller := s.loop.now, &s.bandwidth.controller
