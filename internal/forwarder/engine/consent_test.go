@@ -27,12 +27,12 @@ func (a testAgent) buildSuccess() []stun.Setter {
 	return []stun.Setter{stun.BindingSuccess, stun.NewShortTermIntegrity(a.password)}
 }
 
-// consentFixture has a listener, and a second address that counts its audio packets and consent requests.
+// consentFixture has a listener, and a second address that counts its audio packets, consent requests and responses to checks.
 type consentFixture struct {
 	*wireMeeting
-	listener                  *wireClient
-	newAddress                netip.AddrPort
-	packetCount, requestCount int
+	listener                                 *wireClient
+	newAddress                               netip.AddrPort
+	packetCount, requestCount, responseCount int
 	// lastRequest is the last consent request to newAddress.
 	lastRequest []byte
 }
@@ -55,6 +55,8 @@ func newConsentFixture(t *testing.T, response ...stun.Setter) *consentFixture {
 				message := stun.MustBuild(append([]stun.Setter{stun.NewTransactionIDSetter(request.TransactionID)}, response...)...)
 				f.loops[0].handleDatagram(message.Raw, f.newAddress, f.now)
 			}
+		} else if ice.ClassifyDatagram(datagram) == ice.ProtocolSTUN {
+			f.responseCount++
 		}
 	}
 	f.sendReport(getWireAddress(f.listener.index))
@@ -157,6 +159,17 @@ func TestConsentRequestIsRepeatedUntilTheTimeout(t *testing.T) {
 	f.advanceTime(5 * consentTimeout)
 	require.Equal(t, int(consentTimeout/consentCheckInterval), f.requestCount)
 	require.Zero(t, f.packetCount)
+}
+
+// The client then opens a new connection.
+func TestCheckGetsNoResponseAfterConsentTimeout(t *testing.T) {
+	f := newConsentFixture(t)
+	for _, expectedCount := range []int{1, 0} {
+		f.responseCount = 0
+		f.sendCheck(offeredAgent, true, f.newAddress)
+		f.advanceTime(consentTimeout)
+		require.Equal(t, expectedCount, f.responseCount)
+	}
 }
 
 // The ports of the earlier generation continue their checks after an ICE restart.
