@@ -52,6 +52,24 @@ func TestFirstCheckAfterMediaStopsUsesOtherTURNServer(t *testing.T) {
 	}
 }
 
+func TestOnlyProbeSinceTheChangeReturnsToEarlierTURNServer(t *testing.T) {
+	h, _ := startConnected(t)
+	h.engine.environment.config.RequireTURN = true
+	connected := h.engine.media.getConnectedTransport()
+	selector, selected, standby := newRelayedSelector(h)
+	defer selector.host.mutex.Unlock()
+	changed := &route{allocation: selected, selectionTime: h.now, unansweredSince: h.now, lastCheckTime: h.now}
+	selector.routes[connected.remote] = changed
+	answerProbe := func(sendTime time.Duration) {
+		response := new(ice.Codec).AppendResponse(nil, connected.createTransactionID(sendTime), connected.remote, connected.description.credentials.Password)
+		selector.handleDatagram(h.now, standby, connected.remote, response)
+	}
+	answerProbe(h.now - time.Millisecond)
+	require.Same(t, selected, changed.allocation)
+	answerProbe(h.now)
+	require.Same(t, standby, changed.allocation)
+}
+
 func TestKeepaliveJustBeforeSilenceTimeoutDoesNotDelayNextCheck(t *testing.T) {
 	h, _ := startConnected(t)
 	h.engine.environment.config.RequireTURN = true

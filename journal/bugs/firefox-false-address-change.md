@@ -6,7 +6,7 @@
 
 **Cause.** Firefox nominates every candidate pair with its first check. The check over TCP comes a round trip after the one over UDP, and the forwarder followed the last nomination. It then took the ICE-TCP bridge's address for a new address of the client, and announced that. A second interface or IP version has the same effect.
 
-**Fix.** Among such nominations of one ICE generation, the forwarder keeps the candidate with the highest `PRIORITY`, as the browser does, and announces no change between them. A NAT's change keeps the priority, so it is still followed. If the better path works in one direction only, the client's DTLS or RTCP packets move the session. Announcements compare the client's own IP address, so a change between UDP, TCP and the cluster's TURN servers causes none.
+**Fix.** Among such nominations of one ICE generation, the forwarder keeps the candidate with the highest `PRIORITY`, as the browser does, and announces no change between them. A NAT's change keeps the priority, so it is still followed. A path counts only [once it has answered](firefox-keeps-one-way-path.md). Announcements compare the client's own IP address, so a change between UDP, TCP and the cluster's TURN servers causes none.
 
 **Result.** On real processes at 80 ms, 3 joins and 3 drains caused 6 reconnections before, and none after. At 600 ms there was none, and the longest gap was 226 ms.
 

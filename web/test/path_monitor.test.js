@@ -107,5 +107,6 @@ test('a silence of less than two round trips may be a stall of TCP', () => {
     return [undefined, 0.15, 0.6].map((roundTripTime) => monitor.mayBeTCPStall(buildStatistics(roundTripTime)));
   };
   assert.deepEqual(observeSilence(500), [false, false, true]);
-  assert.deepEqual(observeSilence(1000), [false, false, false]);
+  assert.deepEqual(observeSilence(500), [false, false, true]);
+  assert.deepEqual(observeSilence(250), [false, false, false]);
 });
