@@ -21,7 +21,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/stdlib"
 	"golang.org/x/sync/semaphore"
-	_ "modernc.org/sqlite" // It registers the driver.
+	"modernc.org/sqlite"
 
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/textfile"
@@ -80,7 +80,11 @@ func openEmbedded(cluster *config.Cluster) (*sql.DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	return sql.Open("sqlite", (&url.URL{Scheme: "file", OmitHost: true, Path: filepath.ToSlash(path), RawQuery: embeddedOptions}).String())
+	connector, err := sqlite.NewConnector((&url.URL{Scheme: "file", OmitHost: true, Path: filepath.ToSlash(path), RawQuery: embeddedOptions}).String())
+	if err != nil {
+		return nil, err
+	}
+	return sql.OpenDB(embeddedConnector{connector, path}), nil
 }
 
 // sslModePattern matches a URL or a list of keywords whose sslmode has a value.

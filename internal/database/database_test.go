@@ -126,3 +126,22 @@ func TestInvalidURLIsRefusedWithoutItsPassword(t *testing.T) {
 		require.NotContains(t, err.Error(), "hunter")
 	}
 }
+
+func TestOpenDatabaseUsesTheFileThatReplacesARemovedOne(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "history.db")
+	cluster := &config.Cluster{History: config.History{EmbeddedFile: path}}
+	insertLesson := func(opened *database.Database, meetingID string) error {
+		return opened.RunTransaction(t.Context(), func(transaction *database.Transaction) error { return insertLessons(t, transaction, meetingID) })
+	}
+	running := databasetest.Open(t, cluster)
+	require.NoError(t, insertLesson(running, "removed"))
+	for _, suffix := range []string{"", "-wal", "-shm"} {
+		require.NoError(t, os.Remove(path+suffix))
+	}
+	restored := databasetest.Open(t, cluster)
+	require.NoError(t, insertLesson(restored, "restored"))
+
+	require.NoError(t, insertLesson(running, "written"))
+	require.Equal(t, []string{"restored", "written"}, listMeetingIDs(t, running))
+	require.Equal(t, []string{"restored", "written"}, listMeetingIDs(t, databasetest.Open(t, cluster)))
+}
