@@ -43,3 +43,28 @@ These tests had not been seen to fail. Each did with its fix removed:
 | `TestRestoreKeepsRevocationsOfReplacedStore` | `writeRevocations` | The revocation is missing |
 
 For [prefix-omits-unregistered-names](../bugs/prefix-omits-unregistered-names.md), the same tester changed four tests, which need another reader. `TestPrefixOmitsSchoolWhoseNameContinuesIt` and `TestPrefixCoversIDWhosePeriodFollowsNoSchoolName` now register the schools that they expect to be omitted. `TestListOfSchedulesStaysWithinItsCallersPrefix` and `TestPrefixSelectsTheMeetingsOfItsToken` pass the omitted names. No assertion was removed.
+
+## Changes with store checksums, commands and the token cutoff
+
+The model tester `verify-history-3` read these.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestMigrationDetectsCorruptKeyBesideDivergedLog` | No longer expected to fail. It requires a refusal, and the right keys after a repair | Right: two differing copies cannot show which is intact. The setup is the same, and the open case has its own expected failure |
+| `TestErasureLeavesOnlyItsOwnRecord`, `TestReplayIncludesEventsBeforeSlowClusterClock`, `TestRejectedEventIsSetAsideAndResent`, `TestMigratedEventsKeepTheirIDsAndDeliveryState` | `ContinueCommand` replaces `Replay` and `Resend` | The same assertions |
+| `TestReplayOfExpiredEventsIsRefused` | It calls only `CheckReplay` | Weaker: it no longer shows that a replay makes that check. `TestReplayOfExpiredEventsIsRefusedWithoutEffect` now does |
+| `TestRestoreKeepsRevocationsOfReplacedStore` | It expects the key of the corrected cutoff too | As strict: the list is exact |
+| `TestRunningMemberServesNoFlippedKey` | No longer expected to fail | The same steps and assertion |
+| `TestBackupOmitsFlippedBitWithoutThirdCopy`, `TestSeedAvoidsSourceMembersWithFlippedBit`, `flipBit` | The setup stops checkpoints, and changes no reused page | No assertion was removed, and the first also checks its precondition |
+| `TestInvalidURLIsRefusedWithoutItsPassword` | Two more URLs | Stricter |
+
+These tests had not been seen to fail. Each did with its mutation:
+
+| Test | Mutation |
+|---|---|
+| `TestRestoreRefusesDatabaseOfAnotherGenerationWithTheSameNumber` | `Contains` ignores the IDs. The selected tests of restores passed when the copier stored none, so `TestCursorKeepsTheIDOfEachGeneration` is new |
+| `TestReportCatchesUpWithDowntimeAndReturnsToItsPeak` | No catch-up; a peak that follows a slow clock |
+| `TestStartWithSlowClockKeepsThePeakTime` | The peak is not recorded |
+| `TestInProcessClientReadsNoFlippedValue` | The client has no guard |
+| `TestOnlyAnEntryThatMayBecomeReadableRepeatsTheSearch` | A corrupt entry repeats the search; it hides another error |
+| `TestMigrationDetectsCorruptKeyBesideDivergedLog` | The other log's diverged entries are not dropped |

@@ -89,3 +89,22 @@ func TestReplayRepeatsErasureAndRetention(t *testing.T) {
 		require.Equal(t, 48*time.Hour, retention)
 	})
 }
+
+func TestCursorKeepsTheIDOfEachGeneration(t *testing.T) {
+	t.Parallel()
+	databasetest.RunWithEachEngine(t, func(t *testing.T, cluster *config.Cluster) {
+		f, expected := newFixture(t, cluster), map[uint64]string{}
+		for _, number := range []uint64{2, 3} {
+			f.replaceGeneration(number)
+			entry, err := f.client.ReadEntry(t.Context(), store.GenerationIDKey)
+			require.NoError(t, err)
+			expected[number] = string(entry.Value)
+			stopWorker := eventstest.StartWorker(t, f.Run)
+			f.waitUntilCurrent()
+			stopWorker()
+		}
+		_, cursor, err := f.readCursor(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, expected, cursor.GenerationIDs)
+	})
+}

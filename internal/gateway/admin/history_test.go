@@ -121,3 +121,19 @@ func TestFailoverUndoesNoPruneReplayOrDiscard(t *testing.T) {
 	_, err = client.ReadAudit(t.Context(), "art", PageRequest{})
 	assert.True(t, HasErrorCode(err, CodeNotFound), err)
 }
+
+func TestReplayOfExpiredEventsIsRefusedWithoutEffect(t *testing.T) {
+	t.Parallel()
+	client, caller := startTestClient(t), &auth.Caller{ID: "operator"}
+	client.environment.Config.Gateway.WebhookURL = "https://portal.example"
+	commitJoins(t, client, "first")
+	require.NoError(t, client.callHistory(t.Context(), func(ctx context.Context, tables *eventdb.Tables) error {
+		_, _, err := tables.ExpireQueue(ctx, time.Now().AddDate(1, 0, 0), time.Hour, time.Hour)
+		return err
+	}))
+	_, err := client.ReplayEvents(t.Context(), caller, time.Now().Add(-time.Hour))
+	require.ErrorContains(t, err, "have expired")
+	audit, err := client.ReadFleetAudit(t.Context(), PageRequest{})
+	require.NoError(t, err)
+	require.Empty(t, audit.Items)
+}
