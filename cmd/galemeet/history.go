@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +20,7 @@ func newHistoryCommand() *cobra.Command {
 	command.AddCommand(
 		newRetentionCommand(flags, eventdb.HistoryRetention, "history", "attendance and audit records"),
 		newEraseCommand(flags),
+		newConfirmTimeCommand(flags),
 		completeCountCommand(flags, &cobra.Command{
 			Use: "import FILE", Short: "Copy an embedded database into the empty one that the cluster file selects", Args: cobra.ExactArgs(1),
 		}, "imported_record_count", "Imported %d records\n", func(ctx context.Context, client *admin.Client, arguments []string) (int64, error) {
@@ -54,6 +56,25 @@ func newRetentionCommand(flags *adminFlags, kind eventdb.RetentionKind, groupNam
 		return map[string]float64{"retention_days": retention.Hours() / 24}, err
 	}, func(output io.Writer, result map[string]float64) error {
 		_, err := fmt.Fprintf(output, "The retention is %g days\n", result["retention_days"])
+		return err
+	})
+}
+
+func newConfirmTimeCommand(flags *adminFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use: "confirm-time TIME", Short: "Count a downtime toward the retentions at once",
+		Long: "Confirm that TIME has passed, so that the history, the recordings and the schedules expire up to it.\n" +
+			"Otherwise a downtime counts only gradually, because the global controllers cannot tell it from a start with a fast clock.",
+		Example: "  galemeet history confirm-time 2030-09-02T08:00:00+02:00", Args: cobra.ExactArgs(1),
+	}
+	return completeAdminCommand(flags, command, func(ctx context.Context, client *admin.Client, arguments []string) (map[string]time.Time, error) {
+		pastTime, err := time.Parse(time.RFC3339, arguments[0])
+		if err != nil {
+			return nil, fmt.Errorf("TIME is %q; expected one such as 2030-09-02T08:00:00+02:00", arguments[0])
+		}
+		return map[string]time.Time{"confirmed_time": pastTime}, client.ConfirmPastTime(ctx, operatorCaller, pastTime)
+	}, func(output io.Writer, result map[string]time.Time) error {
+		_, err := fmt.Fprintf(output, "Confirmed %s\n", result["confirmed_time"].Format(time.RFC3339))
 		return err
 	})
 }

@@ -14,12 +14,23 @@ import (
 type reportLimiter struct {
 	// peakTime is the latest time that the cluster has reported, or zero for a new store.
 	peakTime time.Time
-	// bootTime is that of the last call of limitReport, or of the start.
+	// bootTime is that of the last call of limitReport, of the last raised peak, or of the start.
 	bootTime time.Duration
 }
 
+func (l *reportLimiter) computeLimit(bootTime time.Duration) time.Time {
+	return l.peakTime.Add(2 * (bootTime - l.bootTime))
+}
+
+// raisePeak continues from storedTime if that exceeds the limit.
+func (l *reportLimiter) raisePeak(storedTime time.Time, bootTime time.Duration) {
+	if !l.peakTime.IsZero() && storedTime.After(l.computeLimit(bootTime)) {
+		l.peakTime, l.bootTime = storedTime, bootTime
+	}
+}
+
 func (l *reportLimiter) limitReport(wallTime time.Time, bootTime time.Duration) time.Time {
-	if limit := l.peakTime.Add(2 * (bootTime - l.bootTime)); !l.peakTime.IsZero() && wallTime.After(limit) {
+	if limit := l.computeLimit(bootTime); !l.peakTime.IsZero() && wallTime.After(limit) {
 		wallTime = limit
 	}
 	if l.bootTime = bootTime; wallTime.After(l.peakTime) {
@@ -43,7 +54,7 @@ func (r *replica) exchangeClocks(ctx context.Context) error {
 	}
 	if !storedTime.IsZero() && time.Since(storedTime) > time.Hour {
 		r.environment.Logger.Warn("the wall clock is far ahead of the store's last time; if it is right, events, recordings and schedules expire late "+
-			"until the cluster has run for as long", "stored_time", storedTime)
+			"until the cluster has run for as long, or until galemeet history confirm-time", "stored_time", storedTime)
 	}
 	limiter := reportLimiter{peakTime: storedTime, bootTime: startBootTime}
 	var recordedPeakTime time.Time
@@ -53,6 +64,11 @@ func (r *replica) exchangeClocks(ctx context.Context) error {
 		if time.Since(wallTime) > time.Minute {
 			reportStep()
 		}
+		// An operator may have confirmed a later time since the start.
+		if storedTime, err = client.ReadPeakTime(ctx); err != nil {
+			return err
+		}
+		limiter.raisePeak(time.UnixMilli(min(storedTime.UnixMilli(), wallTime.UnixMilli())), clock.ReadBootTime())
 		// After a slow clock, the next start may return to the peak at once.
 		if wallTime = limiter.limitReport(wallTime, clock.ReadBootTime()); wallTime.Before(limiter.peakTime) && !limiter.peakTime.Equal(recordedPeakTime) {
 			if err := client.RecordPeakTime(ctx, limiter.peakTime); err != nil {

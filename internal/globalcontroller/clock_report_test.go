@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/node/nodetest"
 	"github.com/galewood-learning/galemeet/internal/store"
@@ -84,4 +85,33 @@ func TestStartCorrectsTheTokenCutoffOfARestoreWithFastClock(t *testing.T) {
 		corrected, err := store.ParseTokenCutoff(entry.Value)
 		return readErr == nil && err == nil && startTime.Unix() <= corrected.Current && corrected.Current <= time.Now().Unix()
 	}, time.Minute, 10*time.Millisecond)
+}
+
+func TestRunningControllerReportsTheTimeThatAnOperatorConfirms(t *testing.T) {
+	t.Parallel()
+	storedTime := time.Now().AddDate(0, 0, -3).Truncate(time.Millisecond)
+	client := startClockReports(t, storedTime)
+	waitForReportAfter := func(earlierTime time.Time) (reportedTime time.Time) {
+		require.Eventually(t, func() bool {
+			reportedTime, _ = client.ReadReportedTime(t.Context())
+			return reportedTime.After(earlierTime)
+		}, time.Minute, 10*time.Millisecond)
+		return reportedTime
+	}
+	waitForReportAfter(storedTime)
+	pastTime := storedTime.AddDate(0, 0, 1)
+	require.NoError(t, client.RecordPeakTime(t.Context(), pastTime))
+	require.WithinDuration(t, pastTime, waitForReportAfter(pastTime), 2*time.Minute)
+}
+
+func TestClusterThatRunsInSchoolHoursReportsEachDayOnTheNext(t *testing.T) {
+	const dayCount, uptime = 30, 8 * time.Hour
+	stopTime := time.Date(2030, 9, 2, 16, 0, 0, 0, time.UTC)
+	reportedTime := stopTime
+	for range dayCount {
+		stopTime = stopTime.AddDate(0, 0, 1)
+		limiter := reportLimiter{peakTime: reportedTime}
+		reportedTime = limiter.limitReport(stopTime, uptime)
+	}
+	knownbug.ExpectExcess(t, "downtime-delays-expiry", stopTime.Sub(reportedTime), 24*time.Hour, dayCount*(24*time.Hour-2*uptime))
 }

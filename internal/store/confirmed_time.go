@@ -17,12 +17,13 @@ const ClockPrefix = "clocks/"
 // ClockReportInterval separates a controller's reports. It is also the time by which a deletion by age may be late.
 const ClockReportInterval = 2 * time.Second
 
-// peakTimeKey holds a time in the same form. It was reported before a clock went back.
-const peakTimeKey = "clock-peak"
+// PeakTimeKey holds a time in the same form, to which the reports may return at once. It was reported before a clock
+// went back or a restore replaced the store, or an operator has confirmed it.
+const PeakTimeKey = "clock-peak"
 
 // RecordPeakTime keeps reportedTime for ReadPeakTime, before an earlier one replaces it. It retries until ctx ends.
 func (c *Client) RecordPeakTime(ctx context.Context, reportedTime time.Time) error {
-	return c.putTime(ctx, peakTimeKey, reportedTime)
+	return c.putTime(ctx, PeakTimeKey, reportedTime)
 }
 
 // ReadPeakTime returns the later one of ReadReportedTime and the argument of RecordPeakTime.
@@ -31,7 +32,7 @@ func (c *Client) ReadPeakTime(ctx context.Context) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, err
 	}
-	peakTime, err := c.readSecondLatestTime(ctx, peakTimeKey)
+	peakTime, err := c.readSecondLatestTime(ctx, PeakTimeKey)
 	return slices.MaxFunc([]time.Time{reportedTime, peakTime}, time.Time.Compare), err
 }
 

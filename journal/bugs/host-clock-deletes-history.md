@@ -10,6 +10,6 @@
 
 **Rejected.** Never counting a downtime: each restart and restore would prolong the retention for good. On one host, nothing else tells a downtime from a wrong clock.
 
-**Cost.** After a downtime, or the restore of an old backup, expiry and `prune` are late until the cluster has run for as long. Both log a warning above an hour.
+**Cost.** After a downtime, expiry is late until the cluster has run for as long: see [downtime-delays-expiry](downtime-delays-expiry.md).
 
 **Test.** `TestStartWithClockAheadOfTheStoreConfirmsNoLaterTime`, `TestReportCatchesUpWithDowntimeAndReturnsToItsPeak`, `TestStartWithSlowClockKeepsThePeakTime`.

@@ -18,6 +18,8 @@ const (
 	minRetention = 24 * time.Hour
 	// pruneInterval separates the deletions of Prune, so that insertions continue.
 	pruneInterval = 10 * time.Millisecond
+	// maxPruneLag bounds the period by which a successful Prune keeps more than its retention.
+	maxPruneLag = time.Hour
 )
 
 func validateRetention(retention time.Duration) error {
@@ -100,15 +102,17 @@ func (c *Client) Prune(ctx context.Context, caller *auth.Caller, retention time.
 	var command eventdb.Command
 	err = c.callHistory(ctx, func(ctx context.Context, _ *eventdb.Tables) error {
 		confirmedTime, err := c.store.ConfirmTime(ctx, time.Now())
-		if lag := time.Since(confirmedTime); err == nil && lag > time.Hour {
-			c.environment.Logger.Warn("the global controllers have not confirmed this host's time yet, so the prune keeps that much more", "lag", lag.Round(time.Minute).String())
+		if err == nil && time.Since(confirmedTime) > maxPruneLag {
+			return RejectInput(fmt.Errorf("nothing was deleted: the cluster has confirmed the time only up to %s, as after a downtime; "+
+				"if this host's clock is right, first run galemeet history confirm-time %s", confirmedTime.UTC().Format(time.RFC3339), time.Now().UTC().Format(time.RFC3339)))
 		}
 		command = eventdb.NewPruneCommand(confirmedTime.Add(-retention))
 		return err
 	})
-	if err == nil {
-		err = c.RecordChanges(ctx, caller, describeCommand(command))
+	if err != nil {
+		return 0, err
 	}
+	err = c.RecordChanges(ctx, caller, describeCommand(command))
 	for isComplete := false; !isComplete && err == nil; clock.Sleep(ctx, pruneInterval) {
 		err = c.callDatabase(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
 			var totalCount int64

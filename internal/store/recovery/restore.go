@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"time"
 
@@ -141,6 +142,7 @@ func Restore(ctx context.Context, environment *node.Environment, options Restore
 			databaseID = string(attached.KVs[0].Value)
 		}
 		writeRevocations(keys, revocations)
+		writePeakTime(keys, reportedTime)
 		if !options.KeepsAPITokens {
 			if err := revokeEarlierTokens(ctx, keys, reportedTime); err != nil {
 				return err
@@ -282,4 +284,11 @@ func writeGeneration(keys mvcc.KV, generation uint64) {
 	}
 	write.End()
 	keys.Commit()
+}
+
+// writePeakTime keeps the age of the backup from counting as a downtime. replacedTime is the reportedTime of readRevocations.
+func writePeakTime(keys mvcc.KV, replacedTime time.Time) {
+	if !replacedTime.IsZero() {
+		keys.Put([]byte(store.PeakTimeKey), strconv.AppendInt(nil, replacedTime.UnixMilli(), 10), etcdlease.NoLease)
+	}
 }

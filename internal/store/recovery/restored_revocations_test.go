@@ -66,3 +66,19 @@ func TestSlowControllerLowersNoCutoffOfRestoreOnEmptyDisk(t *testing.T) {
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, cutoff.Current, restoreTime.Unix())
 }
+
+func TestRestoreKeepsReportedTimeOfReplacedStore(t *testing.T) {
+	s := startTestStore(t, 3)
+	s.applyOperations(clientv3.OpPut(store.GenerationKey, store.FormatGeneration(store.FirstGeneration)))
+	stopTime := time.UnixMilli(time.Now().UnixMilli())
+	require.NoError(t, s.client.ReportClock(s.ctx, "global-1", stopTime.AddDate(0, 0, -30)))
+	path := s.writeBackup()
+	require.NoError(t, s.client.ReportClock(s.ctx, "global-1", stopTime))
+	s.requireKeysOn(0)
+	s.killMembers(0, 1, 2)
+	s.restoreBackup(0, path)
+	s.startMembers(startWithRecovery, 0, 1, 2)
+	peakTime, err := s.client.ReadPeakTime(s.ctx)
+	require.NoError(t, err)
+	require.Equal(t, stopTime, peakTime)
+}
