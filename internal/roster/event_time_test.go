@@ -65,6 +65,11 @@ func TestCaptionReachesMovedMemberAfterTakeoverBySlowClock(t *testing.T) {
 	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "before", DurationMs: 3000}))
 	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "after", DurationMs: 1000}))
 	require.Equal(t, []string{"after"}, w.listCaptionTexts("a"))
+
+	w.requireCode("", w.makeModeration(signaling.ActionEnableAutomaticCaptions, ""))
+	w.requireCode("", w.makeUnmute("a"))
+	require.False(t, w.NeedsTranscription(w.wallTime, w.makeCaption("a", signaling.Caption{AudioFormat: "webm", DurationMs: 3000})), "the speech began before the move")
+	require.True(t, w.NeedsTranscription(w.wallTime, w.makeCaption("a", signaling.Caption{AudioFormat: "webm", DurationMs: 1000})), "the speech began after the move")
 }
 
 // The meeting page counts a message as unread if its time is after that of the last read one.

@@ -61,9 +61,11 @@ func TestJoinIsRedirectedAfterFailedReadOfAddedLesson(t *testing.T) {
 }
 
 // idleRecorders has capacity, and starts no recorder.
-type idleRecorders struct{ Recorders }
+type idleRecorders struct{}
 
 func (idleRecorders) ReserveCapacity(context.Context, string) *signaling.Error { return nil }
+
+func (idleRecorders) PlaceRecorder(context.Context, string, int64, []string) string { return "" }
 
 func TestOwnerWithoutNotificationRefusesDisabledRecording(t *testing.T) {
 	runScheduledLesson(t, func(t *testing.T, c *fakeCluster) {
