@@ -147,6 +147,8 @@ type ProxyFrame struct {
 	// KIND_OPEN: the Assignment.meeting_id that the global leader has selected for the join. If it
 	// is empty, the callee selects among the lessons that it owns, and rejects a join for another one.
 	AssignmentKey string `protobuf:"bytes,6,opt,name=assignment_key,json=assignmentKey,proto3" json:"assignment_key,omitempty"`
+	// KIND_OPEN with assignment_key: the Assignment.epoch at that selection.
+	AssignmentEpoch uint64 `protobuf:"varint,11,opt,name=assignment_epoch,json=assignmentEpoch,proto3" json:"assignment_epoch,omitempty"`
 	// KIND_CLOSE from the caller after a timeout: the time since the client was last heard.
 	SilenceMs     uint32 `protobuf:"varint,10,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -223,6 +225,13 @@ func (x *ProxyFrame) GetAssignmentKey() string {
 		return x.AssignmentKey
 	}
 	return ""
+}
+
+func (x *ProxyFrame) GetAssignmentEpoch() uint64 {
+	if x != nil {
+		return x.AssignmentEpoch
+	}
+	return 0
 }
 
 func (x *ProxyFrame) GetSilenceMs() uint32 {
@@ -339,7 +348,7 @@ const file_galemeet_cluster_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"ProxyBatch\x127\n" +
 	"\x06frames\x18\x01 \x03(\v2\x1f.galemeet.cluster.v1.ProxyFrameR\x06frames\x122\n" +
-	"\x15silent_interval_count\x18\x02 \x01(\x05R\x13silentIntervalCount\"\xf7\x02\n" +
+	"\x15silent_interval_count\x18\x02 \x01(\x05R\x13silentIntervalCount\"\xa2\x03\n" +
 	"\n" +
 	"ProxyFrame\x128\n" +
 	"\x04kind\x18\x01 \x01(\x0e2$.galemeet.cluster.v1.ProxyFrame.KindR\x04kind\x12%\n" +
@@ -347,7 +356,8 @@ const file_galemeet_cluster_v1_gateway_proto_rawDesc = "" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12!\n" +
 	"\fgateway_name\x18\x04 \x01(\tR\vgatewayName\x12*\n" +
 	"\x11connection_age_ms\x18\x05 \x01(\rR\x0fconnectionAgeMs\x12%\n" +
-	"\x0eassignment_key\x18\x06 \x01(\tR\rassignmentKey\x12\x1d\n" +
+	"\x0eassignment_key\x18\x06 \x01(\tR\rassignmentKey\x12)\n" +
+	"\x10assignment_epoch\x18\v \x01(\x04R\x0fassignmentEpoch\x12\x1d\n" +
 	"\n" +
 	"silence_ms\x18\n" +
 	" \x01(\rR\tsilenceMs\"Y\n" +

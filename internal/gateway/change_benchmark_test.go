@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/gateway/proxy"
 )
 
@@ -47,7 +48,7 @@ func connectChangingMembers(edge *benchmarkEdge) (members []*changingMember) {
 			joins.Go(func() error {
 				owner, err := join.resolveOwner()
 				if err == nil {
-					member.upstream, err = edge.pool.Open(edge.b.Context(), owner, join.meetingID, member, join.payload, 0)
+					member.upstream, err = edge.pool.Open(edge.b.Context(), owner, &clusterpb.Assignment{MeetingId: join.meetingID}, member, join.payload, 0)
 				}
 				if err == nil && !<-member.answers {
 					return fmt.Errorf("a join of %s was refused", join.meetingID)

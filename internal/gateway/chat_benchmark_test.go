@@ -113,7 +113,7 @@ func connectWriters(edge *benchmarkEdge) (writers []*chatWriter) {
 			owner, err := join.resolveOwner()
 			require.NoError(edge.b, err)
 			writer := &chatWriter{}
-			writer.upstream, err = edge.pool.Open(edge.b.Context(), owner, join.meetingID, writer, join.payload, 0)
+			writer.upstream, err = edge.pool.Open(edge.b.Context(), owner, &clusterpb.Assignment{MeetingId: join.meetingID}, writer, join.payload, 0)
 			require.NoError(edge.b, err)
 			writers = append(writers, writer)
 		}

@@ -181,7 +181,7 @@ func (e *benchmarkEdge) startJoin(join *benchmarkJoin, answers *sync.WaitGroup) 
 	go func() {
 		owner, err := join.resolveOwner()
 		if err == nil {
-			_, err = e.pool.Open(e.b.Context(), owner, join.meetingID, join, join.payload, 0)
+			_, err = e.pool.Open(e.b.Context(), owner, &clusterpb.Assignment{MeetingId: join.meetingID}, join, join.payload, 0)
 		}
 		if err != nil {
 			join.Close(nil)

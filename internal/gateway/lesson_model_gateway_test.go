@@ -149,10 +149,10 @@ func (g *virtualGateway) EndMeeting(_ context.Context, request *clusterpb.EndMee
 	return &clusterpb.EndMeetingResponse{}, err
 }
 
-func (g *virtualGateway) Open(ctx context.Context, owner *clusterpb.Node, assignmentKey string, connection meeting.Connection, payload []byte, age time.Duration) (proxy.Upstream, error) {
+func (g *virtualGateway) Open(ctx context.Context, owner *clusterpb.Node, selected *clusterpb.Assignment, connection meeting.Connection, payload []byte, age time.Duration) (proxy.Upstream, error) {
 	var callee *virtualGateway
 	if g.cluster.update(func() { callee = g.cluster.findGateway(owner.Incarnation) }); callee != nil {
-		open := &clusterpb.ProxyFrame{Payload: payload, AssignmentKey: assignmentKey, GatewayName: g.router.gatewayName, ConnectionAgeMs: uint32(age.Milliseconds())}
+		open := &clusterpb.ProxyFrame{Payload: payload, AssignmentKey: selected.GetMeetingId(), AssignmentEpoch: selected.GetEpoch(), GatewayName: g.router.gatewayName, ConnectionAgeMs: uint32(age.Milliseconds())}
 		if upstream := callee.router.attachProxied(ctx, connection, open); upstream != nil {
 			return upstream, nil
 		}

@@ -1,12 +1,16 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/system"
 )
@@ -72,6 +76,47 @@ func TestOwnerThatIsCutOffFromLeaderTakesNoNewcomerOfAddedLesson(t *testing.T) {
 			r.startSession(modelSession{participantID: fmt.Sprint("s", index)}, nil, signaling.Join{})
 		}
 		r.advanceAndCompare(10 * time.Second)
+	})
+}
+
+// deposedLeader answers the next call with staleResponse, unless that is nil.
+type deposedLeader struct {
+	clusterpb.GlobalControllerClient
+	staleResponse *atomic.Pointer[clusterpb.AssignmentResponse]
+}
+
+func (l deposedLeader) ResolveMeeting(ctx context.Context, request *clusterpb.ResolveMeetingRequest, options ...grpc.CallOption) (*clusterpb.AssignmentResponse, error) {
+	if response := l.staleResponse.Swap(nil); response != nil {
+		return response, nil
+	}
+	return l.GlobalControllerClient.ResolveMeeting(ctx, request, options...)
+}
+
+func TestRoutingThatPrecedesAddedLessonLeadsNobodyIntoPreviousOne(t *testing.T) {
+	runWithModel(t, 0, func(r *modelRun) {
+		r.storeSchedule(nil, modelSchedule{start: time.Now().Add(-time.Hour), end: time.Now().Add(10 * time.Minute)})
+		r.requireJoin("t1", "joined")
+		staleResponse := new(atomic.Pointer[clusterpb.AssignmentResponse])
+		response, err := r.cluster.gateways[0].ResolveMeeting(r.t.Context(), &clusterpb.ResolveMeetingRequest{MeetingId: virtualMeetingID, ResolveLesson: true, LookupOnly: true})
+		require.NoError(r.t, err)
+		for _, g := range r.cluster.gateways {
+			g.router.resolver.leader = deposedLeader{g, staleResponse}
+		}
+		added := r.addLessonAfter(time.Minute)
+		time.Sleep(time.Second)
+		usedCount := 0
+		for index := range 6 {
+			for _, g := range r.cluster.gateways {
+				g.router.resolver.deleteRoutes(func(route) bool { return true })
+			}
+			staleResponse.Store(response)
+			student := r.startSession(modelSession{participantID: fmt.Sprint("s", index)}, nil, signaling.Join{})
+			require.Equal(r.t, r.lessonIDs[added], r.requireStatusAfter(4*time.Second, student, "waiting").Lesson.ID)
+			if staleResponse.Swap(nil) == nil {
+				usedCount++
+			}
+		}
+		require.Greater(r.t, usedCount, 1)
 	})
 }
 

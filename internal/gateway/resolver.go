@@ -59,7 +59,7 @@ func newResolver(leader clusterpb.GlobalControllerClient, selectShard func(lesso
 	return &resolver{leader: leader, lookups: lookupBatcher{leader: leader}, selectShard: selectShard, routes: map[string]route{}}
 }
 
-// resolveMeeting asks the global leader, once for concurrent requests about one meeting.
+// resolveMeeting asks the global leader. Concurrent requests about one meeting share their calls.
 // The error is errMeetingNotFound, a *signaling.Error for a refusal, or a failure to reach the leader.
 func (r *resolver) resolveMeeting(ctx context.Context, request *clusterpb.ResolveMeetingRequest) (*clusterpb.AssignmentResponse, error) {
 	key := request.MeetingId
@@ -78,12 +78,33 @@ func (r *resolver) resolveMeeting(ctx context.Context, request *clusterpb.Resolv
 	if request.SilentForwarder != 0 {
 		key += "/silent/" + strconv.FormatUint(request.SilentForwarder, 10) + "/" + request.SilentParticipantId
 	}
-	select {
-	case result := <-r.calls.DoChan(key, func() (any, error) { return r.callLeader(request) }):
-		return result.Val.(*clusterpb.AssignmentResponse), result.Err
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	response, isOwnCall, err := r.shareCall(ctx, key, request)
+	if !isOwnCall && lacksNamedLesson(request, response, err) {
+		// The shared call may precede an import that was acknowledged before request. Any next call starts after request.
+		response, _, err = r.shareCall(ctx, key, request)
 	}
+	return response, err
+}
+
+// shareCall returns the result of the call in flight with key. If there is none, it starts one, and isOwnCall is true.
+func (r *resolver) shareCall(ctx context.Context, key string, request *clusterpb.ResolveMeetingRequest) (response *clusterpb.AssignmentResponse, isOwnCall bool, err error) {
+	hasCalled := false
+	select {
+	case result := <-r.calls.DoChan(key, func() (any, error) {
+		hasCalled = true
+		return r.callLeader(request)
+	}):
+		return result.Val.(*clusterpb.AssignmentResponse), hasCalled, result.Err
+	case <-ctx.Done():
+		return nil, false, ctx.Err()
+	}
+}
+
+// lacksNamedLesson reports whether request is for a new session in a named lesson, and its result is not that lesson's assignment.
+// The owner cannot detect that such a result is outdated.
+func lacksNamedLesson(request *clusterpb.ResolveMeetingRequest, response *clusterpb.AssignmentResponse, err error) bool {
+	return request.LessonId != 0 && !request.LookupOnly &&
+		(errors.Is(err, errMeetingNotFound) || err == nil && response.GetAssignment().MeetingId != lesson.FormatKey(request.MeetingId, request.LessonId))
 }
 
 func (r *resolver) callLeader(request *clusterpb.ResolveMeetingRequest) (response *clusterpb.AssignmentResponse, err error) {

@@ -62,7 +62,7 @@ type leaseHolder interface {
 
 // proxyPool is implemented by proxy.Pool.
 type proxyPool interface {
-	Open(ctx context.Context, owner *clusterpb.Node, assignmentKey string, connection meeting.Connection, joinPayload []byte, connectionAge time.Duration) (proxy.Upstream, error)
+	Open(ctx context.Context, owner *clusterpb.Node, selected *clusterpb.Assignment, connection meeting.Connection, joinPayload []byte, connectionAge time.Duration) (proxy.Upstream, error)
 	RetainLinks(gateways []*clusterpb.Node)
 }
 
@@ -142,7 +142,7 @@ func (r *router) attach(ctx context.Context, connection meeting.Connection, join
 
 func (r *router) attemptAttach(ctx context.Context, connection meeting.Connection, join *joinRequest, knownOwner *clusterpb.Node, isFirst bool) (proxy.Upstream, error) {
 	if owned := r.findOwnedTarget(ctx, join); owned != nil {
-		return attachLocally(owned, connection, join)
+		return attachLocally(owned, connection, join, 0)
 	}
 	if knownOwner == nil || !isFirst {
 		if upstream, err := r.attachToStoredOwner(ctx, connection, join); upstream != nil || err != nil {
@@ -156,7 +156,7 @@ func (r *router) attemptAttach(ctx context.Context, connection meeting.Connectio
 			return nil, err
 		}
 	}
-	return r.attachRemotely(ctx, connection, join, knownOwner, "")
+	return r.attachRemotely(ctx, connection, join, knownOwner, nil)
 }
 
 // findOwnedTarget returns the lesson of join if this gateway owns it, and otherwise nil.
@@ -187,24 +187,24 @@ func (r *router) attachResolved(ctx context.Context, connection meeting.Connecti
 			return upstream, err
 		}
 	}
-	return r.attachAssigned(ctx, connection, join, response.GetAssignment(), response.GetAssignment().MeetingId)
+	return r.attachAssigned(ctx, connection, join, response.GetAssignment(), response.GetAssignment())
 }
 
-// attachAssigned passes connection to the owner of assignment, which may be this gateway. assignmentKey is as in attachRemotely.
-func (r *router) attachAssigned(ctx context.Context, connection meeting.Connection, join *joinRequest, assignment *clusterpb.Assignment, assignmentKey string) (proxy.Upstream, error) {
+// attachAssigned passes connection to the owner of assignment, which may be this gateway. selected is assignment or nil, as in attachRemotely.
+func (r *router) attachAssigned(ctx context.Context, connection meeting.Connection, join *joinRequest, assignment, selected *clusterpb.Assignment) (proxy.Upstream, error) {
 	owned := r.registry.applyAssignment(assignment)
-	if owned != nil && (assignmentKey != "" || owned.IsTargetOf(ctx, &join.claims, join.message.Join, join.needsSession())) {
-		return attachLocally(owned, connection, join)
+	if owned != nil && (selected != nil || owned.IsTargetOf(ctx, &join.claims, join.message.Join, join.needsSession())) {
+		return attachLocally(owned, connection, join, selected.GetEpoch())
 	}
-	upstream, err := r.attachRemotely(ctx, connection, join, assignment.Owner, assignmentKey)
+	upstream, err := r.attachRemotely(ctx, connection, join, assignment.Owner, selected)
 	if err == nil {
 		r.resolver.setRoute(assignment.MeetingId, assignment.Owner)
 	}
 	return upstream, err
 }
 
-// attachRemotely passes connection to owner. With an empty assignmentKey, owner takes it only if it has the lesson of join.
-func (r *router) attachRemotely(ctx context.Context, connection meeting.Connection, join *joinRequest, owner *clusterpb.Node, assignmentKey string) (proxy.Upstream, error) {
+// attachRemotely passes connection to owner. selected is the global leader's result. If it is nil, owner takes connection only if it has the lesson of join.
+func (r *router) attachRemotely(ctx context.Context, connection meeting.Connection, join *joinRequest, owner *clusterpb.Node, selected *clusterpb.Assignment) (proxy.Upstream, error) {
 	if owner == nil || owner.Name == r.gatewayName {
 		// A failed owner, or an earlier incarnation of this gateway, is still to be replaced.
 		return nil, errNotAttached
@@ -215,7 +215,7 @@ func (r *router) attachRemotely(ctx context.Context, connection meeting.Connecti
 		r.waitForNewOwner(openContext, join, owner)
 		cancelOpen()
 	}).Stop()
-	upstream, err := r.proxies.Open(openContext, owner, assignmentKey, connection, join.payload, r.registry.services.ReadClock()-join.source.OpenTime)
+	upstream, err := r.proxies.Open(openContext, owner, selected, connection, join.payload, r.registry.services.ReadClock()-join.source.OpenTime)
 	if err == nil {
 		r.resolver.setRoute(lesson.FormatKey(join.claims.MeetingID, join.getLessonID()), owner)
 	}
@@ -263,8 +263,11 @@ func (r *router) waitForNewOwner(ctx context.Context, join *joinRequest, owner *
 	}
 }
 
-func attachLocally(owned *meeting.Meeting, connection meeting.Connection, join *joinRequest) (proxy.Upstream, error) {
-	if client := owned.Attach(connection, join.source, join.claims, join.message); client != nil {
+// attachLocally takes a meeting.Source.RoutingEpoch.
+func attachLocally(owned *meeting.Meeting, connection meeting.Connection, join *joinRequest, routingEpoch uint64) (proxy.Upstream, error) {
+	source := join.source
+	source.RoutingEpoch = routingEpoch
+	if client := owned.Attach(connection, source, join.claims, join.message); client != nil {
 		return client, nil
 	}
 	return nil, errNotAttached
@@ -291,7 +294,7 @@ func (r *router) attachProxied(ctx context.Context, connection meeting.Connectio
 	if owned == nil {
 		return nil
 	}
-	upstream, _ := attachLocally(owned, connection, join)
+	upstream, _ := attachLocally(owned, connection, join, open.AssignmentEpoch)
 	return upstream
 }
 

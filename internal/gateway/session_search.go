@@ -16,7 +16,7 @@ import (
 // Both results are nil only if each of response.OtherAssignments has confirmed that it lacks the session.
 func (r *router) attachToSession(ctx context.Context, connection meeting.Connection, join *joinRequest, response *clusterpb.AssignmentResponse) (proxy.Upstream, error) {
 	for _, assignment := range append([]*clusterpb.Assignment{response.GetAssignment()}, response.OtherAssignments...) {
-		if upstream, err := r.attachAssigned(ctx, connection, join, assignment, ""); err == nil || errors.Is(err, proxy.ErrUnanswered) || ctx.Err() != nil {
+		if upstream, err := r.attachAssigned(ctx, connection, join, assignment, nil); err == nil || errors.Is(err, proxy.ErrUnanswered) || ctx.Err() != nil {
 			return upstream, err
 		}
 	}
@@ -35,7 +35,7 @@ func (r *router) attachToSession(ctx context.Context, connection meeting.Connect
 // confirmSessionAbsence reports whether the owner of assignment refuses join as that of an unknown session.
 func (r *router) confirmSessionAbsence(ctx context.Context, join *joinRequest, assignment *clusterpb.Assignment) bool {
 	probe := make(probeConnection, 1)
-	upstream, err := r.attachAssigned(ctx, probe, join, assignment, assignment.MeetingId)
+	upstream, err := r.attachAssigned(ctx, probe, join, assignment, assignment)
 	if err != nil {
 		return false
 	}

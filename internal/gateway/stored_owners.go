@@ -16,7 +16,7 @@ import (
 // Both results are nil if the cluster has no shards, or if no other gateway has the lesson of join.
 func (r *router) attachToStoredOwner(ctx context.Context, connection meeting.Connection, join *joinRequest) (proxy.Upstream, error) {
 	for _, owner := range r.cluster.readStoredOwners(ctx, join.claims.MeetingID) {
-		if upstream, err := r.attachRemotely(ctx, connection, join, owner, ""); err == nil || errors.Is(err, proxy.ErrUnanswered) {
+		if upstream, err := r.attachRemotely(ctx, connection, join, owner, nil); err == nil || errors.Is(err, proxy.ErrUnanswered) {
 			return upstream, err
 		}
 	}

@@ -39,6 +39,9 @@ type Source struct {
 	GatewayName string
 	// OpenTime is on the clock of Services.ReadClock.
 	OpenTime time.Duration
+	// RoutingEpoch is the assignment's epoch when the global leader selected it for the join, or zero if the owner has selected it.
+	// That selection can precede an edit that the owner already has: concurrent joins share a call, and a deposed leader still answers.
+	RoutingEpoch uint64
 }
 
 // Client is one connection at the meeting's owner.
@@ -114,7 +117,7 @@ func (m *Meeting) Attach(connection Connection, source Source, claims auth.Claim
 	// A client repeats a slow join. In the queue for a parse slot, that would delay its subscription.
 	client.joins.last.Store(join)
 	if !join.Join.Resume && GetNamedLessonID(&claims, join.Join) == 0 {
-		client.isRoutedToOpenLesson, client.routingEpoch = true, m.lessons.Load().epoch
+		client.isRoutedToOpenLesson, client.routingEpoch = true, cmp.Or(source.RoutingEpoch, m.lessons.Load().epoch)
 	}
 	m.tasks.Push(func() {
 		if m.isRejecting.Load() {

@@ -107,7 +107,7 @@ func (p *participant) connect(owner *Meeting) {
 	message, err := new(JoinCache).ParseMessage(p.cluster.t.Context(), encodeRequest(signaling.ClientMessage{RequestID: p.lastRequestID, Join: &p.join}))
 	require.Nil(p.cluster.t, err)
 	p.connection, p.messages = &fakeConnection{cluster: p.cluster}, nil
-	p.upstream = owner.Attach(p.connection, Source{"edge", time.Since(p.cluster.startTime) - p.connectionAge}, p.claims, message)
+	p.upstream = owner.Attach(p.connection, Source{GatewayName: "edge", OpenTime: time.Since(p.cluster.startTime) - p.connectionAge}, p.claims, message)
 }
 
 // sendJoin joins on a new connection and returns the answer.

@@ -12,7 +12,7 @@ func TestBlockedUpstreamDelaysNoOtherConnection(t *testing.T) {
 		openConnection := func(upstream recorder) (Upstream, recorder) {
 			owner.upstream = upstream
 			client := newRecorder()
-			opened, err := pool.Open(t.Context(), ownerNode, "", client, []byte("owned"), 0)
+			opened, err := pool.Open(t.Context(), ownerNode, nil, client, []byte("owned"), 0)
 			require.NoError(t, err)
 			return opened, client
 		}

@@ -77,8 +77,8 @@ type remoteClient struct {
 
 // Open passes connection, whose join message is joinPayload, to owner and waits for its
 // decision. From then on the owner's messages go to connection, which is closed if the
-// stream ends. assignmentKey may be empty. The error is ErrRejected or ErrUnanswered.
-func (p *Pool) Open(ctx context.Context, owner *clusterpb.Node, assignmentKey string, connection meeting.Connection, joinPayload []byte, connectionAge time.Duration) (Upstream, error) {
+// stream ends. selected is the assignment that the global leader has selected for the join, or nil. The error is ErrRejected or ErrUnanswered.
+func (p *Pool) Open(ctx context.Context, owner *clusterpb.Node, selected *clusterpb.Assignment, connection meeting.Connection, joinPayload []byte, connectionAge time.Duration) (Upstream, error) {
 	l := p.getLink(owner)
 	client := l.addClient(connection)
 	if client == nil {
@@ -87,7 +87,7 @@ func (p *Pool) Open(ctx context.Context, owner *clusterpb.Node, assignmentKey st
 	l.mutex.Lock()
 	l.appendFrame(&clusterpb.ProxyFrame{
 		Kind: clusterpb.ProxyFrame_KIND_OPEN, ConnectionIds: []uint64{client.id}, Payload: joinPayload,
-		AssignmentKey: assignmentKey, GatewayName: p.gatewayName, ConnectionAgeMs: uint32(connectionAge.Milliseconds()),
+		AssignmentKey: selected.GetMeetingId(), AssignmentEpoch: selected.GetEpoch(), GatewayName: p.gatewayName, ConnectionAgeMs: uint32(connectionAge.Milliseconds()),
 	})
 	l.mutex.Unlock()
 	defer context.AfterFunc(ctx, client.cancelOpen)()

@@ -103,12 +103,12 @@ func runWithOwner(t *testing.T, test func(*testing.T, *Pool, *fakeOwner)) {
 
 func TestMessagesAndClosesCrossInBothDirections(t *testing.T) {
 	runWithOwner(t, func(t *testing.T, pool *Pool, owner *fakeOwner) {
-		_, err := pool.Open(t.Context(), ownerNode, "", newRecorder(), []byte("not owned"), 0)
+		_, err := pool.Open(t.Context(), ownerNode, nil, newRecorder(), []byte("not owned"), 0)
 		require.ErrorIs(t, err, ErrRejected)
 		first, second := newRecorder(), newRecorder()
-		firstUpstream, err := pool.Open(t.Context(), ownerNode, "", first, []byte("owned"), 0)
+		firstUpstream, err := pool.Open(t.Context(), ownerNode, nil, first, []byte("owned"), 0)
 		require.NoError(t, err)
-		_, err = pool.Open(t.Context(), ownerNode, "", second, []byte("owned"), 0)
+		_, err = pool.Open(t.Context(), ownerNode, nil, second, []byte("owned"), 0)
 		require.NoError(t, err)
 		firstConnection, secondConnection := <-owner.connections, <-owner.connections
 
@@ -128,7 +128,7 @@ func TestOwnerCancelsTheJoinOfAConnectionThatHasEnded(t *testing.T) {
 	runWithOwner(t, func(t *testing.T, pool *Pool, owner *fakeOwner) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		_, err := pool.Open(ctx, ownerNode, "", newRecorder(), []byte("queued"), 0)
+		_, err := pool.Open(ctx, ownerNode, nil, newRecorder(), []byte("queued"), 0)
 		require.ErrorIs(t, err, ErrUnanswered)
 		time.Sleep(time.Second)
 		require.Len(t, owner.upstream, 1)
@@ -137,7 +137,7 @@ func TestOwnerCancelsTheJoinOfAConnectionThatHasEnded(t *testing.T) {
 
 func TestOwnerLearnsSilenceOfLostClient(t *testing.T) {
 	runWithOwner(t, func(t *testing.T, pool *Pool, owner *fakeOwner) {
-		upstream, err := pool.Open(t.Context(), ownerNode, "", newRecorder(), []byte("owned"), 0)
+		upstream, err := pool.Open(t.Context(), ownerNode, nil, newRecorder(), []byte("owned"), 0)
 		require.NoError(t, err)
 		upstream.DetachAfterSilence(18 * time.Second)
 		require.Equal(t, "18s", <-owner.upstream)
@@ -147,7 +147,7 @@ func TestOwnerLearnsSilenceOfLostClient(t *testing.T) {
 func TestEndOfStreamClosesClientsAtBothEnds(t *testing.T) {
 	runWithOwner(t, func(t *testing.T, pool *Pool, owner *fakeOwner) {
 		client := newRecorder()
-		_, err := pool.Open(t.Context(), ownerNode, "", client, []byte("owned"), 0)
+		_, err := pool.Open(t.Context(), ownerNode, nil, client, []byte("owned"), 0)
 		require.NoError(t, err)
 		pool.RetainLinks(nil)
 		require.Contains(t, <-client, `close {"error":{"code":"outcome_unknown"`)
@@ -159,12 +159,12 @@ func TestSilentOwnerLeavesOutcomeUnknownAndConnectionOpen(t *testing.T) {
 	runWithOwner(t, func(t *testing.T, pool *Pool, owner *fakeOwner) {
 		owner.isSilent.Store(true)
 		client := newRecorder()
-		_, err := pool.Open(t.Context(), ownerNode, "", client, []byte("owned"), 0)
+		_, err := pool.Open(t.Context(), ownerNode, nil, client, []byte("owned"), 0)
 		require.ErrorIs(t, err, ErrUnanswered)
 		require.Empty(t, client)
 		require.Positive(t, owner.failedPathCount.Load())
 		owner.isSilent.Store(false)
-		_, err = pool.Open(t.Context(), ownerNode, "", client, []byte("owned"), 0)
+		_, err = pool.Open(t.Context(), ownerNode, nil, client, []byte("owned"), 0)
 		require.NoError(t, err)
 	})
 }

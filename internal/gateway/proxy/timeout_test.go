@@ -17,7 +17,7 @@ import (
 
 func TestTimeoutAfterOwnersFirstMessageClosesConnection(t *testing.T) {
 	runWithOwner(t, func(t *testing.T, pool *Pool, owner *fakeOwner) {
-		_, err := pool.Open(t.Context(), ownerNode, "", newRecorder(), []byte("owned"), 0)
+		_, err := pool.Open(t.Context(), ownerNode, nil, newRecorder(), []byte("owned"), 0)
 		require.NoError(t, err)
 		ownerEnd := (<-owner.connections).(proxiedConnection)
 		// The full channel delays the owner's KIND_ACCEPT.
@@ -27,7 +27,7 @@ func TestTimeoutAfterOwnersFirstMessageClosesConnection(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		client, result := newRecorder(), make(chan error)
 		go func() {
-			_, err := pool.Open(ctx, ownerNode, "", client, []byte("owned"), 0)
+			_, err := pool.Open(ctx, ownerNode, nil, client, []byte("owned"), 0)
 			result <- err
 		}()
 		synctest.Wait()
@@ -47,7 +47,7 @@ func TestTimeoutAfterOwnersFirstMessageClosesConnection(t *testing.T) {
 func TestOwnerThatReceivesNothingClosesConnectionInTime(t *testing.T) {
 	runWithOwner(t, func(t *testing.T, pool *Pool, owner *fakeOwner) {
 		client := newRecorder()
-		_, err := pool.Open(t.Context(), ownerNode, "", client, []byte("owned"), 0)
+		_, err := pool.Open(t.Context(), ownerNode, nil, client, []byte("owned"), 0)
 		require.NoError(t, err)
 		time.Sleep(heartbeatInterval / 2)
 		owner.isDroppingInput.Store(true)
