@@ -554,7 +554,7 @@
  * @property {ChatMessage[]} [chat] Chat has chat messages in order, the receiver's own included.
  * @property {ChatPosition} [chat_position] ChatPosition comes with Chat and ChatGap. It is the value for the next Join.ChatPosition.
  * @property {SessionCheck} [session_check] SessionCheck repeats ClientMessage.SessionCheck.
- * @property {GatewayAnnouncement} [gateways] Gateways replaces the list of Joined or Waiting when that has become longer.
+ * @property {GatewayAnnouncement} [gateways] Gateways replaces the list of Joined or Waiting when that has become longer. It also follows a newcomer's first CodeOverloaded on a connection.
  * @property {Disconnections} [disconnections] Disconnections is sent after each change, and with Joined unless it is empty.
  * @property {number} [heartbeat_interval_ms] HeartbeatIntervalMs replaces HeartbeatInterval for the rest of the connection.
  * @property {ErrorBody} [error] Error without a RequestID ends the connection.
