@@ -43,3 +43,21 @@ The model tester `verify-lessons-2` read these. None had to be restored. The mod
 | `TestFallbackWithFailedRelayIsWithdrawn` expects a successor after the first failure | As strict. That exception applies once per meeting, and the old assertions now follow the second failure |
 | `accessibility.test.js` waits for the chat's rendering (4cab3940) | Right: a condition that must come true, and no assertion has changed |
 | `site.js` ends its nodes before the deletion (cd18fcd2) | Cleanup only, after the assertions |
+
+## Changes after 745102ed
+
+The model tester `verify-lessons-3` read these. None had to be restored.
+
+| Change | Verdict |
+|---|---|
+| `TestRequestsFindMeetingsThatAreNotRestoredYet` sets `NeedsSession` | Right: that request stands for a resume, for which the router sets it. The assertions are unchanged, and fail if a search for a session skips the empty lesson |
+| `TestLookupSelectsNoEmptyLessonOtherThanTheOpenOne` replaces an expected failure | Stricter: it requires "not found" instead of any other lesson, and adds the resume |
+| The proxy's fake owner can drop its input | As strict: it is unchanged unless a test sets `isDroppingInput`. Without the peer's count, the new test measures 4.1 s and fails |
+
+Three tests had never been seen to fail. Each got its bug back by a mutation:
+
+| Test | Result |
+|---|---|
+| `TestLookupSelectsNoEmptyDeletedLesson` | Fails if the lookup ignores `needs_session`, in either direction |
+| `TestCaptionReachesMovedMemberAfterTakeoverBySlowClock` | Fails if a reader's move is not converted. No caption test noticed an unconverted move of the speaker, so it now checks that too |
+| `TestOwnerWithoutNotificationRefusesDisabledRecording` | Failed without the store's read, but by a panic in its fake. It now fails at its assertion |
