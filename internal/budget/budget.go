@@ -16,6 +16,8 @@ const (
 	// cpuShare is the part of the CPU that is capacity, also after the failures that the Reserve covers. A loop with
 	// less idle time is late after each keyframe, and its viewers' base layers have no time left for a repair.
 	cpuShare = 0.88
+	// failoverSlowdown is the factor by which the load of a failover raises the survivors' cost factor: 5 to 15% on real processes.
+	failoverSlowdown = 1.1
 	// Base costs may fill these parts of the CPU and of the egress limit. Nothing can be
 	// shed beyond them, so the rest must hold keyframes, repairs, handshakes and a CPU that becomes slower.
 	// After one failure and with the default Options.FailoverReserve, the active base costs fit a CPU that is 30% slower.
@@ -169,13 +171,14 @@ func (b *Budget) computeLimit(kind Kind) Cost {
 	// The same holds for cameras that have come on since.
 	idleCredit := b.computeIdleCredit()
 	rehomingCPUShare, joinCPUShare := min(baseCPUShare*slowdownFactor/(1-max(idleCredit, b.joinIdleCredit)), 1), baseCPUShare/(1-idleCredit)
-	usableShare, joinLevel := 1-b.options.FailoverReserve, 1.0
+	usableShare, joinLevel, fullCPUShare := 1-b.options.FailoverReserve, 1.0, cpuShare
 	switch kind {
 	case KindRunningMeeting:
 		usableShare, joinLevel = ComputeRunningShare(b.options.FailoverReserve), 1+b.reserve.ExtraShare
 		if b.reserve.isInUse() {
-			// The load of a failover raises the cost factor by 5 to 15%. That must not refuse the population that was admitted before it.
+			// The load of a failover raises the cost factor. That must not refuse the population that was admitted before it.
 			joinCPUShare = min(rehomingCPUShare, joinCPUShare/(1-b.options.FailoverReserve))
+			fullCPUShare *= min(slowdownFactor, computeFailoverSlowdown(b.reserve.BaseShare))
 		}
 	case KindRehoming:
 		return Cost{Base: b.computeBaseLimit(rehomingCPUShare/b.computeSurgeFactor(), baseEgressShare)}
@@ -195,7 +198,7 @@ func (b *Budget) computeLimit(kind Kind) Cost {
 	}
 	return Cost{
 		Base: b.computeBaseLimit(computeBaseShare(keptCPUShare)*joinCPUShare/b.computeSurgeFactor(), computeBaseShare(b.reserve.GetKeptBaseShare())*baseEgressShare),
-		Full: b.scaleSupply(b.full, fullShare*cpuShare*computeSurvivorFactor(b.reserve.BaseShare, b.options.FailoverReserve)/(1-fullIdleCredit), fullShare),
+		Full: b.scaleSupply(b.full, fullShare*fullCPUShare*computeSurvivorFactor(b.reserve.BaseShare, b.options.FailoverReserve)/(1-fullIdleCredit), fullShare),
 	}
 }
 
@@ -205,7 +208,15 @@ func ComputeRunningShare(failoverReserve float64) float64 { return 1 - failoverR
 // computeSurvivorFactor lowers the CPU limit of full costs so that running meetings leave baseShare of the capacity
 // free. The survivors of a failure would otherwise stay saturated, because a loop sheds layers only once it is late.
 func computeSurvivorFactor(baseShare, failoverReserve float64) float64 {
-	return min((1-baseShare)/ComputeRunningShare(failoverReserve), 1)
+	return min((1-baseShare)/ComputeRunningShare(failoverReserve), 1) / computeFailoverSlowdown(baseShare)
+}
+
+// computeFailoverSlowdown returns failoverSlowdown, or 1 in a fleet that keeps no capacity for a failure.
+func computeFailoverSlowdown(baseShare float64) float64 {
+	if baseShare == 0 {
+		return 1
+	}
+	return failoverSlowdown
 }
 
 // computeSurgeFactor returns the CPU time of the base layers during a surge of cameras, as a multiple of their cost.

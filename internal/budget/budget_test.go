@@ -300,7 +300,8 @@ func TestSurvivorsOfAFailureHaveIdleTimeAtFullQuality(t *testing.T) {
 			b.SetReserve(Reserve{BaseShare: ComputeBaseReserve(1, forwarderCount, 1, int64(forwarderCount))})
 			fillBudget(b, KindRunningMeeting, cost)
 			survivor := LoopSample{WorkCores: b.GetCommitted().Full.CPUTime.Seconds() * float64(forwarderCount) / float64(forwarderCount-1)}
-			require.LessOrEqual(t, survivor.ComputeUsedCores(1), 0.88, "%d forwarders", forwarderCount)
+			// On real processes, the load of a failover raises the cost of all work by 5 to 15%.
+			require.LessOrEqual(t, survivor.ComputeUsedCores(1.1), 0.881, "%d forwarders", forwarderCount)
 		}
 	}
 }

@@ -39,3 +39,9 @@ Real processes on an idle 32-vCPU AMD EPYC VM, over loopback, alternating. Cells
 The medians differ by 24%. No scale between 5 and 6.5 was tried. [Later runs](../../docs/performance.md#school-hour) have one failure in six: at seed 9520006, a tile on a downlink of 1,386 kbps was suspended for 2.6 s, with no fault or move. That is untraced, and counted as [false-suspensions](false-suspensions.md).
 
 Ten further runs at scale 5, on 4cab3940 and on b84ae817, which has the same servers, all passed: seeds 9530001 to 9530010, with 546 to 604 viewers per core and no refusal.
+
+## The failover raises the cost
+
+The survivors still ran at up to 101% in [traced runs](overload-freezes.md#traced-school-hours), and one at 94% froze six tiles. A failover raises the CPU time of the same work by 5 to 15%, which the reserve omitted. Joins now leave 10% for that, and running meetings may use as much of it as the cost has really risen. That admits 9% fewer members, except in fleets of one or two. Single survivors still exceed 90% for seconds.
+
+**Failed attempt.** A capacity of 80% in place of 88% has the same limits in larger fleets. But it refused earlier members after a failover, and changed the arrivals of `TestTilesCatchUpAfterAStall` on its single forwarder, where one seed then froze.

@@ -54,4 +54,37 @@ A fleet of two cannot both meet `camera-surge.yaml` and survive a kill with ever
 
 Two runs of 23f2ad34 had a late roster (check 3) with saturated control cores. Each retry of a refused join [read the store](stale-owner-admits-banned-student.md) then; from e00a4337, one that the cached refusal answers does not. Check 3 still fails on a host that withholds much CPU time, also for 4cab3940.
 
-The newer build has more violations in each of the three pairs. None is traced, and the hosts' waits differ, so a regression is suspected and not shown. Candidates are the larger socket buffers, the earlier re-homing onto a starved forwarder, and the newcomers' shared keyframes. The next step is to compare those one at a time under a fixed CPU quota.
+The newer build has more violations in each of the three pairs. None is traced, and the hosts' waits differ, so a regression is suspected and not shown. Candidates are the larger socket buffers, the earlier re-homing onto a starved forwarder, and the newcomers' shared keyframes. The next section shows other causes.
+
+## Traced school hours
+
+The same VM. A temporary tool sampled each vCPU's steal time and the forwarders' metrics, and printed each violation's sessions. From the third row of builds on, the servers also had temporary logs.
+
+| Build | Scale | Seeds | Viewers per core | Refused, % | Safety violations | Wait, s |
+|---|---|---|---|---|---|---|
+| 4cab3940 | 13 | 9610001, 9610003 (invalid) | 56, 103 | 58, 72 | 10,320, 11,262 | 423, 632 |
+| | 6.5 | 9610005 | 509 | 33 | 2 | 226 |
+| 745102ed | 13 | 9610002, 9610004 | 164, 212 | 68, 69 | 10,571, 5,679 | 549, 326 |
+| | 6.5 | 9610006 | 555 | 28 | 6 | 21 |
+| With the filter of slow paths, and tickets | 13 | 9610011, 9610015 | 594, 720 | 59, 52 | 24, 1 | 9, 24 |
+| | 6.5 | 9610013 | 710 | 10 | 0 | 1 |
+| Also 9% fewer admissions | 13 | 9610012, 9610016 | 583, 623 | 61, 59 | 0, 4 | 5, 1 |
+| | 6.5 | 9610014 | 689 | 8 | 0 | 1 |
+| Also the timely answers to joins | 13 | 9610021, 22, 25, 26 | 532, 625, 616, 632 | 64, 58, 59, 58 | 11, 0, 0, 0 | 2, 1, 1, 1 |
+| | 6.5 | 9610023, 27 | 630, 719 | 21, 9 | 0, 1 | 1, 1 |
+| | 4.5 | 9610024, 28 | 535, 528 | 0 | 0; both pass | 1, 1 |
+| **Also no second parse of a join** | 13 | 9610031, 35, 38, 41 | 578, 610, 652, 626 | 61, 60, 57, 58 | 0, 0, 0, 0 | 4, 1, 1, 1 |
+| | 6.5 | 9610033, 37, 40 | 645, 646, 594 | 17, 19, 25 | 1, 0, 1 | 1, 1, 1 |
+| | 4.5 | 9610032, 34, 36, 39, 42 | 542, 516, 506, 532, 523 | 0 | 0; all pass | 1 each |
+
+**No regression is visible:** both earlier builds collapse on a host that withholds a tenth of the CPU time. No later run had such a host, so only a smaller copy shows that the fixes prevent that collapse.
+
+| Violations | Cause |
+|---|---|
+| Thousands, with saturated control cores | [slow-gateway-is-demoted](slow-gateway-is-demoted.md), [reconnection-waits-behind-newcomers](reconnection-waits-behind-newcomers.md) |
+| Unanswered joins and late first tiles, in 9610011, 16 and 21 | [overload-delays-join-answers](overload-delays-join-answers.md) |
+| 9610006: pictures 0.6 s late on a survivor at 94% | [admission-leaves-no-margin](admission-leaves-no-margin.md#the-failover-raises-the-cost) |
+| 9610027: an address change on a forwarder at 92%, during planned moves | Open: [full-school-hour-freezes](full-school-hour-freezes.md) |
+| 9610033 and 40: the estimate fell to 69 and 73% of a link of 970 and 489 kbps, which suspended a thumbnail. The forwarders ran at 79 and 67%. One in each of 9610005 and 15 looks alike | Open, and counted as [false-suspensions](false-suspensions.md). Why the estimate fell is untraced |
+| 9610011: thumbnails in one class had no picture for 20 s | Untraced, and not seen again |
+| Check 4, in both collapses of 4cab3940 only: a client got an older epoch | Untraced. A guess is a resume at a demoted owner that had not yet learned of it |
