@@ -226,7 +226,8 @@ func TestReleaseExitsOnCurrentStoreFormat(t *testing.T) {
 	knownbug.ExpectFailure(t, "earlier-controller-keeps-running", "the release keeps running", func(t *testing.T) {
 		c := startReleaseCluster(t, clustertest.BuildBinary(t), false)
 		localcluster.KillAll(c.Processes)
-		controllers := c.startRefusingControllers(t, clustertest.BuildRelease(t, clustertest.Releases[2]))
-		require.Zero(t, controllers[0].GetPID(), "the release keeps running")
+		for _, controller := range c.startRefusingControllers(t, clustertest.BuildRelease(t, clustertest.Releases[2])) {
+			require.Zero(t, controller.GetPID(), "the release keeps running")
+		}
 	})
 }
