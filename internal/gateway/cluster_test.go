@@ -311,6 +311,7 @@ func (c *testCluster) testScheduleAndDrain(t *testing.T) {
 	require.Regexp(t, `api/portal +drain_node:`+firstOwner+`.*\n.*api/portal +undrain_node.*\n.*api/operator +undrain_zone:north`, c.runCommand(t, "audit"))
 
 	c.callAPI(t, http.StatusOK, http.MethodPut, "/v1/drains/zones/north", "")
+	c.requireFailure(t, "north still has", "drain", "--zone", "north", "--timeout", "0s")
 	require.Equal(t, firstOwner+" takes no meetings while its zone north is draining\n", c.runCommand(t, "drain", "--node", firstOwner, "--undo"))
 	c.runCommand(t, "drain", "--zone", "north", "--undo")
 	require.Equal(t, firstOwner+" takes meetings again\n", c.runCommand(t, "drain", "--node", firstOwner, "--undo"))

@@ -104,7 +104,7 @@ func startAndWait(t testing.TB, processes ...*localcluster.Process) {
 	}
 }
 
-func (c *shardedCluster) requireFailure(t *testing.T, expected string, arguments ...string) {
+func (c *testCluster) requireFailure(t *testing.T, expected string, arguments ...string) {
 	output, err := exec.CommandContext(t.Context(), c.binary, append(arguments, "--config", c.ConfigPath)...).CombinedOutput()
 	require.Error(t, err, "%s", output)
 	require.Contains(t, string(output), expected)
