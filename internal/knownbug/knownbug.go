@@ -3,6 +3,7 @@ package knownbug
 
 import (
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"regexp"
@@ -13,6 +14,9 @@ import (
 
 // childVariable is the environment variable that names the test whose body a child process runs.
 const childVariable = "GALEMEET_KNOWN_BUG_TEST"
+
+// skipMarker is the output of a child process whose body was skipped. Its exit status is that of a success.
+const skipMarker = "the body of the known bug's test was skipped"
 
 // ExpectFailure runs body, which asserts the correct behaviour, and passes only if body fails with output that
 // matches the regular expression failurePattern. A failure of a testing.T cannot be undone, so body runs in a child
@@ -36,6 +40,11 @@ func AllowFailure(t *testing.T, bugName, failurePattern string, body func(t *tes
 func runBody(t *testing.T, bugName, failurePattern string, body func(t *testing.T)) bool {
 	t.Helper()
 	if os.Getenv(childVariable) == t.Name() {
+		defer func() {
+			if t.Skipped() {
+				fmt.Println(skipMarker)
+			}
+		}()
 		body(t)
 		return false
 	}
@@ -52,6 +61,9 @@ func runBody(t *testing.T, bugName, failurePattern string, body func(t *testing.
 	command.Env = append(os.Environ(), childVariable+"="+t.Name())
 	output, err := command.CombinedOutput()
 	if err == nil {
+		if strings.Contains(string(output), skipMarker) {
+			t.Skip(skipMarker)
+		}
 		return true
 	}
 	if failure := regexp.MustCompile(failurePattern).Find(output); failure != nil {
