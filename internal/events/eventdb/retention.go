@@ -60,6 +60,11 @@ func (t *Tables) ReadRetentionChange(ctx context.Context, kind RetentionKind) (R
 	return kind.readLastChange(ctx, t.database)
 }
 
+// ReadFleetCommitOrder returns the commit order of the newest record in the fleet's audit log, or 0.
+func (t *Tables) ReadFleetCommitOrder(ctx context.Context) (int64, error) {
+	return database.QueryValue[int64](ctx, t.database, "SELECT coalesce(max(commit_order), 0) FROM audit_events WHERE meeting_id = $1", events.FleetID)
+}
+
 func (k RetentionKind) readLastChange(ctx context.Context, querier database.Querier) (change RetentionChange, err error) {
 	prefix := k.GetAction() + ":"
 	actions, err := database.QueryRows(ctx, querier, func(action *string) []any { return []any{action, &change.CommitOrder} },

@@ -56,7 +56,7 @@ type Finisher struct {
 // Run works until ctx ends, or until a failure, which may be this gateway's alone.
 func (f *Finisher) Run(ctx context.Context) error {
 	retention, preparationErr := rate.Sometimes{Interval: retentionInterval}, f.prepareStorage(ctx)
-	var loggedRetention time.Duration
+	var loggedRetention retentionState
 	for delay := pollInterval; clock.Sleep(ctx, delay); {
 		f.synchronizeRetention(ctx, &loggedRetention)
 		dueCount, err := f.FinishDueRecordings(ctx)

@@ -48,13 +48,22 @@ func (f *Finisher) restoreRetention(ctx context.Context) (missingName string, _ 
 	return "", f.Tables.ExtendRetention(ctx, eventdb.RecordingRetention, known, logged[len(logged)-1].Retention)
 }
 
-// synchronizeRetention gives the log and the database each other's last change, unless the retention is still *lastRetention.
+// retentionState changes with each eventdb.RetentionChange, and is cheaper to read. The log needs even a change that
+// repeats the current retention, because a restored database's change that the log lacks counts as the newest.
+type retentionState struct {
+	retention        time.Duration
+	fleetCommitOrder int64
+}
+
+// synchronizeRetention gives the log and the database each other's last change, unless the database still has *lastState.
 // The next call repeats it after a failure, which the work on the recordings reports.
-func (f *Finisher) synchronizeRetention(ctx context.Context, lastRetention *time.Duration) {
+func (f *Finisher) synchronizeRetention(ctx context.Context, lastState *retentionState) {
 	ctx, cancel := context.WithTimeout(ctx, f.Tables.GetCallTimeout())
 	defer cancel()
 	retention, err := f.Tables.ReadRetention(ctx, eventdb.RecordingRetention)
-	if err != nil || retention == *lastRetention {
+	fleetCommitOrder, orderErr := f.Tables.ReadFleetCommitOrder(ctx)
+	state := retentionState{retention, fleetCommitOrder}
+	if err != nil || orderErr != nil || state == *lastState {
 		return
 	}
 	missingName, err := f.restoreRetention(ctx)
@@ -62,6 +71,6 @@ func (f *Finisher) synchronizeRetention(ctx context.Context, lastRetention *time
 		err = f.Objects.CreateObject(ctx, retentionLogName, missingName, nil)
 	}
 	if err == nil {
-		*lastRetention = retention
+		*lastState = state
 	}
 }

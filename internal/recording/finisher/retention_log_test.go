@@ -16,10 +16,14 @@ import (
 
 const day = 24 * time.Hour
 
-// changeRetention returns once Run has logged the change as entry number entryCount.
-func (f *fixture) changeRetention(retention time.Duration, entryCount int) {
+func (f *fixture) insertRetentionChange(retention time.Duration) {
 	event := roster.Event{Kind: events.KindChanged, Detail: eventdb.RecordingRetention.GetAction() + ":" + retention.String()}
 	f.insertEvents(f.setVersion(events.StoredEvent{RosterKey: events.FleetID, Event: event}))
+}
+
+// changeRetention returns once Run has logged the change as entry number entryCount.
+func (f *fixture) changeRetention(retention time.Duration, entryCount int) {
+	f.insertRetentionChange(retention)
 	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
 	defer cancel()
 	running := &Finisher{Tables: f.Tables, Objects: f.Objects, ConfirmTime: func(_ context.Context, now time.Time) (time.Time, error) {
@@ -69,5 +73,20 @@ func TestRestoredDatabaseDeletesNothingByItsShorterRetention(t *testing.T) {
 		// A later change applies, although its commit order is below that of the lost one.
 		f.changeRetention(60*day, 3)
 		requireRetention(60 * day)
+	})
+}
+
+func TestRestoredRepetitionOfARetentionDoesNotReplaceALaterChange(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var synchronized retentionState
+		for _, retention := range []time.Duration{30 * day, 30 * day, 365 * day} {
+			f.insertRetentionChange(retention)
+			f.synchronizeRetention(t.Context(), &synchronized)
+		}
+		f.revertRetention(f.lastVersion-1, 30*day)
+		f.synchronizeRetention(t.Context(), &synchronized)
+		retention, err := f.Tables.ReadRetention(t.Context(), eventdb.RecordingRetention)
+		require.NoError(t, err)
+		require.Equal(t, 365*day, retention)
 	})
 }
