@@ -51,13 +51,29 @@ func parseErasureTime(encoded []byte) int64 {
 // isCovered reports whether event precedes the erasure with scope. unixMs is its time, which decides only if the versions cannot.
 // A meeting that moves to a new shard continues above the versions of its source.
 func isCovered(scope events.ErasureScope, event *events.StoredEvent, unixMs int64) bool {
-	var lastVersion uint64
-	if len(scope.Versions) > 0 && event.Origin == clusterpb.EventOrigin_EVENT_ORIGIN_COMMIT {
-		lastVersion = scope.Versions[events.SelectShard(event.RosterKey, len(scope.Versions)-1)]
-	}
-	if lastVersion == 0 {
+	lastVersion := getLastErasedVersion(scope, event.RosterKey)
+	if lastVersion == 0 || event.Origin != clusterpb.EventOrigin_EVENT_ORIGIN_COMMIT {
 		return unixMs <= scope.UntilUnixMs
 	}
 	// A restore on an empty host can lower the generation, but raises the revision.
 	return event.RosterVersion <= lastVersion && store.GetRevision(event.RosterVersion) <= store.GetRevision(lastVersion)
+}
+
+// isRecordingCovered is isCovered for a recording's start. startVersion is 0 if it is unknown, as for a recording of b5090c41.
+func isRecordingCovered(scope events.ErasureScope, meetingID string, startVersion uint64, startUnixMs int64) bool {
+	lastVersion := getLastErasedVersion(scope, meetingID)
+	isEarlier := startVersion <= lastVersion
+	// A recording outlives a restore, which can lower the generation. Its version and its revision then disagree.
+	if startVersion == 0 || lastVersion == 0 || isEarlier != (store.GetRevision(startVersion) <= store.GetRevision(lastVersion)) {
+		return startUnixMs <= scope.UntilUnixMs
+	}
+	return isEarlier
+}
+
+// getLastErasedVersion returns 0 if scope has no version for the outbox of rosterKey.
+func getLastErasedVersion(scope events.ErasureScope, rosterKey string) uint64 {
+	if len(scope.Versions) == 0 {
+		return 0
+	}
+	return scope.Versions[events.SelectShard(rosterKey, len(scope.Versions)-1)]
 }

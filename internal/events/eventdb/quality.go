@@ -32,6 +32,10 @@ func (t *Tables) WriteQuality(ctx context.Context, rows []QualityRow) (postponed
 	// The concatenation excludes the primary key, whose use would read all sessions of an assembly for each row.
 	const isSameParticipant = "(participant_id, meeting_id || '', lesson_id) = (input.participant_id, input.meeting_id, input.lesson_id)"
 	const isNotErased = "(SELECT 1 FROM erasures WHERE participant_id = input.participant_id AND erased_ms >= input.created_ms) IS NULL"
+	formatHasSession := func(condition string) string {
+		return `coalesce((SELECT 1 FROM open_sessions WHERE ` + isSameParticipant + condition + ` LIMIT 1), (SELECT 1 FROM ended_sessions WHERE ` + isSameParticipant + condition + `
+			AND joined_ms >= (SELECT first_ms FROM lessons WHERE (meeting_id, lesson_id) = (input.meeting_id, input.lesson_id)) LIMIT 1), 0) = 1`
+	}
 	values := make([][]any, len(rows))
 	for index, row := range rows {
 		values[index] = []any{row.LessonID, int64(row.MemberIndex), row.CreatedUnixMs, row.MeetingID, row.ParticipantID, row.SummaryJSON}
@@ -41,13 +45,14 @@ func (t *Tables) WriteQuality(ctx context.Context, rows []QualityRow) (postponed
 		for index, row := range rows {
 			sessions[index] = []any{int64(index), row.LessonID, row.CreatedUnixMs, row.MeetingID, row.ParticipantID}
 		}
-		const hasSession = `coalesce((SELECT 1 FROM open_sessions WHERE ` + isSameParticipant + ` LIMIT 1), (SELECT 1 FROM ended_sessions WHERE ` + isSameParticipant + `
-			AND joined_ms >= (SELECT first_ms FROM lessons WHERE (meeting_id, lesson_id) = (input.meeting_id, input.lesson_id)) LIMIT 1), 0) = 1`
+		hasSession := formatHasSession("")
+		// A session that an erasure has left follows it, and so do its summaries, even if a slow clock has dated them.
+		followsErasures := "(" + isNotErased + " OR " + formatHasSession(" AND joined_ms <= input.created_ms") + ")"
 		// This precedes the insertion, so a session that appears between the two only repeats the write.
 		var err error
 		postponedIndexes, err = database.QueryForRows(ctx, transaction, "row_index, lesson_id, created_ms, meeting_id, participant_id", sessions,
 			func(index *int) []any { return []any{index} }, "SELECT row_index FROM input WHERE NOT "+hasSession+" AND "+isNotErased)
-		return cmp.Or(err, transaction.ExecuteForRows(ctx, columnNames, values, "INSERT INTO quality_summaries ("+columnNames+") SELECT * FROM input WHERE "+hasSession+" AND "+isNotErased+
+		return cmp.Or(err, transaction.ExecuteForRows(ctx, columnNames, values, "INSERT INTO quality_summaries ("+columnNames+") SELECT * FROM input WHERE "+hasSession+" AND "+followsErasures+
 			" ON CONFLICT (lesson_id, meeting_id, member_index, created_ms) DO UPDATE SET summary_json = excluded.summary_json"))
 	})
 	return postponedIndexes, err

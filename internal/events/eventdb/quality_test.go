@@ -56,3 +56,21 @@ func TestListFleetActionsSelectsByPrefix(t *testing.T) {
 		require.Equal(t, []string{"history_gap:a/b"}, actions)
 	})
 }
+
+func TestErasureKeepsQualityOfALaterSessionAtASlowGateway(t *testing.T) {
+	runWithTables(t, func(t *testing.T, f *fixture) {
+		// The versions admit the later session, whose times precede the erasure.
+		joinTime := startTime.Add(-time.Minute)
+		f.insertCommit(startTime, "math", eventstest.NewSession(7, "ada", joinTime, time.Hour)[0])
+		_, err := f.database.ExecuteStatement(t.Context(), "INSERT INTO erasures VALUES ('ada', $1, 0, 0)", startTime.UnixMilli())
+		require.NoError(t, err)
+		_, err = f.WriteQuality(t.Context(), []QualityRow{
+			{QualityKey: QualityKey{"math", 7, 1, "ada"}, CreatedUnixMs: joinTime.UnixMilli() - 1, SummaryJSON: "erased"},
+			{QualityKey: QualityKey{"math", 7, 2, "ada"}, CreatedUnixMs: joinTime.UnixMilli(), SummaryJSON: "later"},
+		})
+		require.NoError(t, err)
+		summaries, err := database.QueryRows(t.Context(), f.database, func(summary *string) []any { return []any{summary} }, "SELECT summary_json FROM quality_summaries")
+		require.NoError(t, err)
+		require.Equal(t, []string{"later"}, summaries)
+	})
+}

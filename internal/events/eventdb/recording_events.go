@@ -40,9 +40,11 @@ type RecordingCommand struct {
 	// MinGeneration raises the generation in the version that orders Update.
 	MinGeneration uint64 `json:"min_generation,omitempty"`
 	IsDeletion    bool   `json:"is_deletion,omitempty"`
-	// ErasedParticipantID deletes each recording that has started by ErasedUntilUnixMs, or else the event's time, once it is finished with that participant's media.
+	// ErasedParticipantID deletes each recording that has started by ErasedVersions, or else ErasedUntilUnixMs, or else the event's time, once it is finished with that participant's media.
 	ErasedParticipantID string `json:"erased_participant_id,omitempty"`
 	ErasedUntilUnixMs   int64  `json:"erased_until_unix_ms,omitempty"`
+	// ErasedVersions is events.ErasureScope.Versions.
+	ErasedVersions []uint64 `json:"erased_versions,omitempty"`
 }
 
 // BuildEvent returns the outbox's event for a command on target, which is nil for an erasure.
@@ -67,8 +69,8 @@ const titleUpdateVersion = -1 << 62
 // recordingBatch has the events of a Batch that concern recordings. Their effect does not depend on their order.
 type recordingBatch struct {
 	// keysByID has the values of recordingKeyColumns.
-	keysByID                            map[string][]any
-	changeRows, updateRows, erasureRows [][]any
+	keysByID                                                map[string][]any
+	changeRows, updateRows, erasureRows, erasureVersionRows [][]any
 	// firstUpdateVersions has the lowest version of each lesson's updates.
 	firstUpdateVersions map[lessonKey]int64
 	deletedIDs          []string
@@ -102,7 +104,10 @@ func (b *recordingBatch) addCommand(event *events.StoredEvent) error {
 		return fmt.Errorf("decode a command on a recording: %w", err)
 	}
 	if command.ErasedParticipantID != "" {
-		b.erasureRows = append(b.erasureRows, []any{command.ErasedParticipantID, cmp.Or(command.ErasedUntilUnixMs, event.UnixMs)})
+		untilMs := cmp.Or(command.ErasedUntilUnixMs, event.UnixMs)
+		versionsJSON, _ := json.Marshal(command.ErasedVersions) // It has only integers.
+		b.erasureRows = append(b.erasureRows, []any{command.ErasedParticipantID, untilMs})
+		b.erasureVersionRows = append(b.erasureVersionRows, []any{command.ErasedParticipantID, untilMs, string(versionsJSON)})
 		return nil
 	}
 	var recordingID string
@@ -146,6 +151,7 @@ func (b *recordingBatch) writeRows(ctx context.Context, transaction *database.Tr
 		setDueTimes(ctx, transaction, dueRows),
 		transaction.InsertRows(ctx, "recording_updates", "meeting_id, lesson_id, store_version, recording_id, update_json", b.updateRows),
 		transaction.InsertRows(ctx, "recording_erasures", "participant_id, erased_ms", b.erasureRows),
+		transaction.InsertRows(ctx, "recording_erasure_versions", "participant_id, erased_ms, versions_json", b.erasureVersionRows),
 	)
 	for lesson, firstVersion := range b.firstUpdateVersions {
 		err = cmp.Or(err, applyRecordingUpdates(ctx, transaction, lesson, firstVersion))
@@ -220,22 +226,33 @@ func applyRecordingUpdates(ctx context.Context, transaction *database.Transactio
 
 // deleteErasedRecordings deletes the recordings that match condition, and that have media of a participant whose erasure covers them.
 func deleteErasedRecordings(ctx context.Context, transaction *database.Transaction, condition string, argument any) (hasDeleted bool, _ error) {
-	recordingIDs, err := database.QueryRows(ctx, transaction, func(recordingID *string) []any { return []any{recordingID} },
-		`SELECT DISTINCT recording_id FROM recording_erasures JOIN recording_participants USING (participant_id) JOIN recordings USING (recording_id)
-		WHERE start_ms <= erased_ms AND `+condition, argument)
-	for _, recordingID := range recordingIDs {
-		err = cmp.Or(err, markRecordingDeleted(ctx, transaction, recordingID))
+	type candidate struct {
+		recordingID, meetingID string
+		startMs, startVersion  int64
+		scope                  events.ErasureScope
+		versionsJSON           []byte
 	}
-	return len(recordingIDs) > 0, err
+	candidates, err := database.QueryRows(ctx, transaction, func(c *candidate) []any {
+		return []any{&c.recordingID, &c.meetingID, &c.startMs, &c.startVersion, &c.scope.UntilUnixMs, &c.versionsJSON}
+	}, `SELECT recording_id, meeting_id, start_ms, coalesce((SELECT min(roster_version) FROM recording_changes WHERE recording_id = recordings.recording_id), 0),
+		erased_ms, coalesce(versions_json, '[]') FROM recording_erasures LEFT JOIN recording_erasure_versions USING (participant_id, erased_ms)
+		JOIN recording_participants USING (participant_id) JOIN recordings USING (recording_id) WHERE `+condition, argument)
+	for _, c := range candidates {
+		if err = cmp.Or(err, json.Unmarshal(c.versionsJSON, &c.scope.Versions)); err == nil && isRecordingCovered(c.scope, c.meetingID, uint64(c.startVersion), c.startMs) {
+			hasDeleted, err = true, markRecordingDeleted(ctx, transaction, c.recordingID)
+		}
+	}
+	return hasDeleted, err
 }
 
 // DeleteRecordingErasures forgets the erasures before horizon, which precedes every unexpired recording, and the updates
 // of earlier lessons that have no recording left.
 func (t *Tables) DeleteRecordingErasures(ctx context.Context, horizon time.Time) error {
 	_, err := t.database.ExecuteStatement(ctx, "DELETE FROM recording_erasures WHERE erased_ms < $1", horizon.UnixMilli())
+	_, versionsErr := t.database.ExecuteStatement(ctx, "DELETE FROM recording_erasure_versions WHERE erased_ms < $1", horizon.UnixMilli())
 	_, updatesErr := t.database.ExecuteStatement(ctx, `DELETE FROM recording_updates WHERE lesson_id < $1 AND NOT EXISTS (SELECT 1 FROM recordings
 		WHERE meeting_id = recording_updates.meeting_id AND lesson_id = recording_updates.lesson_id AND state <> 'deleted')`, horizon.UnixMilli())
-	return cmp.Or(err, updatesErr)
+	return cmp.Or(err, versionsErr, updatesErr)
 }
 
 // ListRecordingChanges returns what the lesson's roster has committed about a recording.

@@ -11,10 +11,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/events/eventstest"
+	"github.com/galewood-learning/galemeet/internal/recording"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
@@ -123,4 +125,27 @@ func TestErasureOfRecordingsUsesTheClusterTime(t *testing.T) {
 	require.NoError(t, client.EraseRecordings(t.Context(), "ada"))
 	_, err := client.GetRecording(t.Context(), running.ID)
 	require.Equal(t, ErrNoSuchRecording, err)
+}
+
+func TestErasureCoversExactlyTheEarlierRecordingsWhateverTheirClock(t *testing.T) {
+	t.Parallel()
+	client := startTestClient(t)
+	startRecording := func(startTime time.Time) string {
+		detail := fmt.Sprintf(`{"status":%q,"start_unix_ms":%d}`, signaling.RecordingRunning, startTime.UnixMilli())
+		eventstest.CommitEvents(t, client.store, "math", roster.Event{Kind: roster.EventRecording, LessonID: 1, UnixMs: startTime.UnixMilli(), Detail: detail})
+		return recording.MakeID("math", 1, startTime.UnixMilli())
+	}
+	earlierID := startRecording(time.Now().Add(time.Hour))
+	require.NoError(t, client.EraseRecordings(t.Context(), "ada"))
+	laterID := startRecording(time.Now().Add(-time.Hour))
+	require.NoError(t, client.callHistory(t.Context(), func(ctx context.Context, tables *eventdb.Tables) error {
+		for recordingID, isKept := range map[string]bool{earlierID: false, laterID: true} {
+			due := &eventdb.DueRecording{ID: recordingID, MeetingID: "math", LessonID: 1}
+			require.NoError(t, tables.FinishRecording(ctx, due, &eventdb.Recording{State: eventdb.RecordingReady}, []string{"ada"}, time.Now()))
+			found, err := tables.FindRecording(ctx, recordingID)
+			require.NoError(t, err)
+			require.Equal(t, isKept, found != nil)
+		}
+		return nil
+	}))
 }

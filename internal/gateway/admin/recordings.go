@@ -140,16 +140,16 @@ func (c *Client) EraseRecordings(ctx context.Context, participantID string) erro
 	if err := auth.ValidateID("participant ID", participantID); err != nil {
 		return RejectInput(err)
 	}
-	// The caller's clock alone must not decide which recordings are deleted.
-	var clusterTime time.Time
-	err := c.callDatabase(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
-		clusterTime, err = tables.ReadClusterTime(ctx, c.outbox)
+	var erasure Change
+	err := c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) (err error) {
+		erasure, err = c.describeErasure(ctx, tables, participantID)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return c.commitRecordingCommand(ctx, eventdb.RecordingCommand{ErasedParticipantID: participantID, ErasedUntilUnixMs: clusterTime.UnixMilli()}, nil, readNoResult)
+	command := eventdb.RecordingCommand{ErasedParticipantID: participantID, ErasedUntilUnixMs: max(erasure.UnixMs, erasure.Erasure.UntilUnixMs), ErasedVersions: erasure.Erasure.Versions}
+	return c.commitRecordingCommand(ctx, command, nil, readNoResult)
 }
 
 // CheckRecordingStopped refuses the deletion of a recording that is running or paused. A stopped one never runs again.
@@ -222,7 +222,7 @@ func (c *Client) OpenRecording(ctx context.Context, target *eventdb.Recording) (
 	if err == nil {
 		media.Index, err = recording.ReadIndex(ctx, objects, target.ID, target.IndexName)
 	}
-	if errors.Is(err, recording.ErrCorruptIndex) {
+	if errors.Is(err, recording.ErrCorruptIndex) || err != nil && objects != nil && recording.LacksOnlyIndex(ctx, objects, target.ID, target.IndexName, target.ByteCount) {
 		dueErr := c.callDatabase(ctx, func(ctx context.Context, tables *eventdb.Tables) error {
 			return tables.PostponeRecording(ctx, target.ID, 0)
 		})
