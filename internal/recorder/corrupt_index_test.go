@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/internal/recording"
 	"github.com/galewood-learning/galemeet/internal/recording/storage"
 )
 
@@ -28,4 +29,39 @@ func TestCorruptIndexIsRebuiltFromTheSegments(t *testing.T) {
 	token, err := c.keyring.IssuePlaybackToken(recordingID, "north.math", "", time.Now().Add(time.Hour))
 	require.NoError(t, err)
 	require.Contains(t, c.waitForResponse("GET", "/playback/"+token+"/manifest.json", "", `"tracks"`), `"audio-1"`)
+}
+
+func TestEmptyOrMissingIndexIsRebuiltAlthoughItIsCached(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, 1)
+	recordingID := c.recordLesson("north.math")
+	token, err := c.keyring.IssuePlaybackToken(recordingID, "north.math", "", time.Now().Add(time.Hour))
+	require.NoError(t, err)
+	manifestPath := "/playback/" + token + "/manifest.json"
+	c.waitForResponse("GET", manifestPath, "", `"tracks"`)
+	for _, corruptIndex := range []func(path string) error{func(path string) error { return os.Truncate(path, 0) }, os.Remove} {
+		paths, err := filepath.Glob(filepath.Join(filepath.Dir(c.ConfigPath), "recordings", recordingID, "*"+storage.IndexSuffix))
+		require.NoError(t, err)
+		require.NotEmpty(t, paths)
+		for _, path := range paths {
+			require.NoError(t, corruptIndex(path))
+		}
+		require.Contains(t, c.waitForResponse("GET", manifestPath, "", `"tracks"`), `"audio-1"`)
+	}
+}
+
+func TestMissingIndexIsNotRebuiltFromAnIncompleteCopy(t *testing.T) {
+	t.Parallel()
+	objects := storage.Directory(t.TempDir())
+	storeSession(t, objects, 1, 1, true)
+	stored, err := recording.WriteIndex(t.Context(), objects, "id", nil)
+	require.NoError(t, err)
+	lacksOnlyIndex := func() bool {
+		return recording.LacksOnlyIndex(t.Context(), objects, "id", stored.Name, stored.ByteCount)
+	}
+	require.False(t, lacksOnlyIndex())
+	require.NoError(t, objects.DeleteObject("id", stored.Name))
+	require.True(t, lacksOnlyIndex())
+	require.NoError(t, objects.DeleteObject("id", stored.Tracks[0].Extents[0].SegmentName))
+	require.False(t, lacksOnlyIndex())
 }

@@ -6,10 +6,8 @@ import (
 	"context"
 	"errors"
 	"os"
-	"slices"
 
 	"github.com/galewood-learning/galemeet/internal/media/opus"
-	"github.com/galewood-learning/galemeet/internal/recording/storage"
 	"github.com/galewood-learning/galemeet/internal/recording/webm"
 )
 
@@ -19,22 +17,6 @@ type exportedTrack struct {
 	IndexedTrack
 	// lostTimesMs has the start of each cluster that is missing or corrupt.
 	lostTimesMs []int64
-}
-
-// readExtent returns nil if the segment is missing or truncated, and an error if the storage fails.
-func (m *Media) readExtent(ctx context.Context, extent Extent) ([]byte, error) {
-	byteCount := countBytes(extent.Clusters)
-	content, err := m.Objects.ReadRange(ctx, m.RecordingID, extent.SegmentName, extent.Offset, byteCount)
-	if err == nil {
-		return content, nil
-	}
-	listed, listErr := m.Objects.ListObjects(ctx, m.RecordingID)
-	if listErr != nil || slices.ContainsFunc(listed, func(object storage.Object) bool {
-		return object.Name == extent.SegmentName && object.ByteCount >= extent.Offset+byteCount
-	}) {
-		return nil, err
-	}
-	return nil, nil
 }
 
 // copyTrack writes the intact clusters of track to a WebM file at path. Silence replaces lost audio, and video resumes at a keyframe.
@@ -52,22 +34,22 @@ func (m *Media) copyTrack(ctx context.Context, track *IndexedTrack, path string)
 	output := bufio.NewWriter(file)
 	_, _ = output.Write(header)
 	exported.IndexedTrack = *track
-	hasFirstCluster, needsKeyframe := false, false
+	hasFirstCluster := false
 	for extentIndex, extent := range track.Extents {
-		content, err := m.readExtent(ctx, extent)
+		content, err := m.readExtent(ctx, &extent)
 		if err != nil {
 			return exported, err
 		}
 		remainder := bytes.NewBuffer(content)
-		for _, cluster := range extent.Clusters {
+		for clusterIndex, cluster := range extent.Clusters {
 			encoded := remainder.Next(int(cluster.ByteCount))
-			isIntact := cluster.matchesContent(encoded)
-			if needsKeyframe = !isIntact || needsKeyframe && !cluster.IsKeyframe; !isIntact {
+			isLost := m.isLost(&extent.Clusters[clusterIndex])
+			if isLost {
 				exported.lostTimesMs = append(exported.lostTimesMs, cluster.TimeMs)
 			}
-			if !isIntact && track.Name.IsAudio() {
+			if isLost && track.Name.IsAudio() {
 				encoded, err = encodeSilence(track.getExtentEndMs(extentIndex) - cluster.TimeMs)
-			} else if needsKeyframe {
+			} else if !m.isDecodable(track, extentIndex, clusterIndex) {
 				continue
 			}
 			// ffmpeg starts each input at its first cluster.

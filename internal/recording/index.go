@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/galewood-learning/galemeet/internal/captions"
 	"github.com/galewood-learning/galemeet/internal/recording/storage"
@@ -86,6 +87,20 @@ func ReadIndex(ctx context.Context, objects storage.Storage, recordingID, indexN
 	}
 	err = json.Unmarshal(content, &index)
 	return index, err
+}
+
+// LacksOnlyIndex reports whether a recording lacks the index with indexName, but has segments of at least byteCount, which is StoredIndex.ByteCount.
+// With fewer, the recording may be deleted or the storage an incomplete copy, and WriteIndex would drop the rest for good.
+func LacksOnlyIndex(ctx context.Context, objects storage.Storage, recordingID, indexName string, byteCount int64) bool {
+	byteCountsByName, err := listObjectSizes(ctx, objects, recordingID)
+	var storedBytes int64
+	for name, objectBytes := range byteCountsByName {
+		if strings.HasSuffix(name, SegmentSuffix) {
+			storedBytes += objectBytes
+		}
+	}
+	_, hasIndex := byteCountsByName[indexName]
+	return err == nil && !hasIndex && storedBytes >= max(byteCount, 1)
 }
 
 // FindTrack returns the track with name, or nil.

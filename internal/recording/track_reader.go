@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/galewood-learning/galemeet/internal/media/opus"
 	"github.com/galewood-learning/galemeet/internal/recording/storage"
 	"github.com/galewood-learning/galemeet/internal/recording/webm"
 )
@@ -18,6 +19,8 @@ type Media struct {
 
 	// layouts has the *trackLayout of each *IndexedTrack that was opened, because encoding the cues of an hour takes milliseconds.
 	layouts sync.Map
+	// lostClusters has each *Cluster that was missing or corrupt at its last read.
+	lostClusters sync.Map
 }
 
 // trackLayout describes the WebM file of a track. It is immutable.
@@ -38,7 +41,7 @@ type trackReader struct {
 	loadedIndex int
 }
 
-// OpenTrack returns the WebM file of one of m.Tracks. It is not safe for concurrent use.
+// OpenTrack returns the WebM file of one of m.Tracks. Silence replaces lost audio, and video resumes at a keyframe. It is not safe for concurrent use.
 func (m *Media) OpenTrack(ctx context.Context, track *IndexedTrack) (io.ReadSeeker, error) {
 	layout, isKnown := m.layouts.Load(track)
 	if !isKnown {
@@ -94,17 +97,39 @@ func (r *trackReader) loadExtent(index int) error {
 		return nil
 	}
 	extent := &r.track.Extents[index]
-	content, err := r.media.Objects.ReadRange(r.ctx, r.media.RecordingID, extent.SegmentName, extent.Offset, countBytes(extent.Clusters))
+	content, err := r.media.readExtent(r.ctx, extent)
 	if err != nil {
 		return err
 	}
 	remainder := content
-	for _, cluster := range extent.Clusters {
-		if err := webm.SetClusterTime(remainder, cluster.TimeMs-r.track.OffsetMs); err != nil {
+	for clusterIndex, cluster := range extent.Clusters {
+		encoded := remainder[:cluster.ByteCount]
+		remainder = remainder[cluster.ByteCount:]
+		// A replacement keeps the offsets of the file.
+		if !r.media.isDecodable(r.track, index, clusterIndex) {
+			webm.WriteVoid(encoded)
+			if !r.track.Name.IsAudio() || !writePaddedSilence(encoded, r.track.getExtentEndMs(index)-cluster.TimeMs) {
+				continue
+			}
+		}
+		if err := webm.SetClusterTime(encoded, cluster.TimeMs-r.track.OffsetMs); err != nil {
 			return err
 		}
-		remainder = remainder[cluster.ByteCount:]
 	}
 	r.loaded, r.loadedIndex = content, index
 	return nil
+}
+
+// writePaddedSilence overwrites all of buffer with the longest cluster of silence up to durationMs that fits, and reports whether any does.
+func writePaddedSilence(buffer []byte, durationMs int64) bool {
+	for ; durationMs > 0; durationMs -= opus.FrameMs {
+		silence, err := encodeSilence(durationMs)
+		if paddingBytes := len(buffer) - len(silence); err == nil && (paddingBytes == 0 || paddingBytes >= webm.MinVoidBytes) {
+			if copy(buffer, silence); paddingBytes > 0 {
+				webm.WriteVoid(buffer[len(silence):])
+			}
+			return true
+		}
+	}
+	return false
 }

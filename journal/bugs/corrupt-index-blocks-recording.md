@@ -8,7 +8,7 @@
 
 **Fix.** A read verifies the digest. After a mismatch, it fails and makes the recording due, so the finisher rebuilds the index. A directory now replaces an existing index, as S3 does.
 
-**Limits.** A missing index is not rebuilt, because a restored database can list a recording that was deleted. If the rebuilt index differs, as for a recording of b5090c41, `recording_ready` repeats and the retention starts anew.
+**Limits.** A missing index is [rebuilt only from complete segments](lost-objects-block-playback.md), because a restored database can list a recording that was deleted. If the rebuilt index differs, as for a recording of b5090c41, `recording_ready` repeats and the retention starts anew.
 
 **Cost.** One SHA-256 per read of an index, which has about 1 MB per hour.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Each cluster has a CRC in its segment's header and in the index. The export replaces a lost cluster of audio with silence, resumes video at the next keyframe, writes the file, and fails with the times of the loss. In a recording of b5090c41 it can check only each cluster's size and ID.
 
-**Not changed.** A corrupt index fails the export with an error. A playback passes corrupt bytes to the player, which a refusal would stop for good at that point.
+**Not changed.** A corrupt index fails the export with an error. The playback has [its own fix](lost-objects-block-playback.md).
 
 **Cost.** About 17 bytes per cluster in both places.
 

@@ -28,6 +28,17 @@ The model tester `verify-recording-2` read these changes. It wrote none of them.
 | `TestOlderDatabaseListsNoRecordingThatWasDeletedSince` | Replaced by `TestOlderDatabaseGetsTheLaterDeletionsAndPublications` | Accepted. It also covers publications |
 | `TestRecordingGetsTheCaptionsThatItsRecorderLacks` | Also waits before the lesson's first caption | Accepted. It only adds an assertion |
 
+## Since 745102ed
+
+The model tester `verify-recording-3` read these changes. It wrote none of them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestAnyStateListsProcessingRecording` | No longer expected to fail, and a case of `TestBigBlueButtonRecordingsInEveryState` | Accepted. It keeps both queries |
+| `testSelectRecordings` | `state=any` also expects the unfinished recording | Accepted. The old expectation was that bug, and now applies to the query without `state` |
+
+The other changes follow signatures or add assertions.
+
 ## An intermittent setup
 
 `TestFailoverOfOnlyThePublishersForwarderIsAGap` hung in a full run, and its second viewer was refused in 3 of 8 repetitions. Its forwarders had 8 Mbps and a viewer reserves 4, so one could refuse a viewer while placement did not count it as full, and the class got no second one. With 60 Mbps, 15 viewers fill it, and 12 of 12 repetitions pass. The assertions are unchanged. The refusal beside idle forwarders [is fixed](../bugs/class-refused-beside-idle-forwarders.md).

@@ -119,8 +119,9 @@ func (h *Handler) openMedia(ctx context.Context, found *eventdb.Recording) (*rec
 	key := [2]string{found.ID, found.IndexName}
 	if media, isCached := h.mediaByIndex.Get(key); isCached {
 		// A restored database can list a deleted recording, whose captions are in the cached index.
-		_, err := media.Objects.ReadRange(ctx, found.ID, found.IndexName, 0, 1)
-		return media, err
+		if _, err := media.Objects.ReadRange(ctx, found.ID, found.IndexName, 0, 1); err == nil {
+			return media, nil
+		}
 	}
 	media, err := h.client.OpenRecording(ctx, found)
 	if err == nil {
@@ -148,7 +149,14 @@ func (h *Handler) serveFile(writer http.ResponseWriter, request *http.Request) e
 		return err
 	}
 	if request.PathValue("file") == manifestName {
-		index := &recording.Index{DurationMs: media.DurationMs, Gaps: media.Gaps}
+		gaps, err := media.ListGaps(request.Context())
+		if err != nil {
+			return err
+		}
+		if len(gaps) > len(media.Gaps) {
+			h.logger.Warn("a recording has segments that are missing or corrupt in the storage", "recording_id", found.ID)
+		}
+		index := &recording.Index{DurationMs: media.DurationMs, Gaps: gaps}
 		for _, track := range media.Tracks {
 			index.Tracks = append(index.Tracks, &recording.IndexedTrack{Track: track.Track, OffsetMs: track.OffsetMs, DurationMs: track.DurationMs})
 		}

@@ -78,6 +78,21 @@ func WriteCluster(output *bytes.Buffer, frames []Frame) error {
 // HasClusterID reports whether encoded starts like the output of WriteCluster.
 func HasClusterID(encoded []byte) bool { return bytes.HasPrefix(encoded, ebml.ElementCluster.Bytes()) }
 
+// MinVoidBytes is the size of an empty Void element.
+const MinVoidBytes = 2
+
+// WriteVoid overwrites all of buffer, which has at least MinVoidBytes, with an element that players skip (RFC 8794, section 11.3.2).
+func WriteVoid(buffer []byte) {
+	const shortSizeMarker = 1 << 7
+	clear(buffer)
+	size := buffer[copy(buffer, ebml.ElementVoid.Bytes()):]
+	if len(size) < longSizeBytes {
+		size[0] = shortSizeMarker | byte(len(size)-1)
+	} else {
+		binary.BigEndian.PutUint64(size, longSizeMarker|uint64(len(size)-longSizeBytes))
+	}
+}
+
 // SetClusterTime moves the output of WriteCluster at the start of encoded to timeMs.
 func SetClusterTime(encoded []byte, timeMs int64) error {
 	if len(encoded) > clusterIDBytes {

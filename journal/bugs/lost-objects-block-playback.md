@@ -1,0 +1,17 @@
+# One lost object ended a playback
+
+**Found by** the model testers `operator-8` and `verify-recording-3`.
+
+**How it showed.** A missing segment aborted the download of each track, so Chromium played nothing. A zeroed one removed 3 of 14 s without a mark. A missing index gave 503 for good, and so did an empty one while the gateway had it cached.
+
+**Cause.** The playback verified no cluster, and passed on every error of the storage. Only a digest's mismatch made a recording due, and a cached index was never read again.
+
+**Fix.** The playback shares the export's checks. Silence and Void elements of the same size replace lost clusters and the pictures that depend on them, so the file's offsets hold. The manifest marks these intervals as `freeze`. A missing index is rebuilt if the segments have the recording's whole size.
+
+**Rejected.** Rebuilding the index without the lost segment: a copy of the storage that is still running would shorten recordings for good, and a restored segment would stay unused.
+
+**Limits.** The manifest marks a corrupt segment only once that gateway has read it, so its first viewer gets unmarked silence. `gap_count` omits these gaps.
+
+**Cost.** One CRC-32 per served cluster, and one listing of the recording per manifest.
+
+**Test.** `TestPlaybackContinuesAfterALostSegmentAndMarksIt`, `TestEmptyOrMissingIndexIsRebuiltAlthoughItIsCached`, `TestMissingIndexIsNotRebuiltFromAnIncompleteCopy`.
