@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/recording"
 	"github.com/galewood-learning/galemeet/internal/recording/storage"
 )
@@ -35,8 +36,14 @@ func TestPlaybackContinuesAfterALostSegmentAndMarksIt(t *testing.T) {
 				require.NoError(t, os.WriteFile(path, readTrack(name), 0o600))
 				return runProgram(t, append([]string{"ffmpeg", "-xerror", "-i", path}, append(arguments, "-")...)...)
 			}
-			countPictures := func() int {
-				return len(decodeTrack(recording.TrackFirstCamera, "-vsync", "passthrough", "-vf", "scale=2:2,format=gray", "-f", "rawvideo")) / 4
+			countPictures := func() (visibleCount, blackCount int) {
+				brightness := decodeTrack(recording.TrackFirstCamera, "-vsync", "passthrough", "-vf", "scale=2:2,format=gray", "-f", "rawvideo")
+				for offset := 0; offset < len(brightness); offset += 4 {
+					if brightness[offset] > 8 {
+						visibleCount++
+					}
+				}
+				return visibleCount, len(brightness)/4 - visibleCount
 			}
 			listFreezes := func() (freezes []recording.Gap) {
 				gaps, err := media.ListGaps(t.Context())
@@ -48,7 +55,8 @@ func TestPlaybackContinuesAfterALostSegmentAndMarksIt(t *testing.T) {
 				}
 				return freezes
 			}
-			intactVideo, pictureCount := readTrack(recording.TrackFirstCamera), countPictures()
+			intactVideo := readTrack(recording.TrackFirstCamera)
+			pictureCount, _ := countPictures()
 			require.Empty(t, listFreezes())
 
 			// This segment has the second session's only keyframe.
@@ -63,7 +71,8 @@ func TestPlaybackContinuesAfterALostSegmentAndMarksIt(t *testing.T) {
 				require.NoError(t, os.WriteFile(path, make([]byte, len(content)), 0o600))
 			}
 			require.Len(t, readTrack(recording.TrackFirstCamera), len(intactVideo))
-			require.Equal(t, pictureCount*2/3, countPictures())
+			visibleCount, blackCount := countPictures()
+			require.Equal(t, []int{pictureCount * 2 / 3, len(extents[2].Clusters) + len(extents[3].Clusters)}, []int{visibleCount, blackCount})
 			require.InDelta(t, media.DurationMs, len(decodeTrack(recording.TrackFirstAudio, "-ar", "1000", "-f", "u8")), 100)
 			freezes := listFreezes()
 			require.Len(t, freezes, 1)
@@ -75,4 +84,19 @@ func TestPlaybackContinuesAfterALostSegmentAndMarksIt(t *testing.T) {
 			require.Empty(t, listFreezes())
 		})
 	}
+}
+
+func TestFirstManifestMarksACorruptSegment(t *testing.T) {
+	knownbug.ExpectFailure(t, "lost-objects-block-playback", "the corrupt segment has no gap", func(t *testing.T) {
+		objects := storage.Directory(t.TempDir())
+		storeSession(t, objects, 1, 1, true)
+		media := openMedia(t, objects)
+		path := filepath.Join(string(objects), "id", media.Tracks[0].Extents[0].SegmentName)
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, make([]byte, len(content)), 0o600))
+		gaps, err := media.ListGaps(t.Context())
+		require.NoError(t, err)
+		require.Greater(t, len(gaps), len(media.Gaps), "the corrupt segment has no gap")
+	})
 }

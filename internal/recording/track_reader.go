@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"slices"
@@ -41,7 +42,7 @@ type trackReader struct {
 	loadedIndex int
 }
 
-// OpenTrack returns the WebM file of one of m.Tracks. Silence replaces lost audio, and video resumes at a keyframe. It is not safe for concurrent use.
+// OpenTrack returns the WebM file of one of m.Tracks. Silence replaces lost audio, and black pictures lost video up to the next keyframe. It is not safe for concurrent use.
 func (m *Media) OpenTrack(ctx context.Context, track *IndexedTrack) (io.ReadSeeker, error) {
 	layout, isKnown := m.layouts.Load(track)
 	if !isKnown {
@@ -106,11 +107,9 @@ func (r *trackReader) loadExtent(index int) error {
 		encoded := remainder[:cluster.ByteCount]
 		remainder = remainder[cluster.ByteCount:]
 		// A replacement keeps the offsets of the file.
-		if !r.media.isDecodable(r.track, index, clusterIndex) {
-			webm.WriteVoid(encoded)
-			if !r.track.Name.IsAudio() || !writePaddedSilence(encoded, r.track.getExtentEndMs(index)-cluster.TimeMs) {
-				continue
-			}
+		if !r.media.isDecodable(r.track, index, clusterIndex) && !r.track.writeReplacement(encoded, index, clusterIndex) {
+			webm.CopyPadded(encoded, nil)
+			continue
 		}
 		if err := webm.SetClusterTime(encoded, cluster.TimeMs-r.track.OffsetMs); err != nil {
 			return err
@@ -120,16 +119,26 @@ func (r *trackReader) loadExtent(index int) error {
 	return nil
 }
 
-// writePaddedSilence overwrites all of buffer with the longest cluster of silence up to durationMs that fits, and reports whether any does.
-func writePaddedSilence(buffer []byte, durationMs int64) bool {
-	for ; durationMs > 0; durationMs -= opus.FrameMs {
-		silence, err := encodeSilence(durationMs)
-		if paddingBytes := len(buffer) - len(silence); err == nil && (paddingBytes == 0 || paddingBytes >= webm.MinVoidBytes) {
-			if copy(buffer, silence); paddingBytes > 0 {
-				webm.WriteVoid(buffer[len(silence):])
+// blackKeyframe is a VP9 picture of 32 by 18 pixels, as libvpx encodes it.
+const blackKeyframe = "\x82\x49\x83\x42\x00\x01\xf0\x01\x16\x00\x38\x24\x1c\x18\x0a\x00\x00\x30\x60\x00\x00\x27\xbf\xff\xff\xbe\xae\xf0\x00"
+
+// writeReplacement overwrites all of buffer, which has the size of a cluster of track, with silence or black pictures. It reports whether any cluster fits.
+func (t *IndexedTrack) writeReplacement(buffer []byte, extentIndex, clusterIndex int) bool {
+	clusters := t.Extents[extentIndex].Clusters
+	startMs := clusters[clusterIndex].TimeMs
+	if t.Name.IsAudio() {
+		for durationMs := t.getExtentEndMs(extentIndex) - startMs; durationMs > 0; durationMs -= opus.FrameMs {
+			if silence, err := encodeSilence(durationMs); err == nil && webm.CopyPadded(buffer, silence) {
+				return true
 			}
-			return true
 		}
+		return false
 	}
-	return false
+	// A player stalls unless the file has pictures at its start, its cues and its end.
+	frames := []webm.Frame{{IsKeyframe: true, Data: []byte(blackKeyframe)}}
+	if lastMs := t.OffsetMs + t.DurationMs - 1; extentIndex == len(t.Extents)-1 && clusterIndex == len(clusters)-1 && lastMs > startMs {
+		frames = append(frames, webm.Frame{TimeMs: lastMs - startMs, IsKeyframe: true, Data: []byte(blackKeyframe)})
+	}
+	var encoded bytes.Buffer
+	return webm.WriteCluster(&encoded, frames) == nil && webm.CopyPadded(buffer, encoded.Bytes())
 }

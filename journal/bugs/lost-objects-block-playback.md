@@ -6,7 +6,9 @@
 
 **Cause.** The playback verified no cluster, and passed on every error of the storage. Only a digest's mismatch made a recording due, and a cached index was never read again.
 
-**Fix.** The playback shares the export's checks. Silence and Void elements of the same size replace lost clusters and the pictures that depend on them, so the file's offsets hold. The manifest marks these intervals as `freeze`. A missing index is rebuilt if the segments have the recording's whole size.
+**Fix.** The playback shares the export's checks. Silence or a black keyframe, padded to the same size, replaces each lost cluster and those that depend on it, so the file's offsets hold. The manifest marks these intervals as `freeze`. A missing index is rebuilt if the segments have the recording's whole size.
+
+**Failed attempt.** Only padding in place of lost video. Chromium and Firefox then stalled if the first keyframe was lost.
 
 **Rejected.** Rebuilding the index without the lost segment: a copy of the storage that is still running would shorten recordings for good, and a restored segment would stay unused.
 
@@ -14,4 +16,4 @@
 
 **Cost.** One CRC-32 per served cluster, and one listing of the recording per manifest.
 
-**Test.** `TestPlaybackContinuesAfterALostSegmentAndMarksIt`, `TestEmptyOrMissingIndexIsRebuiltAlthoughItIsCached`, `TestMissingIndexIsNotRebuiltFromAnIncompleteCopy`.
+**Test.** `TestPlaybackContinuesAfterALostSegmentAndMarksIt`, `TestEmptyOrMissingIndexIsRebuiltAlthoughItIsCached`, `TestMissingIndexIsNotRebuiltFromAnIncompleteCopy`. `TestFirstManifestMarksACorruptSegment` is expected to fail: only a read of all media could mark it earlier.

@@ -78,11 +78,20 @@ func WriteCluster(output *bytes.Buffer, frames []Frame) error {
 // HasClusterID reports whether encoded starts like the output of WriteCluster.
 func HasClusterID(encoded []byte) bool { return bytes.HasPrefix(encoded, ebml.ElementCluster.Bytes()) }
 
-// MinVoidBytes is the size of an empty Void element.
-const MinVoidBytes = 2
+// CopyPadded overwrites all of buffer with elements and a Void element, which players skip. It changes nothing and returns false if they do not fit.
+func CopyPadded(buffer, elements []byte) bool {
+	const minVoidBytes = 2
+	paddingBytes := len(buffer) - len(elements)
+	if paddingBytes != 0 && paddingBytes < minVoidBytes {
+		return false
+	}
+	if copy(buffer, elements); paddingBytes > 0 {
+		writeVoid(buffer[len(elements):])
+	}
+	return true
+}
 
-// WriteVoid overwrites all of buffer, which has at least MinVoidBytes, with an element that players skip (RFC 8794, section 11.3.2).
-func WriteVoid(buffer []byte) {
+func writeVoid(buffer []byte) {
 	const shortSizeMarker = 1 << 7
 	clear(buffer)
 	size := buffer[copy(buffer, ebml.ElementVoid.Bytes()):]
