@@ -15,10 +15,8 @@ import (
 )
 
 func TestBigBlueButtonRecordingsInEveryState(t *testing.T) {
-	c := startCluster(t, localcluster.Options{
-		Zones:     []localcluster.Zone{{Name: "north", ForwarderCount: 1, GatewayCount: 2}},
-		Configure: func(cluster *config.Cluster) { cluster.Recording.Directory = "recordings" },
-	})
+	// Without a recorder, only a leader in the first seconds of its term accepts start_recording.
+	c := startCluster(t, localcluster.Options{Zones: []localcluster.Zone{{Name: "north", ForwarderCount: 1, GatewayCount: 2, RecorderCount: 1}}})
 	school := c.registerSchool(t, "school-1")
 	cluster, err := config.Load(c.ConfigPath)
 	require.NoError(t, err)

@@ -39,6 +39,8 @@ The model tester `verify-recording-3` read these changes. It wrote none of them.
 
 The other changes follow signatures or add assertions.
 
+`TestBigBlueButtonRecordingsInEveryState` failed once on a loaded machine. Its cluster had no recorder, so only a leader in the first 2 s of its term accepted `start_recording`. It now has one, and the same assertions.
+
 ## An intermittent setup
 
 `TestFailoverOfOnlyThePublishersForwarderIsAGap` hung in a full run, and its second viewer was refused in 3 of 8 repetitions. Its forwarders had 8 Mbps and a viewer reserves 4, so one could refuse a viewer while placement did not count it as full, and the class got no second one. With 60 Mbps, 15 viewers fill it, and 12 of 12 repetitions pass. The assertions are unchanged. The refusal beside idle forwarders [is fixed](../bugs/class-refused-beside-idle-forwarders.md).
