@@ -334,7 +334,7 @@ func TestAdoptedClientGetsOneMessageAndOthersGetAssignmentAtOnce(t *testing.T) {
 		c.setForwarders(assignForwarder(3))
 		c.advance(stepDuration)
 		require.Equal(t, []uint64{3, 2}, []uint64{findForwarder(other), findForwarder(stalled)})
-		c.advance(3 * time.Second)
+		c.advance(2500*time.Millisecond - stepDuration)
 		require.Equal(t, uint64(3), findForwarder(stalled), "a successor that does not answer delays the assignment only until the admission's timeout")
 	})
 }
