@@ -40,3 +40,19 @@ Another model read these. Figures are simulated on both builds, on seeds from 88
 | `TestSilentTURNServerFreezesDistant…` | An expected failure may now pass | Not measured | Accepted by reading: the freeze is close to its unchanged limit, and the README lists the bug |
 
 Each of these bugs has a row in the README's known issues.
+
+## Consent, nominations and TURN since 745102ed
+
+Another model read these, and checked them with 21 mutations of the forwarder, the Go client and the path monitor. Three survived, and now fail a test: a response after the consent timeout, a stale probe's response, and a TCP stall of one round trip instead of two.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `consent_test.go` | No media before consent on any port, instead of 1 s. A refusal is no consent, which replaces an expected failure | Stricter |
+| `path_selector_test.go` | The first check after a silence moves to the other server instead of probing it | As strict, with two more assertions |
+| `TestSilentTURNServerFreezesDistant…` | An expected failure must now pass. It waits for both allocations, and watches three more round trips | Stricter. Without the client's switch or the forwarder's repetition it measures 2.3 s. It still uses real time: with `-race`, 40 runs beside 24 busy loops on 2 cores took 1.43 to 1.48 s of its 2 s, so only a stall of over 0.5 s fails it |
+| `turn_probe_test.go` | A server with an unknown certificate is listed as unreachable | Confirmed. That list no longer means "down", and the page names both causes |
+| `external_turn.test.js` | Its assertions became the first of five cases | Stricter. It, `ice_restart.test.js` and `distant_turn.test.js` passed 3 of 3 runs, side by side on 4 cores |
+| `transaction_test.go` of the TURN server | Three expected failures became nine cases that must pass | Stricter |
+| `TestHandshakeFollowsThePathThatTheClientUses` | Its client sent DTLS before the ClientHello, which [hid a bug](../bugs/firefox-keeps-one-way-path.md) | Replaced by four cases, which include the earlier one |
+| `TestNominationMovesSession…` | Its client answers the consent request | The assertions are unchanged. A better path without consent must no longer move the session |
+| BigBlueButton's `state=any` | It includes the unfinished recording, which replaces an expected failure | Confirmed. The earlier list is now asserted for a request without `state` |
