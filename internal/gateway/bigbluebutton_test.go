@@ -244,6 +244,11 @@ func (s testSchool) testManageRecordings(t *testing.T, otherSchool testSchool) {
 	require.NoError(t, err)
 	defer history.Close()
 	require.Eventually(t, func() bool { return s.callAPI(t, 0, "getRecordings", "").MessageKey == "noRecordings" }, stepTimeout, pollInterval)
+	// A real recording implies a marked directory. Without a recorder, a background job marks it.
+	require.Eventually(t, func() bool {
+		_, err := os.Stat(filepath.Join(filepath.Dir(s.cluster.ConfigPath), "recordings", ".galemeet-recordings"))
+		return err == nil
+	}, stepTimeout, pollInterval)
 	for _, startUnixMs := range []int64{created.CreateTime, created.CreateTime + 1} {
 		require.NoError(t, history.RunTransaction(t.Context(), func(transaction *database.Transaction) error {
 			_, err := transaction.ExecContext(t.Context(), "INSERT INTO recordings (recording_id, meeting_id, lesson_id, start_ms, state) VALUES ($1, $2, $3, $4, 'ready')",
