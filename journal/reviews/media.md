@@ -56,3 +56,25 @@ Another model read these, and checked them with 21 mutations of the forwarder, t
 | `TestHandshakeFollowsThePathThatTheClientUses` | Its client sent DTLS before the ClientHello, which [hid a bug](../bugs/firefox-keeps-one-way-path.md) | Replaced by four cases, which include the earlier one |
 | `TestNominationMovesSession…` | Its client answers the consent request | The assertions are unchanged. A better path without consent must no longer move the session |
 | BigBlueButton's `state=any` | It includes the unfinished recording, which replaces an expected failure | Confirmed. The earlier list is now asserted for a request without `state` |
+
+## Changes since 745102ed
+
+A third model read these. None loosens a scenario, the checker or an assertion.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestTokenBucketThatAggregatesBurstsKeepsItsLayer` | 22 rates from 675 to 1,200 kbps instead of 4 | Stricter: it keeps those 4 and the assertion. Neither it nor the narrow bucket's expected failure covers 580 to 650 kbps |
+| The four expected failures in `failing_scenarios_test.go` | New | They use fixed seeds and simulated time. Three runs on an overloaded machine, with different `GOMAXPROCS`, gave identical figures |
+| `TestSurvivorsOfAFailureHaveIdleTimeAtFullQuality` | At most 0.881 cores at a cost factor of 1.1, instead of 0.88 at 1 | Stricter |
+| The load generator | Each session keeps its TLS session tickets | Accepted by reading: Chromium and Firefox [do too](../bugs/reconnection-waits-behind-newcomers.md). Its members all get the gate's priority, which is untested for Safari |
+| The gate's tests, and the meeting's fake client | A required option that recognizes no reconnection, and the join cache's parser | The assertions are unchanged |
+| `connection_slots_test.go` | The fixture records what it is sent, and names another gateway | The assertions are unchanged |
+
+**Browsers.** 745102ed and 9ad3dcfc ran side by side, each with a Chromium camera and one viewer. Most conditions ran once.
+
+| Condition | 745102ed → 9ad3dcfc |
+|---|---|
+| 0.5 to 5% loss, up to 40 ms of jitter, round trips of 160 ms (Chromium) and 240 ms (Firefox) | Both keep 720p, with concealed audio within 0.5 percentage points of each other |
+| `tbf` at 900 and 1,000 kbps, 35 s | 39 → 2 keyframes |
+| 14 upshifts from 360p on an unlimited downlink, while the uplink stalls for 400 ms of each second | 2 → 3 pass through 180p |
+| `tbf` at 820 kbps, soon after the camera's start | Both can stay at 180p for the whole 15 to 25 s, although the 360p stream has about 420 kbps. Two traces had the right estimate. The probable cause is the mean size of the first keyframes, which only another keyframe updates |
