@@ -1088,20 +1088,23 @@ func (x *ChatRecord_Message) GetRoom() uint32 {
 }
 
 type CaptionsRecord_Caption struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	SpeakerId     string                 `protobuf:"bytes,2,opt,name=speaker_id,json=speakerId,proto3" json:"speaker_id,omitempty"`
-	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Text          string                 `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
-	Automatic     bool                   `protobuf:"varint,5,opt,name=automatic,proto3" json:"automatic,omitempty"`
-	Room          uint32                 `protobuf:"varint,6,opt,name=room,proto3" json:"room,omitempty"`
-	StartUnixMs   int64                  `protobuf:"varint,7,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
-	DurationMs    int64                  `protobuf:"varint,8,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
-	Version       uint64                 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
-	UnixMs        int64                  `protobuf:"varint,10,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	Recorded      bool                   `protobuf:"varint,12,opt,name=recorded,proto3" json:"recorded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	SpeakerId   string                 `protobuf:"bytes,2,opt,name=speaker_id,json=speakerId,proto3" json:"speaker_id,omitempty"`
+	Name        string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Text        string                 `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
+	Automatic   bool                   `protobuf:"varint,5,opt,name=automatic,proto3" json:"automatic,omitempty"`
+	Room        uint32                 `protobuf:"varint,6,opt,name=room,proto3" json:"room,omitempty"`
+	StartUnixMs int64                  `protobuf:"varint,7,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
+	DurationMs  int64                  `protobuf:"varint,8,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	Version     uint64                 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
+	UnixMs      int64                  `protobuf:"varint,10,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	Recorded    bool                   `protobuf:"varint,12,opt,name=recorded,proto3" json:"recorded,omitempty"`
+	// The roster's version when the caption's owner loaded it, and how far that owner's clock was behind.
+	ClockLoadedVersion uint64 `protobuf:"varint,13,opt,name=clock_loaded_version,json=clockLoadedVersion,proto3" json:"clock_loaded_version,omitempty"`
+	ClockLagMs         int64  `protobuf:"varint,14,opt,name=clock_lag_ms,json=clockLagMs,proto3" json:"clock_lag_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CaptionsRecord_Caption) Reset() {
@@ -1211,6 +1214,20 @@ func (x *CaptionsRecord_Caption) GetRecorded() bool {
 	return false
 }
 
+func (x *CaptionsRecord_Caption) GetClockLoadedVersion() uint64 {
+	if x != nil {
+		return x.ClockLoadedVersion
+	}
+	return 0
+}
+
+func (x *CaptionsRecord_Caption) GetClockLagMs() int64 {
+	if x != nil {
+		return x.ClockLagMs
+	}
+	return 0
+}
+
 type BallotsRecord_Ballot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PollId        int64                  `protobuf:"varint,1,opt,name=poll_id,json=pollId,proto3" json:"poll_id,omitempty"`
@@ -1313,8 +1330,10 @@ type ParticipantRecord_Session struct {
 	LastCaptionRequestId            uint64                 `protobuf:"varint,80,opt,name=last_caption_request_id,json=lastCaptionRequestId,proto3" json:"last_caption_request_id,omitempty"`
 	CaptionOutcome                  uint32                 `protobuf:"varint,81,opt,name=caption_outcome,json=captionOutcome,proto3" json:"caption_outcome,omitempty"`
 	LastCaptionVersion              uint64                 `protobuf:"varint,82,opt,name=last_caption_version,json=lastCaptionVersion,proto3" json:"last_caption_version,omitempty"`
-	unknownFields                   protoimpl.UnknownFields
-	sizeCache                       protoimpl.SizeCache
+	// How far join_unix_ms is ahead of the clock of the owner that committed the join.
+	JoinLeadMs    int64 `protobuf:"varint,83,opt,name=join_lead_ms,json=joinLeadMs,proto3" json:"join_lead_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ParticipantRecord_Session) Reset() {
@@ -1511,6 +1530,13 @@ func (x *ParticipantRecord_Session) GetCaptionOutcome() uint32 {
 func (x *ParticipantRecord_Session) GetLastCaptionVersion() uint64 {
 	if x != nil {
 		return x.LastCaptionVersion
+	}
+	return 0
+}
+
+func (x *ParticipantRecord_Session) GetJoinLeadMs() int64 {
+	if x != nil {
+		return x.JoinLeadMs
 	}
 	return 0
 }
@@ -1764,9 +1790,9 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x02to\x18\x06 \x01(\tR\x02to\x12\x17\n" +
 	"\ato_name\x18\a \x01(\tR\x06toName\x12\x1b\n" +
 	"\tall_rooms\x18\b \x01(\bR\ballRooms\x12\x12\n" +
-	"\x04room\x18\t \x01(\rR\x04room\"\x88\x03\n" +
+	"\x04room\x18\t \x01(\rR\x04room\"\xdc\x03\n" +
 	"\x0eCaptionsRecord\x12G\n" +
-	"\bcaptions\x18\x01 \x03(\v2+.galemeet.cluster.v1.CaptionsRecord.CaptionR\bcaptions\x1a\xac\x02\n" +
+	"\bcaptions\x18\x01 \x03(\v2+.galemeet.cluster.v1.CaptionsRecord.CaptionR\bcaptions\x1a\x80\x03\n" +
 	"\aCaption\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -1781,7 +1807,10 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\aversion\x18\t \x01(\x04R\aversion\x12\x17\n" +
 	"\aunix_ms\x18\n" +
 	" \x01(\x03R\x06unixMs\x12\x1a\n" +
-	"\brecorded\x18\f \x01(\bR\brecordedJ\x04\b\v\x10\f\"\xa0\x01\n" +
+	"\brecorded\x18\f \x01(\bR\brecorded\x120\n" +
+	"\x14clock_loaded_version\x18\r \x01(\x04R\x12clockLoadedVersion\x12 \n" +
+	"\fclock_lag_ms\x18\x0e \x01(\x03R\n" +
+	"clockLagMsJ\x04\b\v\x10\f\"\xa0\x01\n" +
 	"\n" +
 	"PollRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x1a\n" +
@@ -1798,7 +1827,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\vrequest_key\x18\x03 \x01(\tR\n" +
 	"requestKey\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x16\n" +
-	"\x06option\x18\x05 \x01(\rR\x06option\"\xf9\x12\n" +
+	"\x06option\x18\x05 \x01(\rR\x06option\"\x9b\x13\n" +
 	"\x11ParticipantRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1831,7 +1860,7 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
 	"room_moves\x18= \x03(\v2/.galemeet.cluster.v1.ParticipantRecord.RoomMoveR\troomMoves\x12\x1c\n" +
 	"\tcaptioner\x18P \x01(\bR\tcaptioner\x12*\n" +
-	"\x11screen_audio_only\x18Z \x01(\bR\x0fscreenAudioOnly\x1a\xf1\a\n" +
+	"\x11screen_audio_only\x18Z \x01(\bR\x0fscreenAudioOnly\x1a\x93\b\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\x13connection_sequence\x18\x02 \x01(\rR\x12connectionSequence\x12!\n" +
@@ -1860,7 +1889,9 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\fchat_refusal\x18< \x01(\rR\vchatRefusal\x125\n" +
 	"\x17last_caption_request_id\x18P \x01(\x04R\x14lastCaptionRequestId\x12'\n" +
 	"\x0fcaption_outcome\x18Q \x01(\rR\x0ecaptionOutcome\x120\n" +
-	"\x14last_caption_version\x18R \x01(\x04R\x12lastCaptionVersion\x1aL\n" +
+	"\x14last_caption_version\x18R \x01(\x04R\x12lastCaptionVersion\x12 \n" +
+	"\fjoin_lead_ms\x18S \x01(\x03R\n" +
+	"joinLeadMs\x1aL\n" +
 	"\x04Wait\x12#\n" +
 	"\rstart_version\x18\x01 \x01(\x04R\fstartVersion\x12\x1f\n" +
 	"\vend_version\x18\x02 \x01(\x04R\n" +

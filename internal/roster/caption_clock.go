@@ -1,21 +1,39 @@
 package roster
 
-import "slices"
+// ClockLag converts the times of joins and room moves to the clock of one owner, which dates the speech of its captions.
+// They differ if that clock is behind the previous owner's. The zero value converts no previous owner's time.
+type ClockLag struct {
+	// LoadedVersion is the last version of a previous owner.
+	LoadedVersion uint64
+	// LagMs is a lower bound of how far the clock was behind at the load.
+	LagMs int64
+}
 
-// captionClock converts the times of joins and room moves to this owner's clock, which dates the speech of its captions.
-// They differ if that clock is behind the previous owner's. The zero lagMs and an empty joinUnixMs convert nothing.
+// convertTime returns storedUnixMs of the commit with version on the owner's clock.
+func (l ClockLag) convertTime(storedUnixMs int64, version uint64) int64 {
+	if version <= l.LoadedVersion {
+		return storedUnixMs - l.LagMs
+	}
+	return storedUnixMs
+}
+
+// getJoinTime is convertTime for the start of session.
+func (l ClockLag) getJoinTime(session *Session) int64 {
+	if session.JoinVersion <= l.LoadedVersion {
+		return session.JoinUnixMs - l.LagMs
+	}
+	return session.JoinUnixMs - session.JoinLeadMs
+}
+
+// captionClock measures the ClockLag of this owner.
 type captionClock struct {
-	// loadedVersion is the last version of a previous owner, and latestLoadedUnixMs the latest time that it has stored.
-	loadedVersion      uint64
+	ClockLag
+	// latestLoadedUnixMs is the latest time that a previous owner has stored.
 	latestLoadedUnixMs int64
-	// lagMs is a lower bound of how far this clock was behind at the load.
-	lagMs int64
-	// joinUnixMs has this clock's time by Session.JoinVersion, if Roster.computeOrderedTime has replaced it.
-	joinUnixMs map[uint64]int64
 }
 
 func newCaptionClock(state State, lastOrderedUnixMs int64) captionClock {
-	clock := captionClock{loadedVersion: state.Version, latestLoadedUnixMs: lastOrderedUnixMs}
+	clock := captionClock{ClockLag{LoadedVersion: state.Version}, lastOrderedUnixMs}
 	for _, participant := range state.Participants {
 		clock.latestLoadedUnixMs = max(clock.latestLoadedUnixMs, participant.findMoveAt(state.Version).UnixMs)
 	}
@@ -24,31 +42,5 @@ func newCaptionClock(state State, lastOrderedUnixMs int64) captionClock {
 
 // measureLag has an effect only in its first call after the load.
 func (c *captionClock) measureLag(unixMs int64) {
-	c.lagMs, c.latestLoadedUnixMs = max(c.lagMs, c.latestLoadedUnixMs-unixMs), 0
-}
-
-// recordJoins follows the commit of pending as version.
-func (c *captionClock) recordJoins(pending *pendingCommit, version uint64) {
-	if pending.unixMs < pending.orderedUnixMs && slices.ContainsFunc(pending.commit.Events, func(event Event) bool { return event.Kind == EventJoined }) {
-		if c.joinUnixMs == nil {
-			c.joinUnixMs = map[uint64]int64{}
-		}
-		c.joinUnixMs[version] = pending.unixMs
-	}
-}
-
-// convertTime returns storedUnixMs of the commit with version on the clock of the caption with captionVersion.
-func (c *captionClock) convertTime(storedUnixMs int64, version, captionVersion uint64) int64 {
-	if version <= c.loadedVersion && c.loadedVersion <= captionVersion {
-		return storedUnixMs - c.lagMs
-	}
-	return storedUnixMs
-}
-
-// getJoinTime is convertTime for the start of session.
-func (c *captionClock) getJoinTime(session *Session, captionVersion uint64) int64 {
-	if unixMs, isReplaced := c.joinUnixMs[session.JoinVersion]; isReplaced {
-		return unixMs
-	}
-	return c.convertTime(session.JoinUnixMs, session.JoinVersion, captionVersion)
+	c.LagMs, c.latestLoadedUnixMs = max(c.LagMs, c.latestLoadedUnixMs-unixMs), 0
 }

@@ -50,6 +50,8 @@ type Caption struct {
 	UnixMs  int64
 	// IsRecorded is set if its speech is within its speaker's RecordedPeriod.
 	IsRecorded bool
+	// ClockLag is that of the owner that committed it, so that later owners compute the same audience.
+	ClockLag ClockLag
 }
 
 // LoggedCaption is the Event.Detail of an EventCaption.
@@ -65,11 +67,11 @@ func (r *Roster) CanReadCaption(reader *Participant, caption *Caption) bool {
 	if !reader.IsMember() || reader.Role == signaling.RoleRecorder && !caption.IsRecorded {
 		return false
 	}
-	move, joinUnixMs := reader.findMoveAt(caption.Version), r.captionClock.getJoinTime(&reader.Session, caption.Version)
+	move, joinUnixMs := reader.findMoveAt(caption.Version), caption.ClockLag.getJoinTime(&reader.Session)
 	// The join precedes the caption's commit, so a later joinUnixMs is from another clock.
 	isAfterJoin := caption.StartUnixMs >= joinUnixMs || caption.UnixMs < joinUnixMs
 	return caption.Version >= reader.Session.JoinVersion && caption.Room == move.Room &&
-		(reader.ID == caption.SpeakerID || isAfterJoin && caption.StartUnixMs >= r.captionClock.convertTime(move.UnixMs, move.Version, caption.Version))
+		(reader.ID == caption.SpeakerID || isAfterJoin && caption.StartUnixMs >= caption.ClockLag.convertTime(move.UnixMs, move.Version))
 }
 
 // ListRecentCaptions returns the captions that a resuming client may have missed, in the order of their commits.
@@ -124,7 +126,7 @@ func (d *draft) checkCaption(sender *Participant, caption *signaling.Caption) Ca
 	case !isAutomatic && !sender.isTeacher() && !sender.Captioner:
 		return captionNeedsCaptioner
 	case caption.Room != nil && *caption.Room != move.Room,
-		caption.Room == nil && isAutomatic && d.getSpeechStart(caption) < d.roster.captionClock.convertTime(move.UnixMs, move.Version, d.roster.version):
+		caption.Room == nil && isAutomatic && d.getSpeechStart(caption) < d.roster.captionClock.convertTime(move.UnixMs, move.Version):
 		return captionOfOtherRoom
 	case isAutomatic && d.head.getStops(sender, sender.Role).Microphone > seenVersion:
 		return captionAfterMute
@@ -180,7 +182,7 @@ func (d *draft) applyOperatorCaption(request *Request) *signaling.Error {
 }
 
 func (d *draft) addCaption(captionID, authorID string, caption *signaling.Caption, room uint8) CaptionOutcome {
-	added := Caption{Version: d.roster.version, UnixMs: d.unixMs, CaptionMessage: signaling.CaptionMessage{
+	added := Caption{Version: d.roster.version, UnixMs: d.unixMs, ClockLag: d.roster.captionClock.ClockLag, CaptionMessage: signaling.CaptionMessage{
 		ID: captionID, SpeakerID: caption.SpeakerID, Text: caption.Text, Automatic: caption.AudioFormat != "", Room: room,
 		StartUnixMs: d.getSpeechStart(caption), DurationMs: caption.DurationMs,
 	}}

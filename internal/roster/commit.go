@@ -104,8 +104,8 @@ type pendingCommit struct {
 	// isContinuation is set if an earlier commit has left its action unfinished.
 	isContinuation   bool
 	mayRestrictMedia bool
-	// unixMs and orderedUnixMs are those of the draft.
-	unixMs, orderedUnixMs int64
+	// orderedUnixMs is that of the draft.
+	orderedUnixMs int64
 	// expiringIDs has the members that the commit expires. unconfirmedIDs becomes presence.confirmedIDs. Both are sorted.
 	expiringIDs, unconfirmedIDs []string
 }
@@ -129,7 +129,7 @@ func (r *Roster) BeginCommit(wallTime time.Time) *Commit {
 
 func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 	d := newDraft(r, wallTime)
-	pending := &pendingCommit{isContinuation: r.hasUnfinishedAction(), unixMs: d.unixMs, orderedUnixMs: d.orderedUnixMs}
+	pending := &pendingCommit{isContinuation: r.hasUnfinishedAction(), orderedUnixMs: d.orderedUnixMs}
 	d.head.Lesson.IsRevived = r.isRevived
 	d.stopRestoredRecording()
 	switch {
@@ -245,7 +245,6 @@ func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version 
 		r.lastOrderedUnixMs, r.captionClock = 0, captionClock{}
 	} else if len(commit.Events) > 0 || commit.Chat != nil {
 		r.lastOrderedUnixMs = pending.orderedUnixMs
-		r.captionClock.recordJoins(pending, version)
 	}
 	if pending.mayRestrictMedia || !r.head.HasUnenforcedRestriction {
 		r.enforcement = enforcement{}

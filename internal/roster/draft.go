@@ -264,6 +264,7 @@ func (d *draft) applyJoin(request *Request) *signaling.Error {
 		ID:                 request.SessionID,
 		ConnectionSequence: request.ConnectionSequence,
 		JoinUnixMs:         d.orderedUnixMs,
+		JoinLeadMs:         d.orderedUnixMs - d.unixMs,
 		LessonID:           d.head.Lesson.ID,
 		Token:              join.Token,
 		SlotLayers:         join.SlotLayers,

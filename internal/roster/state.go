@@ -102,6 +102,8 @@ type Session struct {
 	ConnectionSequence uint32
 	JoinVersion        uint64
 	JoinUnixMs         int64
+	// JoinLeadMs is how far Roster.computeOrderedTime has put JoinUnixMs ahead of the owner's clock.
+	JoinLeadMs int64
 	// LessonID is the session's only lesson. Token has started the session, and is zero after its end. Earlier releases stored neither.
 	LessonID int64
 	Token    Token

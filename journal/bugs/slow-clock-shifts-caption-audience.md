@@ -8,6 +8,6 @@
 
 **Fix.** `captionClock` converts both to this owner's clock. It remembers the time of each join that it commits, and shifts the previous owner's times by how far the latest of them was ahead at the load. The format is unchanged.
 
-**Limit.** That shift is a lower bound, so it can only withhold a caption. The conversion is in memory: after a second takeover within 20 s, a resume [replays the first one's captions](second-takeover-replays-caption.md) by their stored times.
+**Limit.** That shift is a lower bound, so it can only withhold a caption. The conversion was only in memory, until [a later fix](second-takeover-replays-caption.md) stored it.
 
 **Tests.** `TestCaptionOfSpeechBeforeJoinIsWithheldAfterTakeoverBySlowClock`, `TestCaptionReachesMovedMemberAfterTakeoverBySlowClock`.
