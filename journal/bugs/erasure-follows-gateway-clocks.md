@@ -8,7 +8,7 @@
 
 **Fix.** The erasure's record has the last version of each outbox, which decides for every later insertion. A moved meeting continues above its source's versions, so the shard count of that time suffices. Ended sessions have no version, so the record's time is raised to that of the participant's latest stored row. The erasure of recordings takes the cluster's time.
 
-**Limits.** Times still decide for a later session that a refill inserts before the erasure. That needs a gateway with a wrong clock, and lasts for its offset. Recordings and quality summaries have [their own fix](erasure-follows-recording-clock.md).
+**Limits.** Times still decided for a later session that a refill inserts before the erasure, until [a later fix](refill-erases-later-session.md). Recordings and quality summaries have [their own fix](erasure-follows-recording-clock.md).
 
 **Cost.** SQL migration 009, two fields of the outbox's record, and three queries per erasure.
 

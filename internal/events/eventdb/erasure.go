@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/galewood-learning/galemeet/internal/database"
 	"github.com/galewood-learning/galemeet/internal/events"
@@ -86,7 +87,7 @@ func storeErasure(ctx context.Context, transaction *database.Transaction, event 
 	versionsJSON, _ := json.Marshal(scope.Versions) // It has only integers.
 	return cmp.Or(err,
 		transaction.InsertRows(ctx, "erasure_versions", "participant_id, erased_ms, versions_json", [][]any{{stored.participantID, stored.untilMs, string(versionsJSON)}}),
-		stored.eraseIndexedRows(ctx, transaction))
+		stored.eraseIndexedRows(ctx, transaction, *scope))
 }
 
 // getErasureTime returns the time that erasure.untilMs must reach to cover event.
@@ -97,25 +98,56 @@ func getErasureTime(event *events.StoredEvent) int64 {
 	return event.UnixMs
 }
 
-// eraseIndexedRows omits the webhook's tables.
-func (e erasure) eraseIndexedRows(ctx context.Context, transaction *database.Transaction) error {
-	for _, statement := range []string{
-		"DELETE FROM open_sessions WHERE participant_id = $1 AND joined_ms <= $2",
-		"DELETE FROM ended_sessions WHERE participant_id = $1 AND joined_ms <= $2",
-		deleteQuality,
-		"UPDATE audit_events SET participant_id = '" + ErasedID + "', name = '' WHERE participant_id = $1 AND event_ms <= $2 AND action <> '" + ActionErase + "'",
-		"UPDATE audit_events SET actor_id = '" + ErasedID + "' WHERE actor_id = $1 AND event_ms <= $2",
-	} {
-		if _, err := transaction.ExecContext(ctx, statement, e.participantID, e.untilMs); err != nil {
-			return err
+// eraseIndexedRows omits the webhook's tables. It keeps the rows that follow scope, which a refill can insert before the erasure.
+func (e erasure) eraseIndexedRows(ctx context.Context, transaction *database.Transaction, scope events.ErasureScope) error {
+	const (
+		endedKeyColumns = sessionKeyColumns + ", discriminator"
+		hasAuditKey     = " WHERE (" + auditKeyColumns + ") IN (SELECT * FROM input)"
+		keyColumns      = "lesson_id, meeting_id, roster_version, event_index"
+		hasKey          = " WHERE (" + keyColumns + ") IN (SELECT * FROM input)"
+	)
+	openKeys, openErr := e.listEarlierKeys(ctx, transaction, scope, sessionKeyColumns, "meeting_id, join_version FROM open_sessions WHERE participant_id = $1 AND joined_ms <= $2")
+	endedKeys, endedErr := e.listEarlierKeys(ctx, transaction, scope, endedKeyColumns, "meeting_id, join_version FROM ended_sessions WHERE participant_id = $1 AND joined_ms <= $2")
+	targetKeys, targetErr := e.listEarlierKeys(ctx, transaction, scope, auditKeyColumns,
+		"roster_key, roster_version FROM audit_events WHERE participant_id = $1 AND event_ms <= $2 AND action <> '"+ActionErase+"'")
+	actorKeys, actorErr := e.listEarlierKeys(ctx, transaction, scope, auditKeyColumns, "roster_key, roster_version FROM audit_events WHERE actor_id = $1 AND event_ms <= $2")
+	spokenKeys, spokenErr := e.listCoveredKeys(ctx, transaction, "SELECT caption_json, "+keyColumns+" FROM captions WHERE participant_id = $1", 4)
+	typedKeys, typedErr := e.listCoveredKeys(ctx, transaction, "SELECT caption_json, "+keyColumns+" FROM captions WHERE actor_id = $1", 4)
+	isLaterCaption := func(key []any) bool { return followsErasure(scope, key[1].(string), uint64(key[2].(int64))) }
+	_, qualityErr := transaction.ExecContext(ctx, deleteQuality, e.participantID, e.untilMs)
+	return cmp.Or(openErr, endedErr, targetErr, actorErr, spokenErr, typedErr, qualityErr,
+		transaction.DeleteRows(ctx, "open_sessions", sessionKeyColumns, openKeys),
+		transaction.DeleteRows(ctx, "ended_sessions", endedKeyColumns, endedKeys),
+		transaction.ExecuteForRows(ctx, auditKeyColumns, targetKeys, "UPDATE audit_events SET participant_id = '"+ErasedID+"', name = ''"+hasAuditKey),
+		transaction.ExecuteForRows(ctx, auditKeyColumns, actorKeys, "UPDATE audit_events SET actor_id = '"+ErasedID+"'"+hasAuditKey),
+		transaction.DeleteRows(ctx, "captions", keyColumns, slices.DeleteFunc(spokenKeys, isLaterCaption)),
+		transaction.ExecuteForRows(ctx, keyColumns, slices.DeleteFunc(typedKeys, isLaterCaption), "UPDATE captions SET actor_id = '"+ErasedID+"'"+hasKey))
+}
+
+// listEarlierKeys returns keyColumns of the rows that do not follow scope. selection has their roster key, their version and the rest of the query.
+func (e erasure) listEarlierKeys(ctx context.Context, transaction *database.Transaction, scope events.ErasureScope, keyColumns, selection string) (keys [][]any, _ error) {
+	type row struct {
+		key       []any
+		rosterKey string
+		version   int64
+	}
+	rows, err := database.QueryRows(ctx, transaction, func(r *row) []any {
+		r.key = make([]any, strings.Count(keyColumns, ",")+1)
+		return append(listPointers(r.key), &r.rosterKey, &r.version)
+	}, "SELECT "+keyColumns+", "+selection, e.participantID, e.untilMs)
+	for _, r := range rows {
+		if !followsErasure(scope, r.rosterKey, uint64(r.version)) {
+			keys = append(keys, r.key)
 		}
 	}
-	const keyColumns, hasKey = "lesson_id, meeting_id, roster_version, event_index", " WHERE (lesson_id, meeting_id, roster_version, event_index) IN (SELECT * FROM input)"
-	spokenKeys, err := e.listCoveredKeys(ctx, transaction, "SELECT caption_json, "+keyColumns+" FROM captions WHERE participant_id = $1", 4)
-	typedKeys, typedErr := e.listCoveredKeys(ctx, transaction, "SELECT caption_json, "+keyColumns+" FROM captions WHERE actor_id = $1", 4)
-	return cmp.Or(err, typedErr,
-		transaction.DeleteRows(ctx, "captions", keyColumns, spokenKeys),
-		transaction.ExecuteForRows(ctx, keyColumns, typedKeys, "UPDATE captions SET actor_id = '"+ErasedID+"'"+hasKey))
+	return keys, err
+}
+
+func listPointers(values []any) (pointers []any) {
+	for index := range values {
+		pointers = append(pointers, &values[index])
+	}
+	return pointers
 }
 
 const deleteQuality = "DELETE FROM quality_summaries WHERE participant_id = $1 AND created_ms <= $2"
@@ -127,12 +159,8 @@ func (e erasure) listCoveredKeys(ctx context.Context, transaction *database.Tran
 		key     []any
 	}
 	rows, err := database.QueryRows(ctx, transaction, func(r *row) []any {
-		fields := []any{&r.encoded}
 		r.key = make([]any, keyColumnCount)
-		for index := range r.key {
-			fields = append(fields, &r.key[index])
-		}
-		return fields
+		return append([]any{&r.encoded}, listPointers(r.key)...)
 	}, query, append([]any{e.participantID}, arguments...)...)
 	for _, r := range rows {
 		// A row without a readable time is erased too.
@@ -211,7 +239,7 @@ func (t *Tables) EraseParticipant(ctx context.Context, participantID string) err
 	// An insertion that has found an open session must commit first. Later ones omit that session's leave.
 	err := t.runExclusively(ctx, func(transaction *database.Transaction) (err error) {
 		lastNumber, err = database.QueryValue[*int64](ctx, transaction, "SELECT coalesce(max(sequence_number), 0) FROM webhook_events")
-		return cmp.Or(err, everything.eraseIndexedRows(ctx, transaction))
+		return cmp.Or(err, everything.eraseIndexedRows(ctx, transaction, events.ErasureScope{}))
 	})
 	for err == nil && lastNumber != nil {
 		lastNumber, err = t.eraseQueuedEvents(ctx, everything, *lastNumber)

@@ -6,9 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/internal/database"
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventstest"
-	"github.com/galewood-learning/galemeet/internal/knownbug"
+	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 // A refill inserts each shard's outbox independently of the global one, which has the erasure.
@@ -28,8 +30,41 @@ func TestRefilledErasureKeepsLaterSessionOfSlowClock(t *testing.T) {
 		erasure, session = newCommits("bo")
 		require.NoError(t, f.InsertEvents(t.Context(), &f.cursor, session))
 		require.NoError(t, f.InsertEvents(t.Context(), &f.cursor, erasure))
-		knownbug.ExpectFailure(t, "refill-erases-later-session", "should have 1 item.*but has 0", func(t *testing.T) {
-			require.Len(t, f.listSessions(Filter{MeetingID: "bo"}), 1)
-		})
+		require.Len(t, f.listSessions(Filter{MeetingID: "bo"}), 1)
+	})
+}
+
+func TestRefilledErasureDeletesExactlyTheEarlierRows(t *testing.T) {
+	runWithTables(t, func(t *testing.T, f *fixture) {
+		session := eventstest.NewSession(1, "ada", startTime, time.Second)
+		// insertJoin also inserts a caption and an audit event.
+		insertJoin := func(meetingID string, generation uint64) {
+			commit := f.newCommit(meetingID, session[0],
+				roster.Event{Kind: roster.EventCaption, LessonID: 1, ParticipantID: "ada", ActorID: "ada", Detail: `{"text": "text"}`},
+				roster.Event{Kind: roster.EventModerated, UnixMs: startTime.UnixMilli(), LessonID: 1, ParticipantID: "ada", ActorID: "ada"})
+			for index := range commit {
+				commit[index].RosterVersion = store.NewVersion(generation, f.revision)
+			}
+			require.NoError(t, f.InsertEvents(t.Context(), &f.cursor, commit))
+		}
+		// A restore on an empty host can lower the generation.
+		insertJoin("before-restore", 2)
+		insertJoin("earlier-open", 1)
+		insertJoin("earlier-ended", 1)
+		erasure := f.newCommit(events.FleetID, newErasure("ada", startTime.Add(time.Minute)))
+		erasure[0].Erasure = &events.ErasureScope{Versions: []uint64{erasure[0].RosterVersion, erasure[0].RosterVersion}}
+		insertJoin("later-open", 1)
+		insertJoin("later-ended", 1)
+		f.insertCommit(startTime, "earlier-ended", session[1])
+		f.insertCommit(startTime, "later-ended", session[1])
+		require.NoError(t, f.InsertEvents(t.Context(), &f.cursor, erasure))
+
+		require.Equal(t, []string{"later-ended ada left", "later-open ada "}, f.listSessions(Filter{}))
+		for _, table := range []string{"captions", "audit_events"} {
+			meetingIDs, err := database.QueryRows(t.Context(), f.database, func(id *string) []any { return []any{id} },
+				"SELECT meeting_id FROM "+table+" WHERE "+matchesParticipant+" AND lesson_id = 1 ORDER BY meeting_id", "ada")
+			require.NoError(t, err)
+			require.Equal(t, []string{"later-ended", "later-open"}, meetingIDs, table)
+		}
 	})
 }

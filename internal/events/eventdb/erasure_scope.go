@@ -70,6 +70,13 @@ func isRecordingCovered(scope events.ErasureScope, meetingID string, startVersio
 	return isEarlier
 }
 
+// followsErasure reports whether version proves that a stored row of rosterKey is later than the erasure with scope.
+// After a restore that has lowered the generation, only one of an earlier row's version and revision is higher.
+func followsErasure(scope events.ErasureScope, rosterKey string, version uint64) bool {
+	lastVersion := getLastErasedVersion(scope, rosterKey)
+	return lastVersion != 0 && version > lastVersion && store.GetRevision(version) > store.GetRevision(lastVersion)
+}
+
 // getLastErasedVersion returns 0 if scope has no version for the outbox of rosterKey.
 func getLastErasedVersion(scope events.ErasureScope, rosterKey string) uint64 {
 	if len(scope.Versions) == 0 {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -51,6 +50,8 @@ type interval struct{ firstMs, lastMs int64 }
 // Batch has the row changes of one transaction. They lack the values from the cursor, so one Batch can be built while another is inserted.
 type Batch struct {
 	events []events.StoredEvent
+	// joinVersions has the column join_version of the sessions that begin in it.
+	joinVersions map[sessionKey]int64
 	// openedRows has the sessions that begin and do not end in it.
 	openedRows                           map[sessionKey][]any
 	lessons                              map[lessonKey]interval
@@ -64,7 +65,7 @@ type Batch struct {
 
 // NewBatch returns the Batch for stored, in which the events of one roster must be in commit order. It can be inserted once.
 func NewBatch(stored []events.StoredEvent) (*Batch, error) {
-	batch := &Batch{events: stored, openedRows: map[sessionKey][]any{}, endedRows: map[SessionPosition][]any{}, lessons: map[lessonKey]interval{}}
+	batch := &Batch{events: stored, joinVersions: map[sessionKey]int64{}, openedRows: map[sessionKey][]any{}, endedRows: map[SessionPosition][]any{}, lessons: map[lessonKey]interval{}}
 	for index := range stored {
 		if err := batch.addEvent(&stored[index]); err != nil {
 			return nil, err
@@ -185,6 +186,9 @@ func (b *Batch) addSessionEvent(event *events.StoredEvent) {
 	}
 	if event.Kind == roster.EventJoined {
 		b.openedRows[key] = key.listValues(name, string(event.Role), int64(event.RosterVersion))
+		if event.Origin == clusterpb.EventOrigin_EVENT_ORIGIN_COMMIT {
+			b.joinVersions[key] = int64(event.RosterVersion)
+		}
 		return
 	}
 	// A session that ends again after a restore of the store keeps its first end, because both have one key.
@@ -221,10 +225,27 @@ func (b *Batch) addAuditEvent(event *events.StoredEvent) {
 	}
 }
 
+// writeEndedRows must precede the deletion from open_sessions, which has the join_version of a session that an earlier batch has opened.
+func (b *Batch) writeEndedRows(ctx context.Context, transaction *database.Transaction) error {
+	const columns = sessionKeyColumns + ", discriminator, name, role, left_ms, end_reason"
+	var versionedRows, unversionedRows [][]any
+	for position, row := range b.endedRows {
+		if version, isKnown := b.joinVersions[sessionKey{lessonKey{position.MeetingID, position.LessonID}, position.ParticipantID, position.JoinUnixMs}]; isKnown {
+			versionedRows = append(versionedRows, append(row, version))
+		} else {
+			unversionedRows = append(unversionedRows, row)
+		}
+	}
+	return cmp.Or(
+		transaction.InsertRows(ctx, "ended_sessions", columns+", join_version", versionedRows),
+		transaction.ExecuteForRows(ctx, columns, unversionedRows, "INSERT INTO ended_sessions ("+columns+", join_version) "+
+			"SELECT *, coalesce((SELECT join_version FROM open_sessions"+matchesInput+"), 0) FROM input WHERE true ON CONFLICT DO NOTHING"))
+}
+
 func (b *Batch) writeRows(ctx context.Context, transaction *database.Transaction, outboxIDs map[sessionKey]string, recordedMs int64) error {
 	var lessonRows, openedRows [][]any
 	for key, row := range b.openedRows {
-		openedRows = append(openedRows, append(row, outboxIDs[key]))
+		openedRows = append(openedRows, append(row, outboxIDs[key], b.joinVersions[key]))
 	}
 	// Rounding it up keeps most updates of a lesson from changing an indexed column.
 	lessonRecordedMs := time.UnixMilli(recordedMs - 1).Truncate(time.Minute).Add(time.Minute).UnixMilli()
@@ -233,9 +254,9 @@ func (b *Batch) writeRows(ctx context.Context, transaction *database.Transaction
 	}
 	// The first error causes the later ones.
 	return cmp.Or(
-		transaction.InsertRows(ctx, "ended_sessions", sessionKeyColumns+", discriminator, name, role, left_ms, end_reason", slices.Collect(maps.Values(b.endedRows))),
+		b.writeEndedRows(ctx, transaction),
 		transaction.DeleteRows(ctx, "open_sessions", sessionKeyColumns, b.closedKeys),
-		transaction.InsertRows(ctx, "open_sessions", sessionKeyColumns+", name, role, roster_version, outbox_id", openedRows),
+		transaction.InsertRows(ctx, "open_sessions", sessionKeyColumns+", name, role, roster_version, outbox_id, join_version", openedRows),
 		transaction.ExecuteForRows(ctx, "meeting_id, lesson_id, first_ms, last_ms, recorded_ms", lessonRows, upsertLesson),
 		transaction.InsertRows(ctx, "audit_events", auditKeyColumns+
 			", roster_version, lesson_id, event_ms, kind, action, participant_id, name, role, actor_id, token_id, recorded_ms", appendColumn(b.auditRows, recordedMs)),
