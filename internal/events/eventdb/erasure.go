@@ -111,17 +111,19 @@ func (e erasure) eraseIndexedRows(ctx context.Context, transaction *database.Tra
 	targetKeys, targetErr := e.listEarlierKeys(ctx, transaction, scope, auditKeyColumns,
 		"roster_key, roster_version FROM audit_events WHERE participant_id = $1 AND event_ms <= $2 AND action <> '"+ActionErase+"'")
 	actorKeys, actorErr := e.listEarlierKeys(ctx, transaction, scope, auditKeyColumns, "roster_key, roster_version FROM audit_events WHERE actor_id = $1 AND event_ms <= $2")
-	spokenKeys, spokenErr := e.listCoveredKeys(ctx, transaction, "SELECT caption_json, "+keyColumns+" FROM captions WHERE participant_id = $1", 4)
-	typedKeys, typedErr := e.listCoveredKeys(ctx, transaction, "SELECT caption_json, "+keyColumns+" FROM captions WHERE actor_id = $1", 4)
-	isLaterCaption := func(key []any) bool { return followsErasure(scope, key[1].(string), uint64(key[2].(int64))) }
+	isLaterCaption := func(_ []byte, key []any) (bool, error) {
+		return followsErasure(scope, key[1].(string), uint64(key[2].(int64))), nil
+	}
+	spokenKeys, spokenErr := e.listCoveredKeys(ctx, transaction, isLaterCaption, "SELECT caption_json, "+keyColumns+" FROM captions WHERE participant_id = $1", 4)
+	typedKeys, typedErr := e.listCoveredKeys(ctx, transaction, isLaterCaption, "SELECT caption_json, "+keyColumns+" FROM captions WHERE actor_id = $1", 4)
 	_, qualityErr := transaction.ExecContext(ctx, deleteQuality, e.participantID, e.untilMs)
 	return cmp.Or(openErr, endedErr, targetErr, actorErr, spokenErr, typedErr, qualityErr,
 		transaction.DeleteRows(ctx, "open_sessions", sessionKeyColumns, openKeys),
 		transaction.DeleteRows(ctx, "ended_sessions", endedKeyColumns, endedKeys),
 		transaction.ExecuteForRows(ctx, auditKeyColumns, targetKeys, "UPDATE audit_events SET participant_id = '"+ErasedID+"', name = ''"+hasAuditKey),
 		transaction.ExecuteForRows(ctx, auditKeyColumns, actorKeys, "UPDATE audit_events SET actor_id = '"+ErasedID+"'"+hasAuditKey),
-		transaction.DeleteRows(ctx, "captions", keyColumns, slices.DeleteFunc(spokenKeys, isLaterCaption)),
-		transaction.ExecuteForRows(ctx, keyColumns, slices.DeleteFunc(typedKeys, isLaterCaption), "UPDATE captions SET actor_id = '"+ErasedID+"'"+hasKey))
+		transaction.DeleteRows(ctx, "captions", keyColumns, spokenKeys),
+		transaction.ExecuteForRows(ctx, keyColumns, typedKeys, "UPDATE captions SET actor_id = '"+ErasedID+"'"+hasKey))
 }
 
 // listEarlierKeys returns keyColumns of the rows that do not follow scope. selection has their roster key, their version and the rest of the query.
@@ -152,8 +154,10 @@ func listPointers(values []any) (pointers []any) {
 
 const deleteQuality = "DELETE FROM quality_summaries WHERE participant_id = $1 AND created_ms <= $2"
 
-// listCoveredKeys runs query, which selects the JSON of an events.Event or of a caption and keyColumnCount further columns. It returns those of the covered rows.
-func (e erasure) listCoveredKeys(ctx context.Context, transaction *database.Transaction, query string, keyColumnCount int, arguments ...any) (keys [][]any, _ error) {
+// listCoveredKeys runs query, which selects the JSON of an events.Event or of a caption and keyColumnCount further columns.
+// It returns those of the rows that e.untilMs covers and isLater does not match.
+func (e erasure) listCoveredKeys(ctx context.Context, transaction *database.Transaction, isLater func(encoded []byte, key []any) (bool, error),
+	query string, keyColumnCount int, arguments ...any) (keys [][]any, _ error) {
 	type row struct {
 		encoded []byte
 		key     []any
@@ -164,7 +168,12 @@ func (e erasure) listCoveredKeys(ctx context.Context, transaction *database.Tran
 	}, query, append([]any{e.participantID}, arguments...)...)
 	for _, r := range rows {
 		// A row without a readable time is erased too.
-		if parseErasureTime(r.encoded) <= e.untilMs {
+		if parseErasureTime(r.encoded) > e.untilMs {
+			continue
+		}
+		if isKept, err := isLater(r.encoded, r.key); err != nil {
+			return nil, err
+		} else if !isKept {
 			keys = append(keys, r.key)
 		}
 	}
@@ -172,9 +181,9 @@ func (e erasure) listCoveredKeys(ctx context.Context, transaction *database.Tran
 }
 
 // eraseQueuedEvents makes one step down from lastNumber in the webhook's queue, and returns the number for the next step, or nil after the last one.
-func (t *Tables) eraseQueuedEvents(ctx context.Context, e erasure, lastNumber int64) (nextNumber *int64, _ error) {
+func (t *Tables) eraseQueuedEvents(ctx context.Context, e erasure, scope events.ErasureScope, lastNumber int64) (nextNumber *int64, _ error) {
 	err := t.database.RunTransaction(ctx, func(transaction *database.Transaction) error {
-		keys, err := e.listCoveredKeys(ctx, transaction, "SELECT event_json, sequence_number FROM webhook_events WHERE "+matchesParticipant+
+		keys, err := e.listCoveredKeys(ctx, transaction, matchLaterEvents(ctx, transaction, scope), "SELECT event_json, sequence_number FROM webhook_events WHERE "+matchesParticipant+
 			" AND sequence_number > $2 AND sequence_number <= $3", 1, lastNumber-maxScannedEventCount, lastNumber)
 		if err = cmp.Or(err, transaction.DeleteRows(ctx, "webhook_events", "sequence_number", keys)); err == nil {
 			nextNumber, err = database.QueryValue[*int64](ctx, transaction, "SELECT max(sequence_number) FROM webhook_events WHERE sequence_number <= $1", lastNumber-maxScannedEventCount)
@@ -189,7 +198,7 @@ func (t *Tables) eraseQueuedEvents(ctx context.Context, e erasure, lastNumber in
 		return nil, err
 	}
 	return nil, t.database.RunTransaction(ctx, func(transaction *database.Transaction) error {
-		keys, err := e.listCoveredKeys(ctx, transaction, "SELECT event_json, event_id FROM rejected_events WHERE "+matchesParticipant, 1)
+		keys, err := e.listCoveredKeys(ctx, transaction, matchLaterEvents(ctx, transaction, scope), "SELECT event_json, event_id FROM rejected_events WHERE "+matchesParticipant, 1)
 		_, qualityErr := transaction.ExecContext(ctx, deleteQuality, e.participantID, e.untilMs)
 		return cmp.Or(err, qualityErr, transaction.DeleteRows(ctx, "rejected_events", "event_id", keys))
 	})
@@ -198,12 +207,18 @@ func (t *Tables) eraseQueuedEvents(ctx context.Context, e erasure, lastNumber in
 // ContinueErasures does a bounded part of the work that the insertions of erasures have left, and reports whether there was any.
 func (t *Tables) ContinueErasures(ctx context.Context) (hadWork bool, _ error) {
 	var lastNumber int64
-	pending, err := database.QueryRows(ctx, t.database, func(e *erasure) []any { return []any{&e.participantID, &e.untilMs, &lastNumber} },
-		"SELECT participant_id, erased_ms, pending_sequence_number FROM erasures WHERE is_pending = 1 ORDER BY participant_id LIMIT 1")
+	var versionsJSON []byte
+	pending, err := database.QueryRows(ctx, t.database, func(e *erasure) []any { return []any{&e.participantID, &e.untilMs, &lastNumber, &versionsJSON} },
+		"SELECT participant_id, erased_ms, pending_sequence_number, coalesce(versions_json, '[]') FROM erasures "+
+			"LEFT JOIN erasure_versions USING (participant_id, erased_ms) WHERE is_pending = 1 ORDER BY participant_id LIMIT 1")
 	if len(pending) == 0 {
 		return false, err
 	}
-	nextNumber, err := t.eraseQueuedEvents(ctx, pending[0], lastNumber)
+	var scope events.ErasureScope
+	if err := json.Unmarshal(versionsJSON, &scope.Versions); err != nil {
+		return true, err
+	}
+	nextNumber, err := t.eraseQueuedEvents(ctx, pending[0], scope, lastNumber)
 	if err == nil {
 		_, err = t.database.ExecuteStatement(ctx, "UPDATE erasures SET is_pending = $3, pending_sequence_number = $4 WHERE participant_id = $1 AND erased_ms = $2",
 			pending[0].participantID, pending[0].untilMs, convertFlag(nextNumber != nil), *cmp.Or(nextNumber, new(int64)))
@@ -242,7 +257,7 @@ func (t *Tables) EraseParticipant(ctx context.Context, participantID string) err
 		return cmp.Or(err, everything.eraseIndexedRows(ctx, transaction, events.ErasureScope{}))
 	})
 	for err == nil && lastNumber != nil {
-		lastNumber, err = t.eraseQueuedEvents(ctx, everything, *lastNumber)
+		lastNumber, err = t.eraseQueuedEvents(ctx, everything, events.ErasureScope{}, *lastNumber)
 	}
 	if err != nil {
 		return err

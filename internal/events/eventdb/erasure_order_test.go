@@ -1,6 +1,7 @@
 package eventdb
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -66,5 +67,13 @@ func TestRefilledErasureDeletesExactlyTheEarlierRows(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, []string{"later-ended", "later-open"}, meetingIDs, table)
 		}
+		f.completeErasures()
+		var labels []string
+		for _, queued := range f.listBacklog() {
+			var event events.Event
+			require.NoError(t, json.Unmarshal([]byte(queued.JSON), &event))
+			labels = append(labels, event.MeetingID+" "+string(event.Kind))
+		}
+		require.Equal(t, []string{"later-open joined", "later-open moderated", "later-ended joined", "later-ended moderated", "later-ended left"}, labels)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/database"
 	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -75,6 +76,19 @@ func isRecordingCovered(scope events.ErasureScope, meetingID string, startVersio
 func followsErasure(scope events.ErasureScope, rosterKey string, version uint64) bool {
 	lastVersion := getLastErasedVersion(scope, rosterKey)
 	return lastVersion != 0 && version > lastVersion && store.GetRevision(version) > store.GetRevision(lastVersion)
+}
+
+// matchLaterEvents returns followsErasure for the JSON of an events.Event. A leave also needs its session, which the erasure has deleted if its join is earlier.
+func matchLaterEvents(ctx context.Context, transaction *database.Transaction, scope events.ErasureScope) func(encoded []byte, _ []any) (bool, error) {
+	return func(encoded []byte, _ []any) (bool, error) {
+		var event events.Event
+		isLater := json.Unmarshal(encoded, &event) == nil && followsErasure(scope, event.MeetingID, event.RosterVersion)
+		if !isLater || event.Kind != roster.EventLeft {
+			return isLater, nil
+		}
+		return database.QueryValue[bool](ctx, transaction, "SELECT EXISTS (SELECT 1 FROM ended_sessions WHERE ("+sessionKeyColumns+") = ($1, $2, $3, $4))",
+			event.MeetingID, event.JoinedAt.UnixMilli(), event.ParticipantID, event.LessonID)
+	}
 }
 
 // getLastErasedVersion returns 0 if scope has no version for the outbox of rosterKey.
