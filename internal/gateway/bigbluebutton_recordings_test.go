@@ -24,6 +24,7 @@ func TestBigBlueButtonRecordingsInEveryState(t *testing.T) {
 	require.NoError(t, err)
 	defer history.Close()
 	require.Eventually(t, func() bool { return school.callAPI(t, 0, "getRecordings", "").MessageKey == "noRecordings" }, stepTimeout, pollInterval)
+	c.waitForRecordingDirectory(t)
 	// addLesson returns the recordID of a new lesson that has one part for each of states.
 	addLesson := func(t *testing.T, externalID string, states ...string) string {
 		created, meetingID := school.requireSuccess(t, "create", "record=true&meetingID="+externalID), "school-1."+externalID

@@ -235,6 +235,15 @@ func (s testSchool) testRefuseInvalidRequests(t *testing.T, otherSchool testScho
 	require.Empty(t, otherSchool.requireSuccess(t, "getMeetings", "").MeetingIDs)
 }
 
+// waitForRecordingDirectory returns once a background job has created the marker file of recording.directory.
+// A real recording implies that file, but one that a test inserts into the database does not.
+func (c *testCluster) waitForRecordingDirectory(t *testing.T) {
+	require.Eventually(t, func() bool {
+		_, err := os.Stat(filepath.Join(filepath.Dir(c.ConfigPath), "recordings", ".galemeet-recordings"))
+		return err == nil
+	}, stepTimeout, pollInterval)
+}
+
 func (s testSchool) testManageRecordings(t *testing.T, otherSchool testSchool) {
 	const meetingID = "school-1.music=5B0=5D"
 	created := s.requireSuccess(t, "create", "meetingID=music%5B0%5D&record=true")
@@ -244,11 +253,7 @@ func (s testSchool) testManageRecordings(t *testing.T, otherSchool testSchool) {
 	require.NoError(t, err)
 	defer history.Close()
 	require.Eventually(t, func() bool { return s.callAPI(t, 0, "getRecordings", "").MessageKey == "noRecordings" }, stepTimeout, pollInterval)
-	// A real recording implies a marked directory. Without a recorder, a background job marks it.
-	require.Eventually(t, func() bool {
-		_, err := os.Stat(filepath.Join(filepath.Dir(s.cluster.ConfigPath), "recordings", ".galemeet-recordings"))
-		return err == nil
-	}, stepTimeout, pollInterval)
+	s.cluster.waitForRecordingDirectory(t)
 	for _, startUnixMs := range []int64{created.CreateTime, created.CreateTime + 1} {
 		require.NoError(t, history.RunTransaction(t.Context(), func(transaction *database.Transaction) error {
 			_, err := transaction.ExecContext(t.Context(), "INSERT INTO recordings (recording_id, meeting_id, lesson_id, start_ms, state) VALUES ($1, $2, $3, $4, 'ready')",

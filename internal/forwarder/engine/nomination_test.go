@@ -76,6 +76,8 @@ func TestNominationMovesSessionOnlyToThePathThatTheClientSelects(t *testing.T) {
 func TestHandshakeFollowsThePathThatTheClientUses(t *testing.T) {
 	udpOrigin, bridgeOrigin := netip.MustParseAddrPort("[2001:db8::1]:0"), netip.MustParseAddrPort("127.0.0.9:0")
 	sendTCPCheck := func(s *session) { s.sendCandidateCheck(bridgeOrigin, "offered", lowPriority, true) }
+	secondUDPOrigin := netip.MustParseAddrPort("127.0.0.8:0")
+	sendSecondUDPCheck := func(s *session) { s.sendCandidateCheck(secondUDPOrigin, "offered", lowPriority, true) }
 	sendDTLS := func(origin netip.AddrPort) func(*session) {
 		const handshakeContentType = 22
 		return func(s *session) { s.loop.handleDatagram([]byte{handshakeContentType, 0xfe, 0xfd}, origin, s.loop.now) }
@@ -88,6 +90,7 @@ func TestHandshakeFollowsThePathThatTheClientUses(t *testing.T) {
 		"DTLS over TCP":                 {[]func(*session){sendTCPCheck, sendDTLS(bridgeOrigin)}, bridgeOrigin},
 		"DTLS over UDP before TCP":      {[]func(*session){sendDTLS(udpOrigin), sendTCPCheck}, udpOrigin},
 		"DTLS over UDP after TCP check": {[]func(*session){sendTCPCheck, sendDTLS(udpOrigin)}, udpOrigin},
+		"DTLS over a second UDP path":   {[]func(*session){sendSecondUDPCheck, sendDTLS(secondUDPOrigin)}, secondUDPOrigin},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newConsentFixture(t)

@@ -58,6 +58,7 @@ type fakeOwner struct {
 	failedPathCount atomic.Int32
 	upstream        recorder
 	connections     chan meeting.Connection
+	lastOpen        atomic.Pointer[clusterpb.ProxyFrame]
 }
 
 func (o *fakeOwner) Proxy(stream clusterpb.Gateway_ProxyServer) error {
@@ -71,6 +72,7 @@ func (o *fakeOwner) Proxy(stream clusterpb.Gateway_ProxyServer) error {
 		}
 	}()
 	return Serve(stream.Context(), lossyStream{stream, &o.isDroppingInput}, func(ctx context.Context, connection meeting.Connection, open *clusterpb.ProxyFrame) Upstream {
+		o.lastOpen.Store(open)
 		if string(open.Payload) == "queued" {
 			<-ctx.Done()
 			o.upstream <- "cancelled"
@@ -121,6 +123,15 @@ func TestMessagesAndClosesCrossInBothDirections(t *testing.T) {
 		require.Equal(t, []string{"answer", "close reason"}, []string{<-first, <-second})
 		firstUpstream.Detach()
 		require.Equal(t, "detach", <-owner.upstream)
+	})
+}
+
+func TestOwnerReceivesTheSelectedAssignmentAndItsEpoch(t *testing.T) {
+	runWithOwner(t, func(t *testing.T, pool *Pool, owner *fakeOwner) {
+		_, err := pool.Open(t.Context(), ownerNode, &clusterpb.Assignment{MeetingId: "math", Epoch: 7}, newRecorder(), []byte("owned"), 0)
+		require.NoError(t, err)
+		require.Equal(t, "math", owner.lastOpen.Load().AssignmentKey)
+		require.EqualValues(t, 7, owner.lastOpen.Load().AssignmentEpoch)
 	})
 }
 
