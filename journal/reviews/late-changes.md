@@ -20,6 +20,7 @@ A model that wrote none of these changes read those that had no verdict on the o
 | `TestAdoptedClientGetsOneMessageAndOthersGetAssignmentAtOnce` (d28cad14) | Stricter: 2.5 s instead of over 3 s |
 | `TestAdditionDoesNotBeginWhileMemberHasEarlierClusterFile` repeats its check (a2459084) | Accepted. It requires the same error, as the package's other tests of that check do |
 | `TestBindingTransactionIsAuthenticatedInBothDirections` | Stricter: it also compares the request's two new fields |
+| `TestRefilledErasureKeepsLaterSessionOfSlowClock` (5b854ace), `TestReplayWithholdsCaptionOfSpeechBeforeJoinAfterSecondTakeover` (29f42b23) | Stricter: the same assertions must now pass, and the second test gains a case |
 
 The new Go tests of 20 packages that use real time, stores or processes each ran four times with `-race`, on four shared cores. None failed.
 
