@@ -13,4 +13,5 @@
 | `TestBackupOmitsFlippedBitWithoutThirdCopy`: a member stops because its checkpoint's record is corrupt, once | Inferred from the log, not reproduced in 68 runs: the test read the file of a running member, and flipped a bit at the offsets that it had found. A checkpoint had reused that page meanwhile. My first guess, that the next checkpoint detects the intended flip, was wrong: two members that differ have no majority | The members run without checkpoints during the flip, and the test checks that the first source is corrupt. `flipBit` reads each offset again before it writes |
 | `TestTokenCheckDescribesTheRosterOfTheTokensLesson`: paused global controllers answer, in 1 of 4 runs on a loaded machine | Inferred: `kill` returns before the threads have stopped, which `TestPauseReturnsOnceTheProcessHasStopped` shows | `Process.Pause` waits for that. The benchmark's faults send the signal as before |
 | `TestReplacedDataIsKeptUntilItsReplacementServes`: 13 of 15 keys, once on a loaded machine | Inferred, not reproduced: it restores an offline backup of one member, which it had killed before that had received the last writes | It first reads all keys through that member |
-| The expected failure `TestReleaseExitsOnCurrentStoreFormat` passes, once on loaded cores | Unknown: the first controller of the release had exited, and its log was not kept | The test requires the exit of every controller |
+| The expected failure `TestReleaseExitsOnCurrentStoreFormat` passes, once on loaded cores | Unknown, because its log was not kept. The first controller may have exited. A skipped body gave the same message | The test requires the exit of every controller, and a skipped body skips it |
+| `TestSlowReadersOfLargeListsBlockNoOtherList`: 503, once on a loaded machine | The error says that the history lacked the test's own setup | The test first waits until the history has it |

@@ -76,6 +76,7 @@ The same VM. A temporary tool sampled each vCPU's steal time and the forwarders'
 | **Also no second parse of a join** | 13 | 9610031, 35, 38, 41 | 578, 610, 652, 626 | 61, 60, 57, 58 | 0, 0, 0, 0 | 4, 1, 1, 1 |
 | | 6.5 | 9610033, 37, 40 | 645, 646, 594 | 17, 19, 25 | 1, 0, 1 | 1, 1, 1 |
 | | 4.5 | 9610032, 34, 36, 39, 42 | 542, 516, 506, 532, 523 | 0 | 0; all pass | 1 each |
+| 54a691f7, without the temporary logs | 4.5 | 9620001 to 9620006 | 523, 504, 513, 521, 533, 529 | 0, but 0.8 in 9620005 | 0; four pass | 1, but 15 in 9620005 |
 
 **No regression is visible:** both earlier builds collapse on a host that withholds a tenth of the CPU time. No later run had such a host, so only a smaller copy shows that the fixes prevent that collapse.
 
@@ -86,5 +87,6 @@ The same VM. A temporary tool sampled each vCPU's steal time and the forwarders'
 | 9610006: pictures 0.6 s late on a survivor at 94% | [admission-leaves-no-margin](admission-leaves-no-margin.md#the-failover-raises-the-cost) |
 | 9610027: an address change on a forwarder at 92%, during planned moves | Open: [full-school-hour-freezes](full-school-hour-freezes.md) |
 | 9610033 and 40: the estimate fell to 69 and 73% of a link of 970 and 489 kbps, which suspended a thumbnail. The forwarders ran at 79 and 67%. One in each of 9610005 and 15 looks alike | Open, and counted as [false-suspensions](false-suspensions.md). Why the estimate fell is untraced |
+| 9620003: one late downshift. 9620005: refusals, a cohort that was 91% smooth, and a first frame after 1.67 s at p99 | Untraced. Neither is a safety violation |
 | 9610011: thumbnails in one class had no picture for 20 s | Untraced, and not seen again |
 | Check 4, in both collapses of 4cab3940 only: a client got an older epoch | Untraced. A guess is a resume at a demoted owner that had not yet learned of it |

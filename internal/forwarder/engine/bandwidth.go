@@ -152,7 +152,7 @@ func (b *bandwidth) allocateLayers() {
 		slot.cursor.SetReducedFrameRate(tiles[index].IsReduced && tiles[index].Layer == 0)
 		if layer := tiles[index].Layer; layer == allocation.Suspended {
 			slot.cursor.Pause()
-		} else if layer > 0 {
+		} else if layer > 0 && !s.config.IsRecorder { // A recorder has no deadline, so it gets a late keyframe whole.
 			slot.cursor.SetLinkKbps(max(controller.EstimateKbps()-result.AllocatedKbps, 0) + int(tiles[index].Rates.CumulativeKbps[layer]))
 		}
 		// A downshift to the tile's limit comes from the viewer or from load shedding, and never pauses.

@@ -71,3 +71,22 @@ func TestRecorderDoesNotWaitForTheKeyframeOfNewcomers(t *testing.T) {
 	m.advanceTime(500 * time.Millisecond)
 	require.NotEmpty(t, recorder.stampsBySource[camera.id])
 }
+
+func TestRecorderGetsEveryLayerOfAKeyframeThatWaitedOnTheUplink(t *testing.T) {
+	m := newWireMeeting(t, 1)
+	camera, recorder := m.addPublisher(signaling.SourceCamera, 1), m.addClient()
+	m.advanceTime(3 * time.Second)
+	recorder.isRecorder = true
+	recorder.connectTo(0)
+	camera.computeDelay = func(wireStamp, bool) time.Duration { return 450 * time.Millisecond }
+	recorder.subscribeTo(2, camera)
+	m.advanceTime(time.Second)
+	stamps, topLayer := recorder.stampsBySource[camera.id], uint8(0)
+	require.NotEmpty(t, stamps)
+	for _, stamp := range stamps {
+		if stamp.CaptureTime == stamps[0].CaptureTime {
+			topLayer = max(topLayer, stamp.Layer)
+		}
+	}
+	require.EqualValues(t, 2, topLayer, "the top layer of the first picture")
+}

@@ -78,6 +78,11 @@ func TestSlowReadersOfLargeListsBlockNoOtherList(t *testing.T) {
 	for group := range slices.Chunk(sessions, 200) {
 		eventstest.CommitEvents(t, server.store, "math", group...)
 	}
+	// The copy of that many events into the history can outlast a request's wait for it.
+	token := server.issueAPIToken(t, auth.Caller{ID: "east", Scopes: []auth.Scope{auth.ScopeRead}})
+	require.Eventually(t, func() bool {
+		return sendRequest(server, "GET /v1/meetings/math/attendance?limit=1", token, "").Code == http.StatusOK
+	}, time.Minute, 10*time.Millisecond)
 	// Each caller's response stays unread while the following callers send their requests.
 	var sendUnreadRequests func(callerIDs ...string)
 	sendUnreadRequests = func(callerIDs ...string) {
