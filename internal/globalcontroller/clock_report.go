@@ -9,6 +9,20 @@ import (
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
+// maxConcurrentLag bounds the effect of two wrong steps of a clock on computeResumeTime. It covers two weeks with three weekends.
+const maxConcurrentLag = 17 * 24 * time.Hour
+
+// computeResumeTime returns the time from which the reports of a controller continue, if its previous run ended with lag.
+// One wrong step of its clock explains either that lag or the interval until startTime, so the shorter of the two has passed.
+// Consecutive downtimes thus delay the reports by the longest one, instead of their sum.
+func computeResumeTime(storedTime time.Time, lag store.ClockLag, startTime time.Time) time.Time {
+	elapsed := min(lag.WallTime.Sub(lag.ReportedTime), startTime.Sub(lag.WallTime))
+	if resumeTime := lag.ReportedTime.Add(elapsed); elapsed <= maxConcurrentLag && resumeTime.After(storedTime) {
+		return resumeTime
+	}
+	return storedTime
+}
+
 // reportLimiter keeps a clock that is wrong from the start from deleting anything at once. Nothing on one host tells
 // that from a long downtime, so a report gains only one further second per second on the latest earlier one.
 type reportLimiter struct {
@@ -52,7 +66,16 @@ func (r *replica) exchangeClocks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !storedTime.IsZero() && time.Since(storedTime) > time.Hour {
+	lag, err := client.ReadClockLag(ctx, r.environment.Name)
+	if err != nil {
+		return err
+	}
+	// An earlier confirmation may be the future time of a command that failed.
+	_, appliedVersion, err := client.ReadTimeConfirmation(ctx)
+	if err != nil {
+		return err
+	}
+	if storedTime = computeResumeTime(storedTime, lag, startTime); !storedTime.IsZero() && time.Since(storedTime) > time.Hour {
 		r.environment.Logger.Warn("the wall clock is far ahead of the store's last time; if it is right, events, recordings and schedules expire late "+
 			"until the cluster has run for as long, or until galemeet history confirm-time", "stored_time", storedTime)
 	}
@@ -64,22 +87,35 @@ func (r *replica) exchangeClocks(ctx context.Context) error {
 		if time.Since(wallTime) > time.Minute {
 			reportStep()
 		}
-		// An operator may have confirmed a later time since the start.
 		if storedTime, err = client.ReadPeakTime(ctx); err != nil {
 			return err
 		}
+		pastTime, version, err := client.ReadTimeConfirmation(ctx)
+		if err != nil {
+			return err
+		}
+		if version != appliedVersion && pastTime.After(storedTime) {
+			storedTime = pastTime
+		}
+		appliedVersion = version
 		limiter.raisePeak(time.UnixMilli(min(storedTime.UnixMilli(), wallTime.UnixMilli())), clock.ReadBootTime())
+		reportedTime := limiter.limitReport(wallTime, clock.ReadBootTime())
 		// After a slow clock, the next start may return to the peak at once.
-		if wallTime = limiter.limitReport(wallTime, clock.ReadBootTime()); wallTime.Before(limiter.peakTime) && !limiter.peakTime.Equal(recordedPeakTime) {
+		if reportedTime.Before(limiter.peakTime) && !limiter.peakTime.Equal(recordedPeakTime) {
 			if err := client.RecordPeakTime(ctx, limiter.peakTime); err != nil {
 				return err
 			}
 			recordedPeakTime = limiter.peakTime
 		}
-		if err := client.ReportClock(ctx, r.environment.Name, wallTime); err != nil {
+		if reportedTime.Before(wallTime) {
+			if err := client.RecordClockLag(ctx, r.environment.Name, store.ClockLag{ReportedTime: reportedTime, WallTime: wallTime}); err != nil {
+				return err
+			}
+		}
+		if err := client.ReportClock(ctx, r.environment.Name, reportedTime); err != nil {
 			return err
 		}
-		confirmedTime, err := client.ConfirmTime(ctx, wallTime)
+		confirmedTime, err := client.ConfirmTime(ctx, reportedTime)
 		if err != nil {
 			return err
 		}

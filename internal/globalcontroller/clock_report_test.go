@@ -2,6 +2,7 @@ package globalcontroller
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"testing"
 	"time"
@@ -87,31 +88,112 @@ func TestStartCorrectsTheTokenCutoffOfARestoreWithFastClock(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond)
 }
 
+func waitForReportAfter(t *testing.T, client *store.Client, earlierTime time.Time) (reportedTime time.Time) {
+	require.Eventually(t, func() bool {
+		reportedTime, _ = client.ReadReportedTime(t.Context())
+		return reportedTime.After(earlierTime)
+	}, time.Minute, 10*time.Millisecond)
+	return reportedTime
+}
+
 func TestRunningControllerReportsTheTimeThatAnOperatorConfirms(t *testing.T) {
 	t.Parallel()
 	storedTime := time.Now().AddDate(0, 0, -3).Truncate(time.Millisecond)
 	client := startClockReports(t, storedTime)
-	waitForReportAfter := func(earlierTime time.Time) (reportedTime time.Time) {
-		require.Eventually(t, func() bool {
-			reportedTime, _ = client.ReadReportedTime(t.Context())
-			return reportedTime.After(earlierTime)
-		}, time.Minute, 10*time.Millisecond)
-		return reportedTime
-	}
-	waitForReportAfter(storedTime)
+	waitForReportAfter(t, client, storedTime)
 	pastTime := storedTime.AddDate(0, 0, 1)
-	require.NoError(t, client.RecordPeakTime(t.Context(), pastTime))
-	require.WithinDuration(t, pastTime, waitForReportAfter(pastTime), 2*time.Minute)
+	require.NoError(t, client.RecordTimeConfirmation(t.Context(), pastTime))
+	// This is the write of another controller with a slow clock.
+	require.NoError(t, client.RecordPeakTime(t.Context(), storedTime))
+	require.WithinDuration(t, pastTime, waitForReportAfter(t, client, pastTime), 2*time.Minute)
+}
+
+func TestControllerIgnoresConfirmationFromBeforeItsStart(t *testing.T) {
+	t.Parallel()
+	startTime := time.Now()
+	storedTime := startTime.AddDate(0, 0, -400).Truncate(time.Millisecond)
+	client := startClockReports(t, storedTime, clientv3.OpPut("clock-confirmation", fmt.Sprint(startTime.UnixMilli())))
+	reportedTime := waitForReportAfter(t, client, waitForReportAfter(t, client, storedTime))
+	require.WithinDuration(t, storedTime, reportedTime, 2*time.Since(startTime)+time.Second)
+	pastTime, _, err := client.ReadTimeConfirmation(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, startTime.UnixMilli(), pastTime.UnixMilli())
+}
+
+func TestStartContinuesFromTheStoredLagAndStoresItsOwn(t *testing.T) {
+	t.Parallel()
+	startTime := time.Now()
+	stopTime := startTime.Add(-16 * time.Hour).Truncate(time.Millisecond)
+	storedTime := stopTime.Add(-8 * time.Hour)
+	client := startClockReports(t, storedTime, clientv3.OpPut("clock-lags/global-1", fmt.Sprint(storedTime.UnixMilli(), stopTime.UnixMilli())))
+	reportedTime := waitForReportAfter(t, client, storedTime)
+	lag, err := client.ReadClockLag(t.Context(), "global-1")
+	require.NoError(t, err)
+	tolerance := 2*time.Since(startTime) + time.Second
+	require.WithinDuration(t, stopTime, reportedTime, tolerance)
+	require.WithinDuration(t, stopTime, lag.ReportedTime, tolerance)
+	require.WithinDuration(t, startTime, lag.WallTime, tolerance)
+}
+
+// simulatedController has the state of exchangeClocks that survives a restart.
+type simulatedController struct {
+	realTime, reportedTime time.Time
+	lag                    store.ClockLag
+}
+
+func newSimulatedController() *simulatedController {
+	stopTime := time.Date(2030, 9, 2, 16, 0, 0, 0, time.UTC)
+	return &simulatedController{realTime: stopTime, reportedTime: stopTime}
+}
+
+// runAfterDowntime returns by how much the last report precedes the real time. The wall clock is fast by clockOffset.
+func (c *simulatedController) runAfterDowntime(downtime, uptime, clockOffset time.Duration) time.Duration {
+	limiter := reportLimiter{peakTime: computeResumeTime(c.reportedTime, c.lag, c.realTime.Add(downtime+clockOffset))}
+	c.realTime = c.realTime.Add(downtime + uptime)
+	wallTime := c.realTime.Add(clockOffset)
+	if c.reportedTime = limiter.limitReport(wallTime, uptime); c.reportedTime.Before(wallTime) {
+		c.lag = store.ClockLag{ReportedTime: c.reportedTime, WallTime: wallTime}
+	}
+	return c.realTime.Sub(c.reportedTime)
 }
 
 func TestClusterThatRunsInSchoolHoursReportsEachDayOnTheNext(t *testing.T) {
-	const dayCount, uptime = 30, 8 * time.Hour
-	stopTime := time.Date(2030, 9, 2, 16, 0, 0, 0, time.UTC)
-	reportedTime := stopTime
-	for range dayCount {
-		stopTime = stopTime.AddDate(0, 0, 1)
-		limiter := reportLimiter{peakTime: reportedTime}
-		reportedTime = limiter.limitReport(stopTime, uptime)
+	for _, uptime := range []time.Duration{8 * time.Hour, time.Hour} {
+		controller := newSimulatedController()
+		for range 30 {
+			require.LessOrEqual(t, controller.runAfterDowntime(24*time.Hour-uptime, uptime, 0), 24*time.Hour, uptime)
+		}
 	}
-	knownbug.ExpectExcess(t, "downtime-delays-expiry", stopTime.Sub(reportedTime), 24*time.Hour, dayCount*(24*time.Hour-2*uptime))
+}
+
+func TestRestartsWithFastClockAdvanceReportsOnlyByTheUptime(t *testing.T) {
+	const day, uptime = 24 * time.Hour, time.Minute
+	for _, offsets := range [][]time.Duration{{0, 0, 3 * day, 3 * day, 3 * day}, {400 * day, 400 * day, 400 * day}, {0, 100 * day, 400 * day, 900 * day}, {5 * day, 0, 0, 0}} {
+		for _, downtime := range []time.Duration{0, 16 * time.Hour} {
+			controller := newSimulatedController()
+			for index, offset := range offsets {
+				require.LessOrEqual(t, -controller.runAfterDowntime(downtime, uptime, offset), time.Duration(index+1)*uptime, "offsets %v, downtime %v", offsets, downtime)
+			}
+		}
+	}
+}
+
+func TestControllerThatStartsAfterTheOthersCountsNoDowntimeTwice(t *testing.T) {
+	reportedTime := time.Date(2030, 9, 2, 16, 0, 0, 0, time.UTC)
+	lag := store.ClockLag{ReportedTime: reportedTime, WallTime: reportedTime.AddDate(0, 0, 400)}
+	startTime := lag.WallTime.Add(16 * time.Hour)
+	resumeTime := computeResumeTime(reportedTime, lag, startTime)
+	require.Equal(t, reportedTime.Add(16*time.Hour), resumeTime)
+	require.Equal(t, resumeTime, computeResumeTime(resumeTime, lag, startTime))
+	require.Zero(t, computeResumeTime(time.Time{}, store.ClockLag{}, startTime))
+}
+
+func TestClusterThatRunsOnceAMonthReportsEachMonthInTheNext(t *testing.T) {
+	const monthCount, downtime, uptime = 12, 30 * 24 * time.Hour, 8 * time.Hour
+	controller := newSimulatedController()
+	var delay time.Duration
+	for range monthCount {
+		delay = controller.runAfterDowntime(downtime, uptime, 0)
+	}
+	knownbug.ExpectExcess(t, "downtime-delays-expiry", delay, downtime, monthCount*(downtime-uptime))
 }

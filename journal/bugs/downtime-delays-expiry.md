@@ -6,10 +6,20 @@
 
 **Cause.** The controllers count a downtime with one further second per second, and every deletion by age uses their time.
 
-**Fix.** `prune` fails, and deletes nothing, if that time lags by over an hour. `history confirm-time` raises `clock-peak`, which running controllers now read, so their reports reach it at once. Their own clocks still bound them. A restore keeps the replaced store's time in that key.
+**Fix.** `prune` fails, and deletes nothing, if that time lags by over an hour. `history confirm-time` [tells the running controllers a time](confirm-time-shares-peak-key.md), so their reports reach it at once. Their own clocks still bound them. A restore keeps the replaced store's time in that key.
 
-**Still open.** Without that command, a cluster that is stopped for more than half of the time falls ever further behind: by 8 hours a day if it runs for 8. A higher rate only moves that limit, and lets a wrong clock delete more. A free step at each start would add up in a crash loop. On one host, no rule tells a downtime from a fast clock.
+**Second fix.** Without that command, a cluster that ran for 8 hours a day fell behind by 8 hours a day. A controller whose report lags now stores it with its wall time, in `clock-lags/NAME`. At its next start it has two intervals: that lag, and the time since that wall time. One wrong step of the clock can explain only one of them, so the shorter one has passed, and counts at once. The delay is thus the longest downtime instead of the sum. A crash loop gains nothing, because a clock with a constant offset measures the interval between two starts correctly.
 
-**Cost.** One command, and two reads per report of a controller.
+Two wrong steps would delete early by the smaller one, and [the script of the clock's bug](host-clock-deletes-history.md) has steps of 100 and 300 days. So an interval of over 17 days, which is two weeks with three weekends, counts only gradually.
 
-**Test.** `TestPruneAfterDowntimeFailsUntilTheTimeIsConfirmed`, `TestRunningControllerReportsTheTimeThatAnOperatorConfirms`, `TestRestoreKeepsReportedTimeOfReplacedStore`. `TestClusterThatRunsInSchoolHoursReportsEachDayOnTheNext` is an expected failure.
+**Rejected, by reading.**
+
+- A higher rate only moves the limit, and lets a wrong clock delete more. A free step at each start adds up in a crash loop.
+- PostgreSQL's clock, the S3 server's and the issue times of tokens. A cluster on one host needs neither server and can issue its own tokens, and nothing shows whether such a clock is that of the same host.
+- The kernel's synchronization flag. One wrong time server would then delete everything.
+
+**Still open.** Downtimes of over 17 days each add up.
+
+**Cost.** One command, three reads per report of a controller, and one more write while its report lags. A clock that steps forward at two starts can delete data early by the smaller step, if that is at most 17 days.
+
+**Test.** `TestPruneAfterDowntimeFailsUntilTheTimeIsConfirmed`, `TestRunningControllerReportsTheTimeThatAnOperatorConfirms`, `TestRestoreKeepsReportedTimeOfReplacedStore`, `TestClusterThatRunsInSchoolHoursReportsEachDayOnTheNext`, `TestStartContinuesFromTheStoredLagAndStoresItsOwn`, `TestRestartsWithFastClockAdvanceReportsOnlyByTheUptime`. `TestClusterThatRunsOnceAMonthReportsEachMonthInTheNext` is an expected failure.

@@ -24,9 +24,9 @@ A model that wrote none of these changes read those that had no verdict on the o
 
 The new Go tests of 20 packages that use real time, stores or processes each ran four times with `-race`, on four shared cores. None failed.
 
-## Open points in `history confirm-time`
+## Flaws of `history confirm-time`
 
-These come from reading bf7f109e.
+These come from reading bf7f109e. Both are [fixed](../bugs/confirm-time-shares-peak-key.md).
 
 - Only the clock of the command's host bounds the time, and a refused `prune` suggests that host's time. If that clock is fast, the command stores a future time and then fails. Nothing lowers the stored time, so until then controllers that start with a fast clock count it at once. The command alone deletes nothing early, because each controller's own clock bounds its report.
 - A controller with a slow clock writes the same key without a comparison, so it can replace a confirmed time before the others read it. The command then fails, and can be repeated.

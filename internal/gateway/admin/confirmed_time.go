@@ -19,22 +19,16 @@ func (c *Client) ConfirmPastTime(ctx context.Context, caller *auth.Caller, pastT
 	if err := c.recordFleetChange(ctx, caller, "confirm_time", pastTime.UTC().Format(time.RFC3339)); err != nil {
 		return err
 	}
-	err := callStore(ctx, func(ctx context.Context) error {
-		peakTime, err := c.store.ReadPeakTime(ctx)
-		if err != nil || !pastTime.After(peakTime) {
-			return err
-		}
-		return c.store.RecordPeakTime(ctx, pastTime)
-	})
-	if err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(ctx, store.ClockReportInterval+CallTimeout)
 	defer cancel()
 	for isActive := true; isActive; isActive = clock.Sleep(ctx, store.ClockReportInterval/10) {
 		if reportedTime, err := c.store.ReadReportedTime(ctx); err == nil && !reportedTime.Before(pastTime) {
 			return nil
 		}
+		// A controller applies each write once, and none from before its start.
+		if err := c.store.RecordTimeConfirmation(ctx, pastTime); err != nil && ctx.Err() == nil {
+			return err
+		}
 	}
-	return fmt.Errorf("the time is stored, but fewer than two global controllers have reported it; check their clocks, and restart one whose clock has stepped forward: %w", ctx.Err())
+	return fmt.Errorf("fewer than two global controllers have reported the time; compare their clocks with this host's, and restart one whose clock has stepped forward: %w", ctx.Err())
 }

@@ -21,8 +21,8 @@ func TestPruneAfterDowntimeFailsUntilTheTimeIsConfirmed(t *testing.T) {
 	results := make(chan error, 1)
 	go func() { results <- client.ConfirmPastTime(t.Context(), caller, pastTime) }()
 	require.Eventually(t, func() bool {
-		peakTime, err := client.store.ReadPeakTime(t.Context())
-		return err == nil && peakTime.Equal(pastTime)
+		storedTime, _, err := client.store.ReadTimeConfirmation(t.Context())
+		return err == nil && storedTime.Equal(pastTime)
 	}, time.Minute, 10*time.Millisecond)
 	require.Empty(t, results, "no controller has reported the time")
 	require.NoError(t, client.store.ReportClock(t.Context(), "global-1", pastTime))
@@ -33,4 +33,14 @@ func TestPruneAfterDowntimeFailsUntilTheTimeIsConfirmed(t *testing.T) {
 	audit, err := client.ReadFleetAudit(t.Context(), PageRequest{})
 	require.NoError(t, err)
 	require.Len(t, audit.Items, 2, "the refused calls have no record")
+}
+
+func TestConfirmationAheadOfTheControllersRaisesNoPeakTime(t *testing.T) {
+	t.Parallel()
+	client, controllerTime := startTestClient(t), time.UnixMilli(time.Now().AddDate(0, 0, -400).UnixMilli())
+	require.NoError(t, client.store.ReportClock(t.Context(), "global-1", controllerTime))
+	require.ErrorContains(t, client.ConfirmPastTime(t.Context(), &auth.Caller{ID: "operator"}, time.Now()), "fewer than two global controllers")
+	peakTime, err := client.store.ReadPeakTime(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, controllerTime, peakTime)
 }
