@@ -6,10 +6,10 @@
 
 **Cause.** `restore` refused only a database with a heartbeat.
 
-**Fix.** It also refuses a used one if no global controller has an address of the backup's, and neither the data directory nor a zone controller has known a store. `--continue-history` confirms a real move, or a copy of the database.
+**Fix.** Every restore of the global controllers needs `--continue-history` beside a PostgreSQL database that has events or cannot be read.
 
-**Limit.** A restore at the backup's own addresses is the documented replacement of lost machines, and nothing tells a rehearsal from it.
+**Failed attempt.** Requiring the flag only on empty disks at other addresses than the backup's. A rehearsal on a copy of the hosts has the same addresses and disks, and took the database. With `--min-generation`, so did one that could not yet reach it.
 
-**Cost.** One flag for a restore at other addresses.
+**Cost.** One flag for each restore beside PostgreSQL.
 
-**Test.** `TestRestoreAtOtherAddressesRefusesDatabaseOfStoppedCluster`.
+**Test.** `TestRestoreRefusesDatabaseOfStoppedCluster`.
