@@ -12,4 +12,6 @@
 
 The [checksums of revisions](corrupt-key-read-until-checkpoint.md) do not help either: they check what the search has returned. No answer is wrong and no write is lost, so the crash is the required stop of a corrupt member.
 
-**Test.** `TestRunningMemberSurvivesCyclicBranchPage` is an expected failure.
+bbolt 1.5.1 has the same `cursor.go`, so an update changes nothing.
+
+**Test.** `TestRunningMemberSurvivesCyclicBranchPage` is an expected failure. Its read had a timeout, which could end before a busy machine had filled Go's stack limit of 1 GB; the member would then have seemed to survive. The read now waits, and the limit is 16 MB.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"io"
 	"os"
+	"runtime/debug"
 	"testing"
 	"time"
 
@@ -112,7 +113,14 @@ func TestRunningMemberSurvivesCyclicBranchPage(t *testing.T) {
 				require.NoError(t, err)
 			}
 		}
-		_, _ = s.readUncheckedEntries(0) // An error is a correct answer.
+		// The default of 1 GB takes seconds to overflow.
+		const maxStackBytes = 16 << 20
+		debug.SetMaxStack(maxStackBytes)
+		require.NoError(t, s.memberClients[0].Attempt(s.ctx, func(_ context.Context, etcd *clientv3.Client) error {
+			// The attempt's timeout could end the read while the member still recurses.
+			_, _ = etcd.Get(s.ctx, "unchecked/", clientv3.WithPrefix()) // An error is a correct answer.
+			return nil
+		}))
 		require.NoError(t, s.memberClients[0].Attempt(s.ctx, func(ctx context.Context, etcd *clientv3.Client) error {
 			_, err := etcd.MemberList(ctx)
 			return err
