@@ -62,7 +62,9 @@ type GetStartFailureResponse struct {
 	// Random. It changes with each failed attempt to start, and with each process.
 	FailureId string `protobuf:"bytes,1,opt,name=failure_id,json=failureId,proto3" json:"failure_id,omitempty"`
 	// The error of the last failed attempt, or empty.
-	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// It grows while the member works on its start, or waits for a request that has a timeout. Zero means that it is not reported.
+	ProgressCount uint64 `protobuf:"varint,3,opt,name=progress_count,json=progressCount,proto3" json:"progress_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +111,13 @@ func (x *GetStartFailureResponse) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *GetStartFailureResponse) GetProgressCount() uint64 {
+	if x != nil {
+		return x.ProgressCount
+	}
+	return 0
 }
 
 type CheckShardAdditionRequest struct {
@@ -1053,11 +1062,12 @@ var File_galemeet_cluster_v1_store_recovery_proto protoreflect.FileDescriptor
 const file_galemeet_cluster_v1_store_recovery_proto_rawDesc = "" +
 	"\n" +
 	"(galemeet/cluster/v1/store_recovery.proto\x12\x13galemeet.cluster.v1\"\x18\n" +
-	"\x16GetStartFailureRequest\"P\n" +
+	"\x16GetStartFailureRequest\"w\n" +
 	"\x17GetStartFailureResponse\x12\x1d\n" +
 	"\n" +
 	"failure_id\x18\x01 \x01(\tR\tfailureId\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"`\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12%\n" +
+	"\x0eprogress_count\x18\x03 \x01(\x04R\rprogressCount\"`\n" +
 	"\x19CheckShardAdditionRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12%\n" +
 	"\x0edatabase_bytes\x18\x02 \x01(\x03R\rdatabaseBytes\"I\n" +

@@ -30,7 +30,9 @@ type ShardRecord struct {
 	// Random, so that the record of a canceled addition differs from that of every later one.
 	AdditionId string `protobuf:"bytes,3,opt,name=addition_id,json=additionId,proto3" json:"addition_id,omitempty"`
 	// The additions of this shard since the operator's command, including this one.
-	AttemptCount  uint32 `protobuf:"varint,4,opt,name=attempt_count,json=attemptCount,proto3" json:"attempt_count,omitempty"`
+	AttemptCount uint32 `protobuf:"varint,4,opt,name=attempt_count,json=attemptCount,proto3" json:"attempt_count,omitempty"`
+	// The total size of the databases from which the members copy, before the addition.
+	SourceBytes   int64 `protobuf:"varint,5,opt,name=source_bytes,json=sourceBytes,proto3" json:"source_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,6 +91,13 @@ func (x *ShardRecord) GetAdditionId() string {
 func (x *ShardRecord) GetAttemptCount() uint32 {
 	if x != nil {
 		return x.AttemptCount
+	}
+	return 0
+}
+
+func (x *ShardRecord) GetSourceBytes() int64 {
+	if x != nil {
+		return x.SourceBytes
 	}
 	return 0
 }
@@ -232,13 +241,14 @@ var File_galemeet_cluster_v1_store_shard_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_store_shard_proto_rawDesc = "" +
 	"\n" +
-	"%galemeet/cluster/v1/store_shard.proto\x12\x13galemeet.cluster.v1\"\x9a\x01\n" +
+	"%galemeet/cluster/v1/store_shard.proto\x12\x13galemeet.cluster.v1\"\xbd\x01\n" +
 	"\vShardRecord\x12)\n" +
 	"\x10client_addresses\x18\x01 \x03(\tR\x0fclientAddresses\x12\x1a\n" +
 	"\bdocument\x18\x02 \x01(\fR\bdocument\x12\x1f\n" +
 	"\vaddition_id\x18\x03 \x01(\tR\n" +
 	"additionId\x12#\n" +
-	"\rattempt_count\x18\x04 \x01(\rR\fattemptCount\"N\n" +
+	"\rattempt_count\x18\x04 \x01(\rR\fattemptCount\x12!\n" +
+	"\fsource_bytes\x18\x05 \x01(\x03R\vsourceBytes\"N\n" +
 	"\vShardOrigin\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12'\n" +
 	"\x0fsource_versions\x18\x02 \x03(\x04R\x0esourceVersions\"\x1d\n" +

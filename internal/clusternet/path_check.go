@@ -37,9 +37,9 @@ type GatewayPathsServer struct {
 	Network *Network
 }
 
-// CheckShardAddition is CheckPaths for the operator.
+// CheckShardAddition is CheckPaths for the operator, and for a store member that repeats a canceled addition.
 func (s GatewayPathsServer) CheckShardAddition(ctx context.Context, request *clusterpb.CheckShardAdditionRequest) (*clusterpb.CheckShardAdditionResponse, error) {
-	if err := RequireCallerRole(ctx, pki.RoleOperator); err != nil {
+	if err := RequireCallerRole(ctx, pki.RoleOperator, pki.RoleGlobalController); err != nil {
 		return nil, err
 	}
 	return s.Network.CheckPaths(ctx, request), nil

@@ -233,7 +233,7 @@ func (g *gateway) serve(ctx context.Context, clientListener, controlListener net
 		CollectLoad: g.collectLoad,
 		OnEvent:     func(event membership.Event) { g.handleMembershipEvent(workContext, event) },
 	})
-	controlServer := g.environment.Network.NewServer(pki.RoleGateway, pki.RoleOperator)
+	controlServer := g.environment.Network.NewServer(pki.RoleGateway, pki.RoleOperator, pki.RoleGlobalController)
 	clusterpb.RegisterGatewayServer(controlServer, g.service)
 	clusterpb.RegisterGatewayPathsServer(controlServer, clusternet.GatewayPathsServer{Network: g.environment.Network})
 	providers := providerexchange.NewMonitor(g.environment)

@@ -27,6 +27,9 @@ type service struct {
 }
 
 func (s *service) CallMeeting(ctx context.Context, request *clusterpb.MeetingCall) (*clusterpb.MeetingReply, error) {
+	if err := clusternet.RequireCallerRole(ctx, pki.RoleGateway, pki.RoleOperator); err != nil {
+		return nil, err
+	}
 	call := &meeting.Call{}
 	if err := json.Unmarshal(request.Call, call); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "call: %v", err)

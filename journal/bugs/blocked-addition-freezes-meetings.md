@@ -12,6 +12,6 @@
 
 **Cost.** Two rounds of requests before an addition, and 2 s more for each if a source's member is silent. `StoreRecovery` has a new method, and gateways the service `GatewayPaths`. A silent gateway adds 5 s.
 
-**What remains.** [A failure during the copy](failed-addition-freezes-meetings.md) cancels the addition. Its automatic repetition omits the gateways, which accept no connection from a store member.
+**What remains.** [A failure during the copy](failed-addition-freezes-meetings.md) cancels the addition. Its automatic repetition [omitted the gateways](repeated-addition-skips-gateways.md).
 
 **Tests.** `TestShardAdditionBeginsOnlyIfItsMembersCanStart`, `TestShardAdditionNeedsThePathsOfEachRunningGateway`.

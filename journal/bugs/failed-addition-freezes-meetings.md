@@ -22,6 +22,8 @@ With 2.5 million schedules and 80 ms between zones, on four cores, two members w
 
 **Cost.** Each cancellation starts a new leader term. A controller keeps the moved schedules in memory until their deletion begins. A new member that returns after 3 s copies again. `ShardRecord` has two new fields, `StoreRecovery` a new method, and the global group the keys `canceled-shard-addition` and `shard-seeds/`.
 
-**What remains.** A majority that is lost after the commit stops the shard, as it stops any group. A member that hangs on its disk but answers is not detected; stopping it cancels the addition.
+**What remains.** A majority that is lost after the commit stops the shard, as it stops any group. A member that hangs on its disk but answers [was not detected](stalled-copy-blocks-meetings.md).
+
+A client keeps a canceled shard's addresses until the stored topology has that shard, which the leader writes right after the commit. Those members have never answered, so that costs only time. On real processes, all three members were replaced after a cancellation: two gateways then served a change and two new meetings within 0.3 s of the command's end.
 
 **Tests.** `TestMeetingsResumeAfterNewShardLosesItsMajority`, in which a change waits 3.2 s, `TestMajorityNeverStartsOnSeedOfCanceledAddition`, `TestMirrorRegainsMovedSchedulesAfterCanceledAddition` and `TestAdditionFailsIfItsMembersAnswerButCannotCopy`.

@@ -122,11 +122,13 @@ func viewExport(ctx context.Context, databasePath string, export exportFunc, rea
 	defer os.Remove(databasePath)
 	state, err := importState(databasePath, export)
 	if err == nil {
+		getStartProgress(ctx).recordStep()
 		err = replayEntries(ctx, databasePath, state.entries, nil)
 	}
 	if err != nil {
 		return err
 	}
+	getStartProgress(ctx).recordStep()
 	return viewDatabase(databasePath, read)
 }
 

@@ -63,6 +63,7 @@ func (m *Manager) prepareDirectory(ctx context.Context, peers []peer) (store.Sta
 		if group, others, err = m.selectVoters(own, others, peers); err != nil {
 			return decision{}, err
 		}
+		m.progress.isIsolated.Store(own.last.isRestored() && len(others)+1 <= len(group.getConfState().Voters)/2)
 		// The claim follows the statuses, so a member that finds no addition yet has found no log to start on either.
 		if m.firstStart != nil && (own.last == position{} || own.last.isRestored()) {
 			err = m.firstStart.runOnGlobalGroup(ctx, func(ctx context.Context, global *store.Client) (err error) {
@@ -155,6 +156,7 @@ func collectSourceStatuses(ctx context.Context, peers []peer, request *clusterpb
 // collectStatuses returns the statuses of the peers that answer. It returns early
 // once one has a leader.
 func collectStatuses(ctx context.Context, peers []peer, request *clusterpb.GetLogStatusRequest) []memberStatus {
+	defer getStartProgress(ctx).beginWait()()
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	answers := make(chan *memberStatus, len(peers))
@@ -202,6 +204,7 @@ func (m *Manager) copyState(ctx context.Context, own memberStatus, choice decisi
 		}
 		return receiveExport(ctx, findPeer(peers, choice.source.name).client, choice.action == actionCopyAfterBarrier, send)
 	})
+	m.progress.recordStep()
 	identity, identityErr := m.findIdentity(state)
 	if err = cmp.Or(err, identityErr); err != nil {
 		return err
@@ -236,6 +239,8 @@ func (m *Manager) replaceDirectory(replace func() error) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.stoppedLog.releaseLog()
+	m.progress.recordStep()
+	defer m.progress.recordStep()
 	return replace()
 }
 
@@ -245,10 +250,15 @@ func receiveExport(ctx context.Context, client clusterpb.StoreRecoveryClient, af
 	defer cancel()
 	idleTimer := time.AfterFunc(transferIdleTimeout, cancel)
 	defer idleTimer.Stop()
+	progress := getStartProgress(ctx)
+	endWait := progress.beginWait()
 	stream, err := client.ExportState(ctx, &clusterpb.ExportStateRequest{AfterBarrier: afterBarrier})
+	endWait()
 	for err == nil {
 		var message *clusterpb.ExportStateResponse
-		if message, err = stream.Recv(); errors.Is(err, io.EOF) {
+		endWait = progress.beginWait()
+		message, err = stream.Recv()
+		if endWait(); errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil {
 			idleTimer.Stop()

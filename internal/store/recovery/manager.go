@@ -48,6 +48,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/sharding"
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/checkpoint"
+	"github.com/galewood-learning/galemeet/internal/store/diskprobe"
 )
 
 const (
@@ -91,6 +92,8 @@ type Manager struct {
 	recordedPeersMutex   sync.Mutex
 	// startFailure is never nil.
 	startFailure atomic.Pointer[clusterpb.GetStartFailureResponse]
+	progress     startProgress
+	diskProber   diskprobe.Prober
 	// unusableWarning paces the warning of an unusable data directory.
 	unusableWarning rate.Sometimes
 	// snapshotWarning paces the warning of a Raft snapshot that cannot be built.
@@ -122,6 +125,7 @@ func New(environment *node.Environment, options store.MemberOptions) (*Manager, 
 	manager.options.GroupName = store.FormatGroupName(environment.GetShardNumber())
 	manager.configured, manager.lookUpHost = &environment.Config.Topology, net.DefaultResolver.LookupNetIP
 	manager.startFailure.Store(&clusterpb.GetStartFailureResponse{FailureId: rand.Text()})
+	manager.diskProber.Directory = options.DataDirectory
 	manager.unusableWarning.Interval, manager.snapshotWarning.Interval = logInterval, logInterval
 	if manager.identity, err = computeIdentity(options); err != nil {
 		return nil, err
@@ -168,7 +172,7 @@ func (m *Manager) StartMember(ctx context.Context) (*store.Member, error) {
 			closePeers()
 			peers, closePeers, dialed = newPeers, closeNewPeers, current
 		}
-		mode, err := m.prepareDirectory(ctx, peers)
+		mode, err := m.prepareDirectory(withStartProgress(ctx, &m.progress), peers)
 		if err == nil {
 			err = m.directory.makeRoomForCopy()
 		}

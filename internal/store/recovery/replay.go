@@ -41,6 +41,8 @@ func replayEntries(ctx context.Context, path string, entries []*raftpb.Entry, in
 		if err != nil {
 			return err
 		}
+		progress := getStartProgress(ctx)
+		progress.recordStep()
 		for _, entry := range entries {
 			if entry.GetType() != raftpb.EntryNormal {
 				continue
@@ -50,6 +52,7 @@ func replayEntries(ctx context.Context, path string, entries []*raftpb.Entry, in
 				return fmt.Errorf("apply log entry %d: %w", entry.GetIndex(), err)
 			}
 			applyRequest(keys, alarms, &request)
+			progress.recordStep()
 		}
 		if inspect == nil {
 			return nil

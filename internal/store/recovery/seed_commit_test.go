@@ -28,7 +28,7 @@ func (s *testStore) planShard() []config.GlobalController {
 
 // writeAddition begins an addition of shard 1 without any check.
 func (s *testStore) writeAddition(additionID string) {
-	record, err := encodeAdditionRecord(s.cluster.Shards[0], additionID, 1)
+	record, err := encodeAdditionRecord(s.cluster.Shards[0], additionID, 1, 0)
 	require.NoError(s.t, err)
 	s.applyOperations(clientv3.OpPut(store.GetShardKey(1), record), clientv3.OpPut(store.ShardAdditionKey, store.AdditionCancelable))
 }
@@ -143,7 +143,7 @@ func TestAdditionDoesNotBeginWhileMemberHasEarlierClusterFile(t *testing.T) {
 func TestMemberRepeatsAdditionAfterItsPeersNamesResolve(t *testing.T) {
 	s := startTestStore(t, 3)
 	members := s.planShard()
-	record, err := encodeAdditionRecord(s.cluster.Shards[0], "canceled", 1)
+	record, err := encodeAdditionRecord(s.cluster.Shards[0], "canceled", 1, 0)
 	require.NoError(t, err)
 	s.applyOperations(clientv3.OpPut(store.CanceledAdditionKey, record))
 	s.newShardMember(1)
@@ -171,7 +171,7 @@ func TestRecordOfCanceledAdditionPermitsNoCopy(t *testing.T) {
 	s.writeAddition("canceled")
 	canceled, err := s.client.ReadEntry(s.ctx, store.GetShardKey(1))
 	require.NoError(t, err)
-	laterRecord, err := encodeAdditionRecord(s.cluster.Shards[0], "repeated", 1)
+	laterRecord, err := encodeAdditionRecord(s.cluster.Shards[0], "repeated", 1, 0)
 	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(s.ctx, retryInterval)
 	defer cancel()

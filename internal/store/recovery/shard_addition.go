@@ -78,14 +78,16 @@ func listClientAddresses(shard config.Shard) (addresses []string) {
 }
 
 // encodeShardRecord returns the record of a shard that a restore, and no addition, writes.
-func encodeShardRecord(shard config.Shard) (string, error) { return encodeAdditionRecord(shard, "", 0) }
+func encodeShardRecord(shard config.Shard) (string, error) {
+	return encodeAdditionRecord(shard, "", 0, 0)
+}
 
-func encodeAdditionRecord(shard config.Shard, additionID string, attemptCount uint32) (string, error) {
+func encodeAdditionRecord(shard config.Shard, additionID string, attemptCount uint32, sourceBytes int64) (string, error) {
 	document, err := yaml.Marshal(shard)
 	if err != nil {
 		return "", err
 	}
-	return store.EncodeRecord(&clusterpb.ShardRecord{ClientAddresses: listClientAddresses(shard), Document: document, AdditionId: additionID, AttemptCount: attemptCount})
+	return store.EncodeRecord(&clusterpb.ShardRecord{ClientAddresses: listClientAddresses(shard), Document: document, AdditionId: additionID, AttemptCount: attemptCount, SourceBytes: sourceBytes})
 }
 
 // compareShardRecords returns an error unless the shards of cluster start with the stored ones.
@@ -118,11 +120,15 @@ func readStoredTopology(ctx context.Context, global *store.Client) (*config.Stor
 // beginAddition adds shard after those of layout. It returns errLayoutChanged if another process has done so meanwhile.
 func beginAddition(ctx context.Context, environment *node.Environment, global *store.Client, layout store.ShardLayout, shard config.Shard, attemptCount uint32) error {
 	shardNumber := len(layout.Records) + 1
-	record, err := encodeAdditionRecord(shard, rand.Text(), attemptCount)
+	record, err := encodeShardRecord(shard)
 	if err != nil {
 		return err
 	}
-	if err = prepareAddition(ctx, environment, global, shard.Members, append(layout.Records, store.Entry{Key: store.GetShardKey(shardNumber), Value: []byte(record)})); err == nil {
+	sourceBytes, err := prepareAddition(ctx, environment, global, shard.Members, append(layout.Records, store.Entry{Key: store.GetShardKey(shardNumber), Value: []byte(record)}))
+	if err == nil {
+		record, err = encodeAdditionRecord(shard, rand.Text(), attemptCount, sourceBytes)
+	}
+	if err == nil {
 		// The second guard also keeps a delayed repetition of this write from undoing a cancellation.
 		guards := append(store.GuardShardCount(shardNumber-1), store.GuardVersion(store.CanceledAdditionKey, layout.CanceledAddition.Version)...)
 		// The write of LeaderKey ends the leader's term, which routes by the previous shard count.
@@ -136,27 +142,35 @@ func beginAddition(ctx context.Context, environment *node.Environment, global *s
 }
 
 // prepareAddition checks all that the copy for the last of records needs, because meetings wait from the write of that record until its end.
-func prepareAddition(ctx context.Context, environment *node.Environment, global *store.Client, members []config.GlobalController, records []store.Entry) error {
+// It returns the total size of the sources' databases.
+func prepareAddition(ctx context.Context, environment *node.Environment, global *store.Client, members []config.GlobalController, records []store.Entry) (totalBytes int64, _ error) {
 	shardNumber := len(records)
 	if err := (&config.Topology{GlobalControllers: members}).CheckResolved(); err != nil {
-		return err
+		return 0, err
 	}
 	if err := waitForEmptyMembers(ctx, environment, global, shardNumber, members); err != nil {
-		return err
+		return 0, err
 	}
 	for number := range shardNumber {
 		if _, err := global.GetShards().ReadGroupCount(ctx, number); err != nil {
-			return fmt.Errorf("shard %d: %w", number, err)
+			return 0, fmt.Errorf("shard %d: %w", number, err)
 		}
 	}
 	sources, err := listSeedSources(ctx, environment, global, records)
 	if err != nil {
-		return err
+		return 0, err
+	}
+	for _, source := range sources {
+		sourceBytes, err := source.readDatabaseBytes(ctx, global)
+		if err != nil {
+			return 0, err
+		}
+		totalBytes += sourceBytes
 	}
 	if err := waitForAdditionCheck(ctx, environment, global, shardNumber, members, sources); err != nil {
-		return fmt.Errorf("nothing was changed, because %w", err)
+		return 0, fmt.Errorf("nothing was changed, because %w", err)
 	}
-	return nil
+	return totalBytes, nil
 }
 
 func waitForEmptyMembers(ctx context.Context, environment *node.Environment, global *store.Client, shardNumber int, members []config.GlobalController) error {

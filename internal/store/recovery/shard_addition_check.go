@@ -29,6 +29,9 @@ import (
 // The moving meetings wait until the new shard serves, and an addition cannot be canceled once a member starts. The members
 // first use their ports, their disks and most of their paths during that wait, so they are checked before it.
 
+// diskCheckTimeout leaves the rest of statusTimeout for the response.
+const diskCheckTimeout = 2 * time.Second
+
 // CheckShardAddition implements clusterpb.StoreRecoveryServer.
 func (m *Manager) CheckShardAddition(ctx context.Context, request *clusterpb.CheckShardAdditionRequest) (*clusterpb.CheckShardAdditionResponse, error) {
 	if err := m.authorizeCaller(ctx, pki.RoleOperator, pki.RoleGlobalController); err != nil {
@@ -49,6 +52,9 @@ func (m *Manager) checkNewShardMember(ctx context.Context, databaseBytes int64) 
 	if !store.HasRoomForCopy(string(m.directory), databaseBytes) {
 		return fmt.Errorf("its disk has no room for a log and a database of %d bytes", databaseBytes)
 	}
+	if err := m.checkDiskWrite(); err != nil {
+		return err
+	}
 	global, err := store.NewClusterClient(m.firstStart.environment)
 	if err != nil {
 		return err
@@ -60,6 +66,21 @@ func (m *Manager) checkNewShardMember(ctx context.Context, databaseBytes int64) 
 		return fmt.Errorf("it cannot read from the global controllers of its cluster file: %w", err)
 	}
 	return nil
+}
+
+// checkDiskWrite returns an error unless the data directory syncs a file within diskCheckTimeout.
+func (m *Manager) checkDiskWrite() error {
+	result := make(chan error, 1)
+	go func() {
+		_, err := m.diskProber.MeasureLatency()
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(diskCheckTimeout):
+		return fmt.Errorf("its disk has not completed a write within %v", diskCheckTimeout)
+	}
 }
 
 // checkConfiguredPeers returns an error if the member's cluster file has a peer address that is not among addresses. See requireRecordedMembers.
@@ -128,9 +149,9 @@ func checkAddition(ctx context.Context, environment *node.Environment, global *s
 	var databaseBytes int64
 	var memberTargets, globalTargets [][]string
 	for _, source := range sources {
-		sourceBytes, err := readDatabaseBytes(ctx, global.GetShards().GetClient(source.shardNumber))
+		sourceBytes, err := source.readDatabaseBytes(ctx, global)
 		if err != nil {
-			return fmt.Errorf("shard %d reports no size: %w", source.shardNumber, err)
+			return err
 		}
 		var addresses, clientAddresses []string
 		for _, member := range source.members {
@@ -148,10 +169,6 @@ func checkAddition(ctx context.Context, environment *node.Environment, global *s
 	controllers := environment.ListGlobalControllers()
 	if errs := checkMembers(ctx, environment, sharding.GlobalGroup, controllers, globalTargets, 0); len(controllers)-len(errs) <= len(controllers)/2 {
 		return errs[0]
-	}
-	// Gateways accept no connection from a member that repeats a canceled addition.
-	if environment.Role != pki.RoleOperator {
-		return nil
 	}
 	return checkGateways(ctx, environment, global, slices.Concat(globalTargets...))
 }
@@ -192,13 +209,16 @@ func checkGateways(ctx context.Context, environment *node.Environment, global *s
 	return checks.Wait()
 }
 
-func readDatabaseBytes(ctx context.Context, client *store.Client) (databaseBytes int64, _ error) {
-	err := client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
+func (s seedSource) readDatabaseBytes(ctx context.Context, global *store.Client) (databaseBytes int64, _ error) {
+	err := global.GetShards().GetClient(s.shardNumber).Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
 		response, err := etcdserverpb.NewMaintenanceClient(member.ActiveConnection()).Status(ctx, &etcdserverpb.StatusRequest{})
 		databaseBytes = response.GetDbSizeInUse()
 		return err
 	})
-	return databaseBytes, err
+	if err != nil {
+		return 0, fmt.Errorf("shard %d reports no size: %w", s.shardNumber, err)
+	}
+	return databaseBytes, nil
 }
 
 // checkMembers returns an error for each of members that fails CheckShardAddition, or reaches no address of one of targets.

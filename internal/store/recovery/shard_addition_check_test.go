@@ -68,15 +68,15 @@ func (isolatedGateway) CheckShardAddition(context.Context, *clusterpb.CheckShard
 func TestShardAdditionNeedsThePathsOfEachRunningGateway(t *testing.T) {
 	s := startTestStore(t, 3)
 	members := s.planShard()
-	for index := range members {
-		s.newShardMember(index)
-	}
+	first, _ := s.newShardMember(0)
+	s.newShardMember(1)
+	s.newShardMember(2)
 	secrets, err := pki.Load(s.cluster.ResolvePath(s.cluster.SecretsDirectory), pki.RoleGateway)
 	require.NoError(t, err)
 	network := clusternet.New(netip.MustParseAddr("127.0.0.1"), secrets, nil)
 	listener, err := network.Listen(network.FormatAddress(0))
 	require.NoError(t, err)
-	server := network.NewServer(pki.RoleOperator)
+	server := network.NewServer(pki.RoleOperator, pki.RoleGlobalController)
 	defer server.Stop()
 	clusterpb.RegisterGatewayPathsServer(server, isolatedGateway{})
 	go func() { _ = server.Serve(listener) }()
@@ -89,6 +89,10 @@ func TestShardAdditionNeedsThePathsOfEachRunningGateway(t *testing.T) {
 
 	require.EventuallyWithT(t, func(c *assert.CollectT) {
 		assert.ErrorContains(c, runCheck(), `gateway "north-gateway" cannot connect to `+members[0].StoreClientAddress)
+	}, testTimeout, retryInterval)
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		err := checkAddition(s.ctx, first.firstStart.environment, s.client, 1, members, []seedSource{{members: s.cluster.GlobalControllers}})
+		assert.ErrorContains(c, err, `gateway "north-gateway" cannot connect`, "the check of a repeated addition")
 	}, testTimeout, retryInterval)
 	server.Stop()
 	require.EventuallyWithT(t, func(c *assert.CollectT) { assert.NoError(c, runCheck()) }, testTimeout, retryInterval)

@@ -23,6 +23,12 @@ import (
 const (
 	// memberFailureTimeout is how long a member of a new shard may be silent, or keep failing, while the moving meetings wait for it.
 	memberFailureTimeout = 3 * time.Second
+	// minStallTimeout is how long one step of the copy of an empty store may take.
+	minStallTimeout = 4 * time.Second
+	// minStepBytesPerSecond is the lowest rate at which one step, such as a sync or a hash, processes the sources' data.
+	minStepBytesPerSecond = 16 << 20
+	// stallTimeoutFactor multiplies the timeout in each repeated attempt, so that slower members complete a later one.
+	stallTimeoutFactor = 4
 	// maxAdditionAttemptCount bounds how often one command makes meetings wait for a copy that keeps failing.
 	maxAdditionAttemptCount = 3
 	// additionRetryInterval is how often a new member looks for a canceled addition to repeat.
@@ -31,14 +37,26 @@ const (
 
 // GetStartFailure implements clusterpb.StoreRecoveryServer.
 func (m *Manager) GetStartFailure(ctx context.Context, _ *clusterpb.GetStartFailureRequest) (*clusterpb.GetStartFailureResponse, error) {
-	return m.startFailure.Load(), m.authorizeCaller(ctx, pki.RoleGlobalController)
+	failure := m.startFailure.Load()
+	response := &clusterpb.GetStartFailureResponse{FailureId: failure.FailureId, Reason: failure.Reason, ProgressCount: m.progress.readCount()}
+	return response, m.authorizeCaller(ctx, pki.RoleGlobalController)
+}
+
+// computeStallTimeout returns how long a member may report no progress during the addition of record.
+func computeStallTimeout(record *clusterpb.ShardRecord) time.Duration {
+	timeout := minStallTimeout + time.Duration(record.SourceBytes/minStepBytesPerSecond)*time.Second
+	for attempt := uint32(1); attempt < record.AttemptCount; attempt++ {
+		timeout *= stallTimeoutFactor
+	}
+	return timeout
 }
 
 // WaitForAdditionFailure returns the causes once the last shard of records has no majority of members that have not failed,
-// or once ctx has ended. It has no timeout for a copy in progress, whose duration grows with the sources.
+// or once ctx has ended. It has no timeout for a copy that makes progress, whose duration grows with the sources.
 func WaitForAdditionFailure(ctx context.Context, environment *node.Environment, records []store.Entry) error {
 	shards, err := store.AppendAddedShards(nil, records[len(records)-1:])
-	if err != nil {
+	var record clusterpb.ShardRecord
+	if err = cmp.Or(err, store.DecodeRecord(records[len(records)-1].Value, &record)); err != nil {
 		return err
 	}
 	members, closeMembers, err := dialMembers(environment.Network, len(records), shards[0].Members)
@@ -52,7 +70,9 @@ func WaitForAdditionFailure(ctx context.Context, environment *node.Environment, 
 	defer cancel()
 	failures := make(chan error, len(members))
 	for _, member := range members {
-		monitors.Go(func() { failures <- fmt.Errorf("member %q %w", member.name, waitForMemberFailure(ctx, member.client)) })
+		monitors.Go(func() {
+			failures <- fmt.Errorf("member %q %w", member.name, waitForMemberFailure(ctx, member.client, computeStallTimeout(&record)))
+		})
 	}
 	var errs []error
 	for len(members)-len(errs) > len(members)/2 {
@@ -61,10 +81,12 @@ func WaitForAdditionFailure(ctx context.Context, environment *node.Environment, 
 	return errors.Join(errs...)
 }
 
-// waitForMemberFailure returns once member has been silent for memberFailureTimeout, or has had two failed attempts or restarts that far apart.
-func waitForMemberFailure(ctx context.Context, member clusterpb.StoreRecoveryClient) error {
+// waitForMemberFailure returns once member has been silent for memberFailureTimeout, has had two failed attempts or restarts
+// that far apart, or has reported no progress for stallTimeout.
+func waitForMemberFailure(ctx context.Context, member clusterpb.StoreRecoveryClient, stallTimeout time.Duration) error {
 	var failureID string
-	var firstFailureTime time.Time
+	var progressCount uint64
+	var firstFailureTime, progressTime time.Time
 	for answerTime := time.Now(); clock.Sleep(ctx, retryInterval); {
 		requestContext, cancel := context.WithDeadline(ctx, answerTime.Add(memberFailureTimeout))
 		response, err := member.GetStartFailure(requestContext, &clusterpb.GetStartFailureRequest{}, grpc.WaitForReady(true))
@@ -80,7 +102,12 @@ func waitForMemberFailure(ctx context.Context, member clusterpb.StoreRecoveryCli
 				return fmt.Errorf("keeps failing: %s", cmp.Or(response.Reason, "it has restarted"))
 			}
 		}
-		failureID = response.FailureId
+		if response.ProgressCount != progressCount || response.ProgressCount == 0 {
+			progressTime = answerTime
+		} else if answerTime.Sub(progressTime) >= stallTimeout {
+			return fmt.Errorf("has made no progress for %v; check its disk, and its paths to its peers and the global controllers", stallTimeout)
+		}
+		failureID, progressCount = response.FailureId, response.ProgressCount
 	}
 	return ctx.Err()
 }

@@ -51,15 +51,18 @@ func (m *Manager) installSeed(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	m.progress.recordStep()
 	slices.SortStableFunc(seed.pairs, func(a, b *mvccpb.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) })
 	term, revision := store.GetGeneration(seed.version)<<generationTermShift, store.GetRevision(seed.version)
 	if err := buildDatabaseFromPairs(path, revision, slices.Values(seed.pairs)); err != nil {
 		return err
 	}
+	m.progress.recordStep()
 	state := raftState{currentTerm: term, base: position{term: term, index: seed.version}, restoreID: seed.version}
 	if state.checkpoint, err = computeCheckpoint(ctx, path, revision); err != nil {
 		return err
 	}
+	m.progress.recordStep()
 	if err := m.directory.completeStaging(m.identity, state); err != nil {
 		return err
 	}
@@ -97,7 +100,7 @@ func readShardSeed(ctx context.Context, environment *node.Environment, shardNumb
 	for _, record := range plan.records {
 		seed.addKey(record.Key, string(record.Value))
 	}
-	// No timeout discards the finished copy.
+	// No timeout discards the finished copy. The global leader counts a long wait as a stall.
 	return seed, cmp.Or(err, registerSeed(ctx, global, shardNumber, plan.records[shardNumber-1], seed.version))
 }
 
@@ -111,6 +114,7 @@ type seedPlan struct {
 }
 
 func planSeed(ctx context.Context, environment *node.Environment, global *store.Client, shardNumber int, members []config.GlobalController) (plan seedPlan, _ error) {
+	defer getStartProgress(ctx).beginWait()()
 	if !waitForShardRecord(ctx, global, shardNumber, nil) {
 		return plan, fmt.Errorf("the global controllers do not answer, or shard %d has not been added; run galemeet shard add", shardNumber)
 	}
