@@ -71,12 +71,19 @@ func (s *Shards) watchAddition(shardNumber int) {
 			_, err := s.ReadCount(s.lifetime)
 			return cmp.Or(err, errAdditionDecided)
 		case layout.GetCommittedCount() >= shardNumber:
+			s.markCommitted(shardNumber)
 			return errAdditionDecided
 		}
 		return nil
 	}
 	for !errors.Is(global.Follow(s.lifetime, ShardAdditionKey, checkAddition), errAdditionDecided) && clock.Sleep(s.lifetime, maxReconnectDelay) {
 	}
+}
+
+func (s *Shards) markCommitted(shardNumber int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.committedCount.Store(max(s.committedCount.Load(), int64(shardNumber)))
 }
 
 // dropShard does nothing if a later shard is known, whose addition began after that of shardNumber was complete.

@@ -26,6 +26,8 @@ type Shards struct {
 	// mutex serializes the changes of current.
 	mutex   sync.Mutex
 	current atomic.Pointer[shardList]
+	// committedCount may exceed the count after a restore. mutex serializes its changes too.
+	committedCount atomic.Int64
 	// lifetime ends with Close, which waits for additionWatches.
 	lifetime        context.Context
 	cancel          context.CancelFunc
@@ -67,6 +69,13 @@ func (s *Shards) Close() (err error) {
 
 // GetCount returns the known shard count.
 func (s *Shards) GetCount() int { return s.current.Load().count }
+
+// GetCommittedCount is GetCount without a last shard whose addition may still be canceled, as far as this process knows.
+func (s *Shards) GetCommittedCount() int {
+	// AddRecords lowers committedCount before it raises the count.
+	count := s.GetCount()
+	return min(count, int(s.committedCount.Load()))
+}
 
 // GetClient returns the client of shardNumber, which is from sharding.GlobalGroup to GetCount.
 func (s *Shards) GetClient(shardNumber int) *Client { return s.current.Load().clients[shardNumber] }
@@ -120,6 +129,8 @@ func (s *Shards) AddRecords(entries []Entry) error {
 			}
 			clients = append(slices.Clip(clients), client)
 		}
+		// An addition begins only after the previous one is complete.
+		s.committedCount.Store(int64(known.count))
 		s.replaceList(clients, known.count+1, generation)
 		if isLast := index+1 == len(entries) || entries[index+1].IsDeleted; isLast && s.lifetime.Err() == nil {
 			s.additionWatches.Go(func() { s.watchAddition(known.count + 1) })

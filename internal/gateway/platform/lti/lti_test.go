@@ -12,6 +12,7 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
@@ -65,7 +66,7 @@ func TestUsedNonceSurvivesAddedShardUntilItsRetentionEnds(t *testing.T) {
 	used := nonces.issueNonce("0", now)
 	storetest.AddFirstShard(t, client)
 	require.NoError(t, nonces.consumeNonce(t.Context(), nonce{"other", used.expiryUnixSeconds, 1}))
-	require.Equal(t, 1, nonces.issueNonce("0", now).shardNumber)
+	require.Eventually(t, func() bool { return nonces.issueNonce("0", now).shardNumber == 1 }, time.Minute, time.Millisecond)
 
 	retentionEndTime := now.Add(nonceLifetime + nonceRetention)
 	require.NoError(t, deleteExpiredNonces(t.Context(), client, retentionEndTime))
@@ -76,6 +77,27 @@ func TestUsedNonceSurvivesAddedShardUntilItsRetentionEnds(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, snapshot.Entries, expectedCount)
 	}
+}
+
+func TestLoginDuringCanceledShardAdditionCanLaunch(t *testing.T) {
+	client := storetest.Connect(t, storetest.StartMember(t))
+	nonces := &NonceStore{client, store.NewCommitter(client, store.CommitterOptions{})}
+	defer nonces.Committer.Close()
+	applyOperations := func(operations ...clientv3.Op) {
+		_, err := nonces.Committer.Commit(t.Context(), store.Transaction{Operations: operations})
+		require.NoError(t, err)
+	}
+	applyOperations(clientv3.OpPut(store.ShardAdditionKey, store.AdditionCancelable))
+	storetest.AddFirstShard(t, client)
+	shardCount, err := client.GetShards().ReadCount(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, 1, shardCount)
+	issued := nonces.issueNonce("0", time.Now())
+
+	applyOperations(clientv3.OpDelete(store.GetShardKey(1)), clientv3.OpDelete(store.ShardAdditionKey))
+	require.Eventually(t, func() bool { return client.GetShards().GetCount() == 0 }, time.Minute, time.Millisecond)
+	require.NoError(t, nonces.consumeNonce(t.Context(), issued))
+	require.ErrorContains(t, nonces.consumeNonce(t.Context(), issued), "has already been used")
 }
 
 func TestKeySetAcceptsBase64BesideMalformedKey(t *testing.T) {

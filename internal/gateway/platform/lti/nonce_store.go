@@ -38,8 +38,9 @@ func formatExpiryPrefix(expiryUnixSeconds int64) string {
 	return fmt.Sprintf("%s%012d/", store.NoncePrefix, max(expiryUnixSeconds, 0))
 }
 
+// issueNonce omits a shard whose addition may be canceled, because only the nonce's own group can record its use.
 func (s *NonceStore) issueNonce(id string, now time.Time) nonce {
-	return nonce{id, now.Add(nonceLifetime).Unix(), sharding.SelectShard(id, s.Client.GetShards().GetCount())}
+	return nonce{id, now.Add(nonceLifetime).Unix(), sharding.SelectShard(id, s.Client.GetShards().GetCommittedCount())}
 }
 
 // consumeNonce succeeds at most once per nonce across all gateways.
