@@ -62,6 +62,8 @@ const (
 	MeetingTokenCutoffKey = RevocationPrefix + "meeting-issued-before"
 	// RevocationNoticeKey, in a shard, holds the key of the latest revocation. Its watchers get every one.
 	RevocationNoticeKey = "revocation-notice"
+	// SchoolNoticeKey, in a shard, holds the version and the name of the latest write under SchoolPrefix. Its watchers get every one.
+	SchoolNoticeKey = "school-notice"
 	// LeaderKey holds the global leader's name. Its version is the leader epoch.
 	LeaderKey = ControlPrefix + "leader"
 	// TopologyKey holds a clusterpb.TopologyRecord. One of an earlier generation counts as absent.

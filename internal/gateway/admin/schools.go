@@ -182,10 +182,12 @@ func (c *Client) writeSchool(ctx context.Context, record *clusterpb.SchoolRecord
 	})
 	// The guard also fails in the retry of an attempt that has applied, so the stored value decides.
 	entry, readErr := c.store.ReadEntry(ctx, key)
-	if err = cmp.Or(err, readErr); err == nil && string(entry.Value) != value {
+	if err = cmp.Or(err, readErr); err != nil {
+		return err
+	} else if string(entry.Value) != value {
 		return fmt.Errorf("another request has changed school %q; repeat this one", record.Name)
 	}
-	return err
+	return announceSchool(ctx, c.store, record.Name, entry.Version)
 }
 
 // RevokeSchoolSecrets revokes the school's secret with secretID, or all of them if secretID is nil. It returns their IDs.

@@ -8,7 +8,10 @@ import (
 	"maps"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -26,10 +29,32 @@ var errSchoolsUnknown = &signaling.Error{Code: signaling.CodeUnavailable, Messag
 type Schools struct {
 	// recordsByKey is nil until the store has been read.
 	recordsByKey atomic.Pointer[map[string]*clusterpb.SchoolRecord]
+	// version is that of the global group which recordsByKey has reached.
+	version atomic.Uint64
+	// announcedVersions maps a school's name to the uint64 version of a write that a shard has announced.
+	// A notice counts only until the copy has reached its version, so a restore that has lost the school voids it.
+	announcedVersions sync.Map
 }
 
 // Follow keeps the copy current until ctx ends. An undecodable record affects only its school.
 func (s *Schools) Follow(ctx context.Context, client *store.Client, logger *slog.Logger) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return s.followRecords(ctx, client, logger) })
+	tasks.Go(func() error { return admin.FollowSchoolNotices(ctx, client.GetShards(), s.addNotice) })
+	return tasks.Wait()
+}
+
+func (s *Schools) addNotice(name string, version uint64) {
+	// Each shard has its own latest notice, so they arrive in any order.
+	for {
+		known, isKnown := s.announcedVersions.LoadOrStore(name, version)
+		if !isKnown || known.(uint64) >= version || s.announcedVersions.CompareAndSwap(name, known, version) {
+			return
+		}
+	}
+}
+
+func (s *Schools) followRecords(ctx context.Context, client *store.Client, logger *slog.Logger) error {
 	return client.FollowWithRereads(ctx, store.SchoolPrefix, func(update store.Update) (result error) {
 		records := map[string]*clusterpb.SchoolRecord{}
 		if !update.IsSnapshot {
@@ -44,16 +69,19 @@ func (s *Schools) Follow(ctx context.Context, client *store.Client, logger *slog
 			}
 		}
 		s.recordsByKey.Store(&records)
+		s.version.Store(update.Version)
 		return result
 	})
 }
 
 // CheckUnregistered is admin.Revocations.CheckSchoolUnregistered.
 func (s *Schools) CheckUnregistered(name string) *signaling.Error {
+	announcedVersion, isAnnounced := s.announcedVersions.Load(name)
+	isAnnounced = isAnnounced && announcedVersion.(uint64) > s.version.Load()
 	switch records := s.recordsByKey.Load(); {
 	case records == nil:
 		return errSchoolsUnknown
-	case (*records)[store.SchoolPrefix+name] != nil:
+	case isAnnounced || (*records)[store.SchoolPrefix+name] != nil:
 		return &signaling.Error{Code: signaling.CodeInvalidToken, Message: fmt.Sprintf("the token was issued for another school, before %q was registered; issue a new one", name)}
 	}
 	return nil
