@@ -163,6 +163,9 @@ func (m *membership) sendJoin(now time.Duration) {
 		subscribe := signaling.Subscribe{Tiles: m.media.slots.tiles}
 		join.Resume, join.RosterVersion, join.Subscribe = true, m.meeting.rosterVersion, &subscribe
 		join.Speaker, join.LessonID = m.meeting.speaker, m.meeting.lessonID
+		if assignment := m.meeting.assignment; assignment != nil {
+			join.AssignmentEpoch = assignment.Epoch
+		}
 		join.Transports, join.SilentForwarder = m.media.listAnsweredTransports(), m.media.findSilentForwarder().Incarnation
 	} else {
 		join.RequestedLessonID, join.AgeMs = m.meeting.lessonID, (m.connection.openTime - m.startTime).Milliseconds()

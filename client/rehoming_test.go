@@ -179,6 +179,17 @@ func TestReportSilenceToEachGatewayThatHoldsTheResume(t *testing.T) {
 	require.NotNil(t, h.takeMessage().ReportSilence, "an owner ignores a report before its answer")
 }
 
+func TestResumeNamesHighestAssignmentEpoch(t *testing.T) {
+	h, _ := startConnected(t)
+	const highestEpoch = 1000
+	for _, epoch := range []uint64{highestEpoch, highestEpoch - 1} {
+		h.receive(&signaling.ServerMessage{Assignment: &signaling.Assignment{Epoch: epoch, Forwarders: []signaling.Forwarder{{Incarnation: 1}}}})
+	}
+	h.engine.HandleConnectionClosed(h.now, h.connection, ErrNoAnswer)
+	h.advanceTime(time.Millisecond)
+	require.EqualValues(t, highestEpoch, h.takeMessage().Join.AssignmentEpoch)
+}
+
 func TestLeaveAZoneAfterTwoOfItsNodesAreSilent(t *testing.T) {
 	for _, isForwarderSilent := range []bool{true, false} {
 		h, forwarder := startConnected(t)

@@ -153,6 +153,9 @@ type Join struct {
 	// With LessonID, it is the last version that the expired session received. If it is zero then, the
 	// version of the participant's last applied request counts.
 	RosterVersion uint64 `json:"roster_version,omitempty"`
+	// AssignmentEpoch is the highest Assignment.Epoch that a resuming client has received. An owner with a lower one
+	// closes the connection, because it may have been replaced.
+	AssignmentEpoch uint64 `json:"assignment_epoch,omitempty"`
 	// Transports lists the transports that a resuming client still uses.
 	Transports []TransportReference `json:"transports,omitempty"`
 	// SilentForwarder is the forwarder of one of Transports that has stopped answering. It stands for a report_silence.

@@ -89,4 +89,4 @@ The same VM. A temporary tool sampled each vCPU's steal time and the forwarders'
 | 9610033 and 40: the estimate fell to 69 and 73% of a link of 970 and 489 kbps, which suspended a thumbnail. The forwarders ran at 79 and 67%. One in each of 9610005 and 15 looks alike | Open, and counted as [false-suspensions](false-suspensions.md). Why the estimate fell is untraced |
 | 9620003: one late downshift. 9620005: refusals, a cohort that was 91% smooth, and a first frame after 1.67 s at p99 | Untraced. Neither is a safety violation |
 | 9610011: thumbnails in one class had no picture for 20 s | Untraced, and not seen again |
-| Check 4, in both collapses of 4cab3940 only: a client got an older epoch | Untraced. A guess is a resume at a demoted owner that had not yet learned of it |
+| Check 4, in both collapses of 4cab3940 only: a client got an older epoch | Probably [replaced-owner-sends-older-epoch](replaced-owner-sends-older-epoch.md), which is fixed |

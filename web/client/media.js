@@ -167,6 +167,10 @@ export class MediaConnection {
     return this.#assignment?.forwarders?.find(({ incarnation }) => incarnation === this.transport?.forwarder);
   }
 
+  getAssignmentEpoch() {
+    return this.#assignment?.epoch;
+  }
+
   getTransportReferences() {
     return this.#getTransports()
       .filter((transport) => transport.forwarder !== 0 && transport.peerConnection.signalingState !== 'closed')

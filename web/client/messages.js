@@ -211,6 +211,7 @@
  * @property {number} connection_sequence ConnectionSequence increases with each WebSocket of the session. The gateway ignores requests from a lower one.
  * @property {boolean} [resume] Resume is set once the session was acknowledged. It never adds a member.
  * @property {number} [roster_version] RosterVersion is the version that a resuming client holds. It may spare a snapshot. With LessonID, it is the last version that the expired session received. If it is zero then, the version of the participant's last applied request counts.
+ * @property {number} [assignment_epoch] AssignmentEpoch is the highest Assignment.Epoch that a resuming client has received. An owner with a lower one closes the connection, because it may have been replaced.
  * @property {TransportReference[]} [transports] Transports lists the transports that a resuming client still uses.
  * @property {number} [silent_forwarder] SilentForwarder is the forwarder of one of Transports that has stopped answering. It stands for a report_silence.
  * @property {Speaker} [speaker] Speaker is the last one that a resuming client has received. A new owner has no other record of it.

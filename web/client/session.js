@@ -547,6 +547,7 @@ export class MeetingSession extends SessionEventTarget {
       ...join,
       resume: true,
       roster_version: this.#roster.version,
+      assignment_epoch: this.#media.getAssignmentEpoch(),
       transports: this.#media.getTransportReferences(),
       speaker: this.#lastSpeakerMessage,
       silent_forwarder: this.#media.findSilentForwarder()?.incarnation,

@@ -90,8 +90,16 @@ test("the meeting page's views and states, on a phone", async (context) => {
   await context.test('silent gateways show as reconnecting, and the session resumes', async () => {
     const getMemberIndex = () => phone.evaluate(() => session.self.index);
     const expectedIndex = await getMemberIndex();
+    await phone.evaluate(() => {
+      const { send } = WebSocket.prototype;
+      WebSocket.prototype.send = function (text) {
+        globalThis.lastJoin = JSON.parse(text).join ?? globalThis.lastJoin;
+        send.call(this, text);
+      };
+    });
     await runWhilePaused('gateway', () => waitForText(phone, '#status', 'Reconnecting'));
     await phone.waitForFunction(() => session.state === 'joined');
+    assert.ok(await phone.evaluate(() => globalThis.lastJoin.assignment_epoch) > 0, 'the resume has no assignment_epoch');
     assert.equal(await getMemberIndex(), expectedIndex);
   });
 });

@@ -16,6 +16,7 @@ var (
 
 	errRevivedLesson   = &signaling.Error{Code: signaling.CodeUnavailable, Message: "a lesson that a restore of the store has revived must first resume or end"}
 	errOtherSession    = &signaling.Error{Code: signaling.CodeInvalidRequest, Message: "a repeated join must have the session_id of the connection's first one"}
+	errOutdatedOwner   = &signaling.Error{Code: signaling.CodeUnavailable, Message: "this owner's assignment is older than assignment_epoch; use another gateway"}
 	errNewerConnection = &signaling.Error{Code: signaling.CodeSessionReplaced, Message: "the session has a newer connection"}
 )
 
@@ -61,6 +62,12 @@ func (m *Meeting) bindJoin(client *Client) {
 		if err := m.roster.Submit(m.now, &roster.Request{Origin: client.origin, Tag: resumeCheck{client}}); err != nil {
 			m.refuseJoin(client, err)
 		}
+		return
+	}
+	if join.Resume && join.AssignmentEpoch > m.assignment.Epoch {
+		// A resume needs no commit, so a replaced owner would otherwise answer it. Only the store can confirm the client's claim.
+		m.submitOwnershipCheck()
+		m.closeClient(client, errOutdatedOwner)
 		return
 	}
 	if s == nil && !m.services.System.ReadWallClock().Before(client.claims.ExpiresAt) {

@@ -133,10 +133,14 @@ func (m *Meeting) Stop() {
 func (m *Meeting) VerifyOwnership() {
 	m.queueTask(func() {
 		if m.roster != nil {
-			// A full queue has commits that verify the same guard.
-			_ = m.roster.Submit(m.now, &roster.Request{})
+			m.submitOwnershipCheck()
 		}
 	})
+}
+
+func (m *Meeting) submitOwnershipCheck() {
+	// A full queue has commits that verify the same guard.
+	_ = m.roster.Submit(m.now, &roster.Request{})
 }
 
 // flush starts the I/O that the tasks have made necessary.
