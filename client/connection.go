@@ -135,6 +135,14 @@ func (c *gatewayConnection) recordGateways(announcedURLs, announcedZones []strin
 	c.backup.isUsed, c.unavailableCount = false, 0
 }
 
+// applyAnnouncement takes the list of a refusal only if it is longer than the known one. Otherwise each refusal
+// of an outage would restart the backoff and the pass over the gateways.
+func (c *gatewayConnection) applyAnnouncement(announcement *signaling.GatewayAnnouncement, isRefusal bool) {
+	if !isRefusal || len(announcement.GatewayURLs) > len(c.gatewayURLs) {
+		c.recordGateways(announcement.GatewayURLs, announcement.GatewayZones)
+	}
+}
+
 // sendMessage drops message while no connection has joined. A resume restores what it would have said.
 func (c *gatewayConnection) sendMessage(message *signaling.ClientMessage) {
 	if c.isJoined {

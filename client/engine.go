@@ -101,6 +101,9 @@ func (e *Engine) HandleMessage(now time.Duration, connection ConnectionID, messa
 		e.membership.requests.extendDeadlines()
 		return
 	}
+	if message.Gateways != nil {
+		e.membership.connection.applyAnnouncement(message.Gateways, message.Error != nil)
+	}
 	if message.Error != nil && message.RequestID == 0 {
 		e.membership.handleConnectionError(now, message.Error)
 		return
@@ -132,9 +135,6 @@ func (e *Engine) HandleMessage(now time.Duration, connection ConnectionID, messa
 func (e *Engine) applyNotifications(now time.Duration, message *signaling.ServerMessage) {
 	if message.Speaker != nil {
 		e.environment.emitEvent(now, SpeakerEvent{*message.Speaker})
-	}
-	if message.Gateways != nil {
-		e.membership.connection.recordGateways(message.Gateways.GatewayURLs, message.Gateways.GatewayZones)
 	}
 	if message.ViewerStatus != nil {
 		e.media.applyViewerStatus(now, message.ViewerStatus)

@@ -124,6 +124,7 @@ type ServerMessage struct {
 	// SessionCheck repeats ClientMessage.SessionCheck.
 	SessionCheck *SessionCheck `json:"session_check,omitempty"`
 	// Gateways replaces the list of Joined or Waiting when that has become longer. It also follows a newcomer's first CodeOverloaded on a connection.
+	// Beside an Error, it applies only if it has more gateways than the client knows.
 	Gateways *GatewayAnnouncement `json:"gateways,omitempty"`
 	// Disconnections is sent after each change, and with Joined unless it is empty.
 	Disconnections *Disconnections `json:"disconnections,omitempty"`

@@ -72,6 +72,8 @@ type Recording struct {
 type TokenCheck struct {
 	// Error is the refusal that a join with the token would get.
 	Error *Error `json:"error,omitempty"`
+	// GatewayURLs has base URLs of gateways from a random index, for a join whose handshakes this gateway refuses.
+	GatewayURLs []string `json:"gateway_urls,omitempty"`
 	// CanRecord is Joined.CanRecord.
 	CanRecord bool `json:"can_record,omitempty"`
 	// Record and RecordPaused are as in Lesson, for the lesson that a join with the token would enter.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"container/list"
+	"encoding/json"
 	"sync"
 	"sync/atomic"
 
@@ -15,6 +16,9 @@ var joinedField = []byte(`"joined":{`)
 
 // overloadedField likewise occurs only in a refusal for overload.
 var overloadedField = []byte(`"code":"` + signaling.CodeOverloaded + `"`)
+
+// unavailableField and outcomeUnknownField likewise occur only in those refusals.
+var unavailableField, outcomeUnknownField = []byte(`"code":"` + signaling.CodeUnavailable + `"`), []byte(`"code":"` + signaling.CodeOutcomeUnknown + `"`)
 
 // clientConnection is implemented by socket.Socket.
 type clientConnection interface {
@@ -44,7 +48,7 @@ type connectionSlots struct {
 type slotHolder struct {
 	clientConnection
 	slots *connectionSlots
-	// knowsGateways is set by a resume, whose client has its owner's list, and by announceGateways.
+	// knowsGateways is set by a resume, whose client has its owner's list, and by the first message with this gateway's list.
 	knowsGateways atomic.Bool
 	// closeWithError closes the connection without blocking.
 	closeWithError          func(*signaling.Error)
@@ -134,15 +138,46 @@ func (h *slotHolder) Send(payload []byte) {
 	case bytes.Contains(payload, overloadedField):
 		h.SetWaiting(true)
 		defer h.announceGateways()
+	case !h.knowsGateways.Load() && (bytes.Contains(payload, unavailableField) || bytes.Contains(payload, outcomeUnknownField)):
+		var isAdded bool
+		if payload, isAdded = h.slots.addGateways(payload); isAdded {
+			h.knowsGateways.Store(true)
+		}
 	}
 	h.clientConnection.Send(payload)
 }
 
+// Close implements meeting.Connection.
+func (h *slotHolder) Close(lastPayload []byte) {
+	if !h.isJoined.Load() && !h.knowsGateways.Load() {
+		lastPayload, _ = h.slots.addGateways(lastPayload)
+	}
+	h.clientConnection.Close(lastPayload)
+}
+
+// addGateways adds this gateway's list to payload if that is a retryable refusal. A separate message could arrive after the
+// client has left, and would restart its pass over the gateways.
+func (s *connectionSlots) addGateways(payload []byte) (_ []byte, isAdded bool) {
+	var message signaling.ServerMessage
+	if json.Unmarshal(payload, &message) != nil || message.Error == nil || message.Error.RetryAfterMs == 0 {
+		return payload, false
+	}
+	message.Gateways = s.buildAnnouncement()
+	return meeting.Encode(&message), message.Gateways != nil
+}
+
+// buildAnnouncement returns nil at a gateway that is starting, and has no list yet.
+func (s *connectionSlots) buildAnnouncement() *signaling.GatewayAnnouncement {
+	if urls, zones := s.getGatewayURLs(); len(urls) > 0 {
+		return &signaling.GatewayAnnouncement{GatewayURLs: urls, GatewayZones: zones}
+	}
+	return nil
+}
+
 // announceGateways names other gateways once. A refused newcomer may know only this one, and can wait for minutes.
 func (h *slotHolder) announceGateways() {
-	if !h.knowsGateways.Swap(true) {
-		urls, zones := h.slots.getGatewayURLs()
-		h.clientConnection.Send(meeting.Encode(&signaling.ServerMessage{Gateways: &signaling.GatewayAnnouncement{GatewayURLs: urls, GatewayZones: zones}}))
+	if announcement := h.slots.buildAnnouncement(); announcement != nil && !h.knowsGateways.Swap(true) {
+		h.clientConnection.Send(meeting.Encode(&signaling.ServerMessage{Gateways: announcement}))
 	}
 }
 

@@ -282,7 +282,10 @@ func (g *gateway) newHandler(providers *providerexchange.Monitor) http.Handler {
 		mux.Handle("GET "+path, downloads)
 		mux.Handle("OPTIONS "+path, downloads)
 	}
-	mux.HandleFunc("POST /check-token", g.router.checkToken)
+	mux.HandleFunc("POST /check-token", func(writer http.ResponseWriter, request *http.Request) {
+		gatewayURLs, _ := g.cluster.GetGatewayURLs()
+		g.router.checkToken(writer, request, gatewayURLs)
+	})
 	mux.Handle(connectiontest.Pattern, connectiontest.NewHandler(connectiontest.Services{
 		Keyring: g.router.keyring, VerifyToken: g.router.verifyToken, ListGatewayURLs: func() []string { return append(g.cluster.listAllGatewayURLs(), g.options.PublicURL) },
 		Directory: clusterpb.NewMediaDirectoryClient(g.environment.GlobalLeader), TURNServers: g.environment.Config.TURN.Servers,

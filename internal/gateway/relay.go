@@ -195,7 +195,7 @@ func (r *relay) routeJoin(ctx context.Context, payload []byte) {
 		}
 	case join == nil && hasStarted:
 		r.endpoint.metrics.ObserveRefusal(refusal.Code)
-		r.client.Close(meeting.EncodeError(requestID, refusal))
+		r.slot.Close(meeting.EncodeError(requestID, refusal))
 	case !r.client.IsClosed():
 		// The refusal also answers the held repeats, which have the same request ID.
 		r.endpoint.metrics.ObserveRefusal(refusal.Code)

@@ -69,10 +69,15 @@ func (e *signalEndpoint) ServeHTTP(writer http.ResponseWriter, request *http.Req
 
 func (e *signalEndpoint) closeSocket(client *socket.Socket, refusal *signaling.Error) {
 	e.metrics.ObserveRefusal(refusal.Code)
-	client.Close(meeting.EncodeError(0, refusal))
+	client.Close(e.encodeClosingError(refusal))
+}
+
+// encodeClosingError names other gateways, because the client may be a newcomer that knows only this one.
+func (e *signalEndpoint) encodeClosingError(refusal *signaling.Error) []byte {
+	return meeting.Encode(&signaling.ServerMessage{Error: meeting.AddRetryInterval(refusal), Gateways: e.slots.buildAnnouncement()})
 }
 
 // closeAll tells every client to resume at another gateway.
 func (e *signalEndpoint) closeAll() {
-	e.hub.CloseAll(func() []byte { return meeting.EncodeError(0, errStoppedServing) })
+	e.hub.CloseAll(func() []byte { return e.encodeClosingError(errStoppedServing) })
 }

@@ -27,6 +27,7 @@ func TestOnlyStartingGatewayHoldsJoinUntilItHasLease(t *testing.T) {
 		isLeaderAbsent: func() bool { return false },
 		router:         &router{cluster: missingLease{}, registry: newRegistry(&meeting.Services{IsZonePartitioned: func() bool { return false }})},
 	}
+	endpoint.slots.getGatewayURLs = newSlotFixture().getGatewayURLs
 	server := httptest.NewUnstartedServer(endpoint)
 	server.Listener = socket.WrapListener(server.Listener)
 	server.Start()
@@ -44,6 +45,7 @@ func TestOnlyStartingGatewayHoldsJoinUntilItHasLease(t *testing.T) {
 		for answer.Error == nil {
 			require.NoError(t, wsjson.Read(ctx, client, &answer))
 		}
+		require.Equal(t, answer.Error.RetryAfterMs > 0, answer.Gateways != nil, "exactly the retryable refusals name other gateways")
 		return answer.Error
 	}
 	// The answer to this message shows that the gateway has begun to serve it.

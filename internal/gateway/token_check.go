@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -51,8 +53,8 @@ func (r *router) verifyTokenWith(token string, checkRevocation func(*auth.Claims
 }
 
 // checkToken tells the meeting page, before it starts the camera, whether a join would refuse
-// the token in the request's body, and whether the lesson is recorded.
-func (r *router) checkToken(writer http.ResponseWriter, request *http.Request) {
+// the token in the request's body, and whether the lesson is recorded. It passes on gatewayURLs, because a refused handshake can carry no list.
+func (r *router) checkToken(writer http.ResponseWriter, request *http.Request, gatewayURLs []string) {
 	token, err := io.ReadAll(io.LimitReader(request.Body, maxTokenCheckBytes))
 	if err != nil {
 		http.Error(writer, "cannot read the request body", http.StatusBadRequest)
@@ -68,6 +70,9 @@ func (r *router) checkToken(writer http.ResponseWriter, request *http.Request) {
 	if refusal == nil && r.recordingNotices != nil {
 		result = r.recordingNotices.describeRecording(&claims)
 	}
+	// The random index spreads the pages of a failed gateway.
+	firstIndex := rand.IntN(max(len(gatewayURLs), 1))
+	result.GatewayURLs = slices.Concat(gatewayURLs[firstIndex:], gatewayURLs[:firstIndex])
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Cache-Control", "no-store")
 	// A failed write means that the client has gone.

@@ -10,6 +10,14 @@
 
 **Cost.** One short message per refused connection.
 
-**Still open.** A client that gets only `unavailable` or a refused handshake still knows only its link's gateway. Announcing the others after `unavailable` was not tried: each such client would then pass over all gateways during an outage. A refused handshake can carry no list. `TestNewcomerThatGetsUnavailableLearnsOfOtherGateways` is expected to fail.
+**Second fix.** A client that got only `unavailable` or refused handshakes still knew only its link's gateway.
 
-**Test.** `TestRefusedNewcomerLearnsOfOtherGatewaysOnce`.
+- A newcomer's first `unavailable` or `outcome_unknown` on a connection, and each retryable error with which the gateway ends a connection, now has `gateways` in the same message. A separate message could arrive after the client had left.
+- Both clients take such a list only if it is longer than the one they know. Otherwise each refusal of an outage would restart their backoff and their pass over the gateways.
+- A refused handshake can carry no list: it is not authenticated, so whoever forged it would get the token. The meeting page therefore takes the list from `/check-token`, which it calls anyway. That also covers a gateway that fails during the device check.
+
+**What stays.** A program that has completed no handshake with the service knows only the gateways that it was configured with.
+
+**Cost.** One URL and zone per listed gateway in those messages. In an outage of the cluster, a newcomer now makes one pass over its gateways, as a member does. Neither is measured.
+
+**Tests.** `TestRefusedNewcomerLearnsOfOtherGatewaysOnce`, `TestNewcomerThatGetsUnavailableLearnsOfOtherGateways`, `TestRefusalNamesGatewaysOncePerNewcomerAfterTheyAreKnown`, `TestOnlyStartingGatewayHoldsJoinUntilItHasLease`, the last two traces of `gateway_choice.txt`, and `gateway_outage.test.js`.

@@ -1,4 +1,4 @@
-/** @import { ClientMessage, Join, ServerMessage } from './messages.js' */
+/** @import { ClientMessage, GatewayAnnouncement, Join, ServerMessage } from './messages.js' */
 /** @import { OutcomeListener, RequestBody } from './requests.js' */
 
 import { ConnectionState } from './connection_state.js';
@@ -235,6 +235,7 @@ export class Membership {
   handleMessage(nowMs, message) {
     this.#connection.recordMessage(nowMs, message);
     this.#gateways.recordAnswer();
+    if (message.gateways) this.#applyAnnouncement(message.gateways, message.error !== undefined);
     this.#hasOutlastedMedia = this.#listener.findSilentZone() !== undefined;
     const request = this.#listRequestsInFlight().find(({ id }) => id === message.request_id);
     if (!message.error) this.#handleContent(nowMs, message, request);
@@ -459,13 +460,23 @@ export class Membership {
       this.#requests.removeRequest(request);
       request.listener?.resolve(message);
     }
-    if (message.gateways) this.#gateways.recordAnnouncement(message.gateways, this.#host.drawRandom());
     if (message.joined) {
       [this.#connection.stage, this.#join, this.#joinTimeMs, this.#renewalTimeMs] = ['joined', null, nowMs, Infinity];
       [this.#isMember, this.#hasJoined, this.#isResuming] = [true, true, false];
       this.#requests.memberIndex = message.joined.member_index;
     }
     this.#listener.onMessage(message);
+  }
+
+  /**
+   * Takes the list of a refusal only if it is longer than the known one. Otherwise each refusal of an outage would restart the pass over the gateways.
+   * @param {GatewayAnnouncement} announcement
+   * @param {boolean} isRefusal
+   */
+  #applyAnnouncement(announcement, isRefusal) {
+    if (isRefusal && (announcement.gateway_urls?.length ?? 0) <= this.#gateways.count) return;
+    if (isRefusal) [this.#connection.failureCount, this.#connection.unavailableCount] = [0, 0];
+    this.#gateways.recordAnnouncement(announcement, this.#host.drawRandom());
   }
 
   /**

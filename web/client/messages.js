@@ -555,7 +555,7 @@
  * @property {ChatMessage[]} [chat] Chat has chat messages in order, the receiver's own included.
  * @property {ChatPosition} [chat_position] ChatPosition comes with Chat and ChatGap. It is the value for the next Join.ChatPosition.
  * @property {SessionCheck} [session_check] SessionCheck repeats ClientMessage.SessionCheck.
- * @property {GatewayAnnouncement} [gateways] Gateways replaces the list of Joined or Waiting when that has become longer. It also follows a newcomer's first CodeOverloaded on a connection.
+ * @property {GatewayAnnouncement} [gateways] Gateways replaces the list of Joined or Waiting when that has become longer. It also follows a newcomer's first CodeOverloaded on a connection. Beside an Error, it applies only if it has more gateways than the client knows.
  * @property {Disconnections} [disconnections] Disconnections is sent after each change, and with Joined unless it is empty.
  * @property {number} [heartbeat_interval_ms] HeartbeatIntervalMs replaces HeartbeatInterval for the rest of the connection.
  * @property {ErrorBody} [error] Error without a RequestID ends the connection.
@@ -660,6 +660,7 @@
  * TokenCheck is the answer to POST /check-token.
  * @typedef {object} TokenCheck
  * @property {ErrorBody} [error] Error is the refusal that a join with the token would get.
+ * @property {string[]} [gateway_urls] GatewayURLs has base URLs of gateways from a random index, for a join whose handshakes this gateway refuses.
  * @property {boolean} [can_record] CanRecord is Joined.CanRecord.
  * @property {RecordingScope} [record] Record and RecordPaused are as in Lesson, for the lesson that a join with the token would enter.
  * @property {boolean} [record_paused]

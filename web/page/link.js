@@ -1,11 +1,9 @@
-/** @import { ErrorBody, RecordingScope } from '../client/messages.js' */
-
 import { SignalingError } from '../client/galemeet.js';
 import { describeError } from './errors.js';
 import { formatTime, translate } from './localization.js';
 
 /** @typedef {{sub: string, meeting: string, role: string, name?: string, nbf?: number}} TokenClaims */
-/** @typedef {{error?: ErrorBody, can_record?: boolean, record?: RecordingScope, record_paused?: boolean, record_unknown?: boolean}} TokenCheck */
+/** @typedef {import('../client/messages.js').TokenCheck} TokenCheck */
 
 /** A slower check is given up, because the join verifies the token too. */
 const CHECK_TIMEOUT_MS = 3000;

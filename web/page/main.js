@@ -70,9 +70,9 @@ function showEnd(reason, rejoinLabel) {
  * @param {{meeting: string, role: string}} claims
  * @param {ActionTracker} actions
  * @param {RecordingScope | undefined} announcedScope That of the last notice of a recording.
+ * @param {string[]} gatewayURLs
  */
-async function runMeeting(token, devices, picker, saved, { meeting: meetingID, role }, actions, announcedScope) {
-  const gatewayURLs = saved?.gatewayURLs ?? [location.origin];
+async function runMeeting(token, devices, picker, saved, { meeting: meetingID, role }, actions, announcedScope, gatewayURLs) {
   const session = new MeetingSession({ gatewayURLs, token, ...getSlotOptions(getScreenLimits()), suspended: saved?.meeting?.session, lessonID: saved?.meeting?.lessonID });
   // The browser's console and the tests read the session's statistics.
   Object.assign(globalThis, { session });
@@ -210,14 +210,16 @@ async function runPage() {
   const canPublish = claims.role !== 'viewer';
   if (canPublish || saved?.meeting) devices.restorePreferences(saved?.devices);
   let announcedScope = saved?.meeting?.announcedScope;
+  // The link's gateway may fail during the device check, or refuse each handshake of the join.
+  const gatewayURLs = [...new Set([...(saved?.gatewayURLs ?? [location.origin]), ...(tokenCheck.gateway_urls ?? [])])];
   if (!saved?.meeting) {
-    suspendPage = () => ({ ...saved, devices: devices.getPreferences() });
+    suspendPage = () => ({ ...saved, devices: devices.getPreferences(), gatewayURLs });
     showScreen('device-check');
     const stopRecordingNotice = startRecordingNotice(token, tokenCheck);
     await runDeviceCheck(devices, picker, canPublish);
     announcedScope = stopRecordingNotice();
   }
-  await runMeeting(token, devices, picker, saved, claims, actions, announcedScope);
+  await runMeeting(token, devices, picker, saved, claims, actions, announcedScope, gatewayURLs);
 }
 
 await runPage();

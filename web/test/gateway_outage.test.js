@@ -1,5 +1,5 @@
 import { test } from 'node:test';
-import { getStatistics, joinMeeting, launchChromium, waitForVideo, waitUntil } from './support/browser.js';
+import { getStatistics, joinMeeting, launchChromium, openPage, waitForVideo, waitUntil } from './support/browser.js';
 import { startCluster } from './support/cluster.js';
 
 // Muting needs a gateway, so the test disables the microphone's track.
@@ -55,4 +55,16 @@ test('the main tile and its layers follow the speaker while no gateway runs, and
   await viewer.waitForSelector('.tile.main[data-member-id="second"]');
   await viewer.evaluate(() => (globalThis.isSelectionShown = false));
   await viewer.waitForSelector('.tile.main[data-member-id="first"]');
+});
+
+test("a newcomer joins although the link's gateway has failed before the first WebSocket", async (context) => {
+  const cluster = await startCluster(context);
+  const token = cluster.createToken({ id: 'newcomer', role: 'viewer' });
+  const checkToken = async () => (await fetch(`${cluster.gateway_urls[0]}/check-token`, { method: 'POST', body: token })).json();
+  await waitUntil('the first gateway knows the others', async () => (await checkToken().catch(() => ({}))).gateway_urls?.length > 1);
+  const page = await openPage(await launchChromium(context), `${cluster.gateway_urls[0]}/#token=${token}`);
+  await page.waitForSelector('#join', { visible: true });
+  cluster.killFirstGateway();
+  await page.click('#join');
+  await page.waitForFunction(() => globalThis.session?.state === 'joined');
 });
