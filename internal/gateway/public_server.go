@@ -18,6 +18,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/gateway/admin"
 	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 	"github.com/galewood-learning/galemeet/internal/gateway/socket"
 	"github.com/galewood-learning/galemeet/internal/pki"
@@ -26,8 +27,6 @@ import (
 const (
 	// requestTimeout bounds the TLS handshake and the reading of a request.
 	requestTimeout = 10 * time.Second
-	// responseTimeout lets a slow link download the largest export.
-	responseTimeout = time.Minute
 	// idleTimeout exceeds the 60 to 600 s for which load balancers pool a connection. They answer 502 if it closes during its reuse.
 	idleTimeout    = 620 * time.Second
 	maxHeaderBytes = 16 << 10
@@ -118,7 +117,7 @@ func newPublicServer(handler http.Handler, logger *slog.Logger, errorCounter pro
 	return &http.Server{
 		Handler:        handler,
 		ReadTimeout:    requestTimeout,
-		WriteTimeout:   responseTimeout,
+		WriteTimeout:   admin.ResponseTimeout,
 		IdleTimeout:    idleTimeout,
 		ConnState:      newIdleConnections(maxIdleCount).trackState,
 		MaxHeaderBytes: maxHeaderBytes,

@@ -130,6 +130,7 @@ func (c *Client) acquireListSlot(ctx context.Context) error {
 			return nil
 		}
 		releaseSlot()
+		c.responses.abortLaggingTransfer(request.callerKey)
 	}
 	return errTooManyLargeLists
 }

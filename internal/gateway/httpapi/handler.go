@@ -230,6 +230,5 @@ func writeResponse(writer http.ResponseWriter, request *http.Request, result any
 		body = compressor
 	}
 	writer.WriteHeader(statusCode)
-	// A failure means that the caller has gone.
-	_, _ = body.Write(response.content)
+	admin.FindRequest(request.Context()).WriteContent(writer, body, response.content)
 }

@@ -119,8 +119,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("Content-Type", "text/xml; charset=utf-8")
 	writer.Header().Set("Cache-Control", "no-store")
 	writer.WriteHeader(statusCode)
-	// A failure means that the caller has gone.
-	_, _ = body.WriteTo(writer)
+	admin.FindRequest(request.Context()).WriteContent(writer, writer, body.Bytes())
 }
 
 // describeFailure gives a final error status 200, because clients parse no other response.
