@@ -127,6 +127,7 @@ func (e *Engine) HandleMessage(now time.Duration, connection ConnectionID, messa
 		e.membership.repeatLostStops(now)
 	}
 	e.applyNotifications(now, message)
+	e.membership.shortenRetryInterval(now, message.RetryJoinAfterMs)
 	e.membership.repeatOverdueJoin(now)
 	e.membership.sendWaitingRequests(now)
 }

@@ -94,6 +94,13 @@ func (m *membership) sendFirstRequest(now time.Duration, queue []*request) {
 	}
 }
 
+// shortenRetryInterval applies signaling.ServerMessage.RetryJoinAfterMs.
+func (m *membership) shortenRetryInterval(now time.Duration, delayMs uint32) {
+	if r := m.requests.join; delayMs != 0 && r != nil && !r.isInFlight {
+		r.deadline = min(r.deadline, now+time.Duration(delayMs)*time.Millisecond)
+	}
+}
+
 // repeatOverdueJoin follows each message. A lost acknowledgement then delays the first picture by
 // about one heartbeat instead of signaling.JoinAnswerTimeout, which still ends the connection.
 // From renewalTime on, a repetition would replace the connection and lose its answer.

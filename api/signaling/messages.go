@@ -126,6 +126,8 @@ type ServerMessage struct {
 	// Gateways replaces the list of Joined or Waiting when that has become longer. It also follows a newcomer's first CodeOverloaded on a connection.
 	// Beside an Error, it applies only if it has more gateways than the client knows.
 	Gateways *GatewayAnnouncement `json:"gateways,omitempty"`
+	// RetryJoinAfterMs shortens the remaining retry interval of a refused join to this time, because capacity has returned.
+	RetryJoinAfterMs uint32 `json:"retry_join_after_ms,omitempty"`
 	// Disconnections is sent after each change, and with Joined unless it is empty.
 	Disconnections *Disconnections `json:"disconnections,omitempty"`
 	// HeartbeatIntervalMs replaces HeartbeatInterval for the rest of the connection.

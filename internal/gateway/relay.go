@@ -183,7 +183,11 @@ func (r *relay) routeJoin(ctx context.Context, payload []byte) {
 	r.cancelJoin()
 	r.cancelJoin, r.heldPayloads, r.isRefused = nil, nil, refusal != nil
 	r.silentForwarder.Store(0)
-	r.pacedJoin.EndWait()
+	if refusal == nil {
+		r.pacedJoin.RecordAdmission()
+	} else {
+		r.pacedJoin.EndWait()
+	}
 	switch {
 	case refusal == nil && r.client.IsClosed():
 		upstream.Detach()
@@ -200,7 +204,7 @@ func (r *relay) routeJoin(ctx context.Context, payload []byte) {
 		// The refusal also answers the held repeats, which have the same request ID.
 		r.endpoint.metrics.ObserveRefusal(refusal.Code)
 		if hasStarted {
-			refusal = r.pacedJoin.PaceRefusal(r.endpoint.router.registry.services.RetryPacer, system.Real{}, join.claims.Role, join.message.Join, refusal)
+			refusal = r.pacedJoin.PaceRefusal(r.endpoint.router.registry.services.RetryPacer, r.slot, system.Real{}, join.claims.Role, join.message.Join, refusal)
 		}
 		if !hasStarted || r.endpoint.isLeaderAbsent() {
 			refusal = meeting.MarkSameGateway(refusal)

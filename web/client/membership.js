@@ -242,6 +242,9 @@ export class Membership {
     else if (!message.request_id) this.#handleConnectionError(nowMs, new SignalingError(message.error));
     else if (request === this.#join) this.#handleJoinRefusal(nowMs, request, new SignalingError(message.error));
     else if (request) this.#handleRefusal(nowMs, request, new SignalingError(message.error));
+    if (message.retry_join_after_ms && this.#join && !this.#join.isInFlight) {
+      this.#join.deadlineMs = Math.min(this.#join.deadlineMs, nowMs + message.retry_join_after_ms);
+    }
     this.#repeatOverdueJoin(nowMs);
     this.#sendDueRequests(nowMs);
   }

@@ -556,6 +556,7 @@
  * @property {ChatPosition} [chat_position] ChatPosition comes with Chat and ChatGap. It is the value for the next Join.ChatPosition.
  * @property {SessionCheck} [session_check] SessionCheck repeats ClientMessage.SessionCheck.
  * @property {GatewayAnnouncement} [gateways] Gateways replaces the list of Joined or Waiting when that has become longer. It also follows a newcomer's first CodeOverloaded on a connection. Beside an Error, it applies only if it has more gateways than the client knows.
+ * @property {number} [retry_join_after_ms] RetryJoinAfterMs shortens the remaining retry interval of a refused join to this time, because capacity has returned.
  * @property {Disconnections} [disconnections] Disconnections is sent after each change, and with Joined unless it is empty.
  * @property {number} [heartbeat_interval_ms] HeartbeatIntervalMs replaces HeartbeatInterval for the rest of the connection.
  * @property {ErrorBody} [error] Error without a RequestID ends the connection.

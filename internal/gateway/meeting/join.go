@@ -299,7 +299,7 @@ func (m *Meeting) acknowledgeJoin(client *Client, grant *forwarding.Grant) {
 		client.sentVersion = join.RosterVersion
 	}
 	client.join, client.isJoined, client.hasJoined = nil, true, true
-	client.pacedJoin.EndWait()
+	client.pacedJoin.RecordAdmission()
 	if delete(m.unjoined, client); !join.Resume {
 		client.acknowledgementTime = m.now
 	}
@@ -333,7 +333,7 @@ func (m *Meeting) refuseJoin(client *Client, err *signaling.Error) {
 	}
 	delete(m.reads.readNumbers, client)
 	client.join, client.joinTime, client.firstJoinDeadline, client.isRoutedToOpenLesson = nil, m.now, 0, false
-	err = client.pacedJoin.PaceRefusal(m.services.RetryPacer, m.services.System, client.claims.Role, request.Join, err)
+	err = client.pacedJoin.PaceRefusal(m.services.RetryPacer, client.connection, m.services.System, client.claims.Role, request.Join, err)
 	if m.services.IsZonePartitioned == nil || !m.services.IsZonePartitioned() {
 		// Every gateway would relay the join to this owner.
 		err = MarkSameGateway(err)

@@ -1,6 +1,7 @@
 package meeting
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,19 +14,49 @@ import (
 	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
+// waitingStudent is a connection whose client applies signaling.ServerMessage.RetryJoinAfterMs.
+type waitingStudent struct {
+	Connection
+	join       PacedJoin
+	now        *time.Duration
+	retryTime  time.Duration
+	isAdmitted bool
+}
+
+func (s *waitingStudent) Send(payload []byte) {
+	var message signaling.ServerMessage
+	if json.Unmarshal(payload, &message) == nil && message.RetryJoinAfterMs != 0 {
+		s.retryTime = min(s.retryTime, *s.now+time.Duration(message.RetryJoinAfterMs)*time.Millisecond)
+	}
+}
+
 // runRetries returns the times of the retries of waitingCount students at a gateway with one processor, which refuses
 // them from time 0 until endTime. Each student's last retry is at or after endTime. The leader's interval is its longest.
-func runRetries(waitingCount int, endTime time.Duration) (allTimes []time.Duration) {
-	pacer, source := NewRetryPacer(1), rand.NewPCG(1, 2)
-	joins, retryTimes := make([]PacedJoin, waitingCount), make([]time.Duration, waitingCount)
-	for now := time.Duration(0); now < endTime; now += 100 * time.Millisecond {
-		for index, retryTime := range retryTimes {
-			if retryTime <= now {
-				refusal := &signaling.Error{Code: signaling.CodeOverloaded, RetryAfterMs: 4700 + rand.New(source).Uint32N(9400)}
-				refusal = joins[index].PaceRefusal(pacer, source, signaling.RoleStudent, &signaling.Join{}, refusal)
-				retryTimes[index] = now + time.Duration(refusal.RetryAfterMs)*time.Millisecond
-				allTimes = append(allTimes, retryTimes[index])
+func runRetries(waitingCount int, endTime time.Duration) []time.Duration {
+	return runRetriesUntilAdmitted(waitingCount, func(now time.Duration) bool { return now >= endTime })
+}
+
+// runRetriesUntilAdmitted is runRetries for a gateway that admits a retry if isAdmitted.
+func runRetriesUntilAdmitted(waitingCount int, isAdmitted func(retryTime time.Duration) bool) (allTimes []time.Duration) {
+	pacer, source, students := NewRetryPacer(1), rand.NewPCG(1, 2), make([]waitingStudent, waitingCount)
+	var now time.Duration
+	for ; waitingCount > 0; now += 100 * time.Millisecond {
+		for index := range students {
+			student := &students[index]
+			if student.isAdmitted || student.retryTime > now {
+				continue
 			}
+			if student.now = &now; now > 0 {
+				allTimes = append(allTimes, student.retryTime)
+			}
+			if student.isAdmitted = isAdmitted(student.retryTime); student.isAdmitted {
+				student.join.RecordAdmission()
+				waitingCount--
+				continue
+			}
+			refusal := &signaling.Error{Code: signaling.CodeOverloaded, RetryAfterMs: 4700 + rand.New(source).Uint32N(9400)}
+			refusal = student.join.PaceRefusal(pacer, student, source, signaling.RoleStudent, &signaling.Join{}, refusal)
+			student.retryTime = now + time.Duration(refusal.RetryAfterMs)*time.Millisecond
 		}
 	}
 	return allTimes
@@ -59,9 +90,29 @@ func TestPacingDelaysNoEntryWithinOverflowZonesMinute(t *testing.T) {
 }
 
 func TestCapacityThatReturnsLateReachesStudentsWithinMinute(t *testing.T) {
-	knownbug.ExpectFailure(t, "pacing-delays-overflow", "the last entry", func(t *testing.T) {
-		require.LessOrEqual(t, slices.Max(runRetries(7000, 2*time.Minute)), 3*time.Minute, "the last entry")
+	for _, waitingCount := range []int{7000, 14_000} {
+		for _, returnTime := range []time.Duration{65 * time.Second, 80 * time.Second, 2 * time.Minute, 5 * time.Minute} {
+			delay := slices.Max(runRetries(waitingCount, returnTime)) - returnTime
+			t.Log(waitingCount, returnTime, delay)
+			require.LessOrEqual(t, delay, time.Minute, "the last entry of %d students into capacity that returns after %v", waitingCount, returnTime)
+		}
+	}
+}
+
+func TestEarlyRetriesAreBoundedByAdmissions(t *testing.T) {
+	const admissionsPerSecond, startTime = 5, 5 * time.Minute
+	admittedCount, retryCount := 0, 0
+	runRetriesUntilAdmitted(7000, func(now time.Duration) bool {
+		if now >= startTime && now < 2*startTime {
+			retryCount++
+		}
+		isAdmitted := now >= 2*startTime || float64(admittedCount) < now.Seconds()*admissionsPerSecond
+		if isAdmitted {
+			admittedCount++
+		}
+		return isAdmitted
 	})
+	require.Less(t, float64(retryCount)/startTime.Seconds(), 1.05*(retriesPerProcessorSecond+earlyRetriesPerAdmission*admissionsPerSecond))
 }
 
 func TestOwnerPacesOnlyWaitingStudentsAndKeepsTheirConnections(t *testing.T) {
@@ -90,7 +141,15 @@ func TestOwnerPacesOnlyWaitingStudentsAndKeepsTheirConnections(t *testing.T) {
 		c.advance(interval)
 		c.update(func() { c.forwarders[1].capacity = 2 })
 		require.NotNil(t, last.retryJoin().Joined, "the connection has not outlasted its retry interval")
+		earlyRetryCount := 0
+		for _, student := range students {
+			if slices.ContainsFunc(student.receive().messages, func(message *signaling.ServerMessage) bool { return message.RetryJoinAfterMs != 0 }) {
+				earlyRetryCount++
+			}
+		}
+		require.Equal(t, earlyRetriesPerAdmission, earlyRetryCount)
 		c.advance(2*studentCount*overloadRetryInterval + UnjoinedTimeout)
 		require.Zero(t, pacer.waitingCount.Load(), "closed and joined connections still count")
+		require.Zero(t, pacer.earlyRetries.Len())
 	})
 }
