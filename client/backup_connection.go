@@ -12,8 +12,11 @@ const maxGatewayDelay = 1250 * time.Millisecond
 // maxJoinAnswerTime is the time from the start of a connection within which its join is promised an answer.
 const maxJoinAnswerTime = 5 * time.Second
 
+// maxFirstAnswerDelay is the time from the end of its handshakes within which a gateway answers a connection's first join.
+const maxFirstAnswerDelay = 3500 * time.Millisecond
+
 // BackupHost is an optional interface of a Host. With it, the engine opens a second WebSocket beside one that
-// has stalled before its first message, as it does silently when a NAT changes the client's address.
+// has stalled before its first answer, as it does silently when a NAT changes the client's address.
 type BackupHost interface {
 	HandshakeMonitor
 	// OpenBackupConnection starts that WebSocket, for example with OpenBackupWebSocket. The host reports the
@@ -40,9 +43,32 @@ func (c *gatewayConnection) runBackupTimer(now time.Duration) {
 	case c.progressTime == c.openTime:
 		c.scheduleTimer(now + maxGatewayDelay)
 	case c.pollDeadline(now, c.getBackupTime()):
-		c.lastID++
-		c.backup = backupConnection{id: c.lastID, openTime: now, isUsed: true}
-		host.OpenBackupConnection(c.backup.id, c.gatewayURLs[c.gatewayIndex])
+		c.openBackup(now, host)
+	}
+}
+
+func (c *gatewayConnection) openBackup(now time.Duration, host BackupHost) {
+	c.lastID++
+	c.backup = backupConnection{id: c.lastID, openTime: now, isUsed: true}
+	host.OpenBackupConnection(c.backup.id, c.gatewayURLs[c.gatewayIndex])
+}
+
+// runOverdueJoinTimer opens the backup for a newcomer's first join at a congested gateway. The heartbeats of that gateway are
+// too rare to show a lost connection, and it takes signaling.OverloadRefusalDelay to refuse the next one. The backup's handshakes
+// end no sooner than the answer is overdue, shortly before the join's timeout would have caused the same handshakes.
+func (m *membership) runOverdueJoinTimer(now time.Duration) {
+	c, join := &m.connection, m.requests.join
+	host, isSupported := m.host.(BackupHost)
+	if !isSupported || !c.isOpen || c.hasAnswer || c.backup.isUsed || c.silenceTimeout <= signaling.HeartbeatTimeout ||
+		join == nil || !join.isInFlight || join.message.Join.Resume {
+		return
+	}
+	overdueTime := c.progressTime + maxFirstAnswerDelay + c.roundTripTime
+	if m.pollDeadline(now, overdueTime-signaling.HandshakeCount*c.roundTripTime) {
+		c.openBackup(now, host)
+		// A timeout would also close the backup.
+		resultTime := now + maxGatewayDelay + signaling.HandshakeCount*c.roundTripTime
+		c.deadline, join.deadline = max(c.deadline, resultTime), max(join.deadline, resultTime)
 	}
 }
 

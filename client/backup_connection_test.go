@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/http"
@@ -152,4 +153,53 @@ func TestRefusedBackupConnectionAnswersEachStalledJoin(t *testing.T) {
 		require.Equal(t, signaling.CodeOverloaded, refusal.Code)
 		h.waitForNextConnection()
 	}
+}
+
+// startCongestedJoin returns an engine whose gateway has announced rare heartbeats, and has not answered the join.
+func startCongestedJoin(t *testing.T, roundTripTime time.Duration) *monitoredHost {
+	h := startMonitoredEngine(t)
+	h.completeNewestHandshakes(signaling.HandshakeCount, roundTripTime)
+	h.advanceTime(100 * time.Millisecond)
+	h.receive(&signaling.ServerMessage{HeartbeatIntervalMs: 3000})
+	return h
+}
+
+func TestCongestedGatewayRefusesBackupOfLostJoinInTime(t *testing.T) {
+	for _, roundTripTime := range []time.Duration{10 * time.Millisecond, 50 * time.Millisecond, 150 * time.Millisecond} {
+		h := startCongestedJoin(t, roundTripTime)
+		startTime := h.engine.membership.connection.openTime
+		h.waitForNextConnection()
+		connection := cmp.Or(h.backup, h.connection)
+		// The refusal follows TCP's handshake and the ClientHello.
+		h.advanceTime(signaling.OverloadRefusalDelay + 2*roundTripTime)
+		h.engine.HandleConnectionClosed(h.now, connection, errGatewayOverloaded)
+		ended := filterEvents[AttemptEndedEvent](h.events)
+		var refusal *signaling.Error
+		require.ErrorAs(t, ended[len(ended)-1].Err, &refusal)
+		require.Equal(t, signaling.CodeOverloaded, refusal.Code)
+		require.LessOrEqual(t, h.now-startTime, maxJoinAnswerTime, "the time until the refusal at a round trip of %v", roundTripTime)
+	}
+}
+
+func TestLatestAnswerOfCongestedGatewayPrecedesItsBackup(t *testing.T) {
+	const roundTripTime = 100 * time.Millisecond
+	h := startCongestedJoin(t, roundTripTime)
+	connection, answerTime := h.connection, h.engine.membership.connection.progressTime+maxFirstAnswerDelay+roundTripTime
+	h.waitForNextConnection()
+	require.GreaterOrEqual(t, h.now+signaling.HandshakeCount*roundTripTime, answerTime)
+	h.advanceTime(answerTime - h.now)
+	h.receive(buildJoined(h.takeMessage()))
+	require.Len(t, filterEvents[JoinedEvent](h.events), 1)
+	require.Equal(t, connection, h.connection)
+	require.Zero(t, h.backup)
+}
+
+func TestRefusedJoinOpensNoBackupAtCongestedGateway(t *testing.T) {
+	h := startCongestedJoin(t, testRoundTripTime)
+	for range 5 {
+		h.receive(&signaling.ServerMessage{RequestID: h.takeMessage().RequestID, Error: &signaling.Error{Code: signaling.CodeOverloaded, RetryAfterMs: 1000}})
+		h.advanceTime(3 * time.Second)
+	}
+	require.Empty(t, h.backupURLs)
+	require.Len(t, h.openedURLs, 1)
 }

@@ -43,6 +43,8 @@ type gatewayConnection struct {
 	isOpen           bool
 	// isOpening implies isOpen, and that the connection has delivered no message.
 	isOpening bool
+	// hasAnswer is set once the connection has answered a request.
+	hasAnswer bool
 	// isJoined implies isOpen, and that the join or resume of this connection was acknowledged.
 	isJoined bool
 	// hasAvoidedOwnerZone applies until the next acknowledged join or resume.
@@ -60,7 +62,7 @@ func (c *gatewayConnection) openSocket(now time.Duration) {
 
 func (c *gatewayConnection) markOpening(id ConnectionID, openTime time.Duration) {
 	c.id, c.isOpen, c.openTime, c.silenceTimeout = id, true, openTime, signaling.HeartbeatTimeout
-	c.isOpening, c.progressTime = true, openTime
+	c.isOpening, c.hasAnswer, c.progressTime = true, false, openTime
 	c.deadline = c.getHandshakeDeadline()
 	c.scheduleTimer(c.deadline)
 }
@@ -152,7 +154,7 @@ func (c *gatewayConnection) sendMessage(message *signaling.ClientMessage) {
 
 // recordMessage restarts the silence timeout.
 func (c *gatewayConnection) recordMessage(now time.Duration, message *signaling.ServerMessage) {
-	c.isOpening, c.lastMessageTime = false, now
+	c.isOpening, c.hasAnswer, c.lastMessageTime = false, c.hasAnswer || message.RequestID != 0, now
 	c.closeBackup()
 	if message.HeartbeatIntervalMs != 0 {
 		c.silenceTimeout = signaling.HeartbeatTimeout + time.Duration(message.HeartbeatIntervalMs)*time.Millisecond - signaling.HeartbeatInterval

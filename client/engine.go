@@ -129,6 +129,7 @@ func (e *Engine) HandleMessage(now time.Duration, connection ConnectionID, messa
 	e.applyNotifications(now, message)
 	e.membership.shortenRetryInterval(now, message.RetryJoinAfterMs)
 	e.membership.repeatOverdueJoin(now)
+	e.membership.runOverdueJoinTimer(now)
 	e.membership.sendWaitingRequests(now)
 }
 

@@ -203,6 +203,7 @@ func (m *membership) handleRefusal(now time.Duration, r *request, refusal *signa
 }
 
 func (m *membership) runRequestTimers(now time.Duration) {
+	m.runOverdueJoinTimer(now)
 	for _, r := range m.requests.listActiveRequests() {
 		switch {
 		case r == nil || !r.isInFlight || !m.pollDeadline(now, r.deadline):
