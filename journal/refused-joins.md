@@ -53,7 +53,7 @@ Each gateway now counts the connections of students whose joins it has refused f
 
 `BenchmarkRefusedJoins` with 9,000 clients, of which 7,000 wait, made 689 retries per second before and 541 after, and no connection was closed. Its three gateways had two processors each, so the bound was 600. These are real processes on two shared vCPUs, one run each, when pacing began at the first refusal.
 
-**Cost.** Returned capacity reaches the last student up to 15 ms later per waiting student and processor: 37 s with 10,000 on four processors. Teachers, recorders and resumes are not paced. The simulator has no pacer.
+**Cost.** Returned capacity reaches the last student [within about 30 s](bugs/pacing-delays-overflow.md#capacity-that-returns-later) instead of 14 s. Teachers, recorders and resumes are not paced. The simulator has no pacer.
 
 **Tests.** `TestRetriesOfRefusedJoinsHaveBoundedRate`, `TestOwnerPacesOnlyWaitingStudentsAndKeepsTheirConnections`.
 
@@ -64,7 +64,7 @@ Each gateway now counts the connections of students whose joins it has refused f
 
 ## Open
 
-- **Early in an overload, the rate of retries still grows with the waiting students**, since none is paced before it has waited for a minute. `TestRetriesHaveBoundedRateEarlyInOverload` is an expected failure.
+- **Early in an overload, the rate of retries still grows with the waiting students**, since none is paced before it has waited for a minute. `TestRetriesHaveBoundedRateEarlyInOverload` is an expected failure. Pacing from the first refusal was tried again with `retry_join_after_ms`, in that test's model. It bounds the second minute's retries of 7,000 and 14,000 students at 100 and 102 per second, against 218 and 341. But the last of 7,000 then enters a zone that boots in 45 s after 70 s instead of 59 s, which breaks the overflow zone's minute. It was not kept.
 - **Each retry at an owner now reads the stored schedule**, also one that the repeated refusal answers. In `BenchmarkRefusedJoins`, one run each on two shared vCPUs, a refusal cost the gateways 357 µs before that read and 611 µs with it, and the global controllers 2 and 606 µs. Answering before the read would also skip the checks of the token's expiry, bans and the lobby. The runs at twice the capacity predate the read.
 - **Scale 13 has not run with these changes.** By the figures above they save about 0.45 of the two control cores at 750 retries per second.
 - **The arrivals may saturate those cores without any retry.** About 600 joins per second arrive between 8 and 18 s, and a join costs the gateways and the store 3.8 ms ([gateway.md](../docs/gateway.md#measurements)).

@@ -12,4 +12,12 @@
 
 **Not done.** Refused handshakes still double the client's timeout for a first message. The traces that both clients share require that.
 
-**Still open.** If the address changes after the gateway's first message, the client waits for 4 s, and an overloaded gateway needs over 1 s to refuse the next connection. `TestJoinThatLosesItsConnectionIsRefusedInTimeByOverloadedGateway` is an expected failure.
+**A change after the first message.** A congested gateway sends a heartbeat every 3 s, so the client notices the lost connection only at the join's timeout of 4 s. The refusal of the next connection takes over 1 s more.
+
+The Go client now opens its backup connection for such a join too, so that the backup's handshakes end when the gateway's latest answer, after 3.5 s, is overdue. The refusal then arrives after 4.5 s and three round trips, against 5 s and seven. The join's timeout would cause the same handshakes 0.5 s and four round trips later, and any message closes the backup.
+
+**Cost.** One more handshake for a first join that a congested gateway has not answered after about 3.5 s. The client leaves such a gateway up to 0.75 s later. Neither is measured under load.
+
+**Still open** above a round trip of 166 ms, in browsers, and in hosts without `BackupHost`. The gateway may take 3.5 s to answer, and Chromium shows a refused handshake after 2 s, so a browser that waits for the answer cannot meet 5 s. Replacing the connection sooner would add handshakes for every slow join, at the gateway that can least afford them.
+
+**Tests.** `TestCongestedGatewayRefusesBackupOfLostJoinInTime`, `TestLatestAnswerOfCongestedGatewayPrecedesItsBackup` and `TestRefusedJoinOpensNoBackupAtCongestedGateway`. `TestJoinThatLosesItsConnectionIsRefusedInTimeByOverloadedGateway`, whose host has no backup, is an expected failure.

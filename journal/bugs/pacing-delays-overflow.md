@@ -16,4 +16,22 @@
 
 **Cost.** The rate of retries is unbounded [early in an overload](../refused-joins.md#open), as it was without pacing. That broke no promise in the recorded runs.
 
-**Still open.** A zone that starts later, such as a second one, takes new meetings at once. But students who have already waited for a minute enter it up to 15 ms later per such student and gateway processor, and newcomers can overtake them. With a boot of 80 s in the run above, the last entered after 127 s, and no connection was closed. `TestCapacityThatReturnsLateReachesStudentsWithinMinute` is an expected failure. A fix needs a message that ends a client's wait. Having the leader forbid pacing while a zone can start was not built: a zone counts as running from its first forwarder, before most of its capacity has registered.
+## Capacity that returns later
+
+A zone that started after the minute, such as a second one, took new meetings at once. But paced students entered it up to 15 ms later per such student and gateway processor. With a boot of 80 s in the run above, the last entered after 127 s.
+
+**Fix.** When a paced student is admitted, the gateway sends `retry_join_after_ms` to the two who were refused longest ago. The value is random within the leader's interval. The early retries double while capacity lasts, and each admission causes at most two that are refused. No signal of the leader is needed.
+
+Seconds from the capacity's return to the last entry, in the test's model of one processor:
+
+| Waiting students | Capacity returns after | Before | After |
+|---|---|---|---|
+| 7,000 | 65 s | 51 | 20 |
+| 7,000 | 80 s | 105 | 26 |
+| 14,000 | 80 s | | 29 |
+
+**Rejected.** Having the leader forbid pacing while a zone can start: a zone counts as running from its first forwarder, before most of its capacity has registered. Early retries without a delay: they would double in each round trip, and saturate the gateway.
+
+**Cost.** A new optional field. A client that ignores it waits as before.
+
+**Tests.** `TestCapacityThatReturnsLateReachesStudentsWithinMinute`, whose model now has admissions and the message, `TestEarlyRetriesAreBoundedByAdmissions`, `TestOwnerPacesOnlyWaitingStudentsAndKeepsTheirConnections`, and the last trace of `join_refusals.txt`.

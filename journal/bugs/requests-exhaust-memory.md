@@ -36,4 +36,17 @@ The last row exceeds the 4 GB that was documented for 1.2 million lessons, and t
 
 **Cost.** A timetable that is already over the new limit opens whole, but takes no additions.
 
-**Test.** `TestScheduleQuotaCountsBytes`.
+**Test.** `TestScheduleQuotaCountsBytes`. `TestSchoolThatFillsItsQuotaWithLargestPoliciesFitsDocumentedMemory` repeats the tester's import on real processes until the quota refuses it, and bounds every global controller's resident memory by the same 4 GB.
+
+### At the documented limits
+
+One school imported until its quota refused it, and then the operator until the cluster's limit did. Real processes of e29937d4 on four shared vCPUs, one run per row. The figures are the peaks of the leader's anonymous memory, read after each request.
+
+| Lessons | School's quota | Cluster's limit | Another school's joins and raised hands beyond 5 s |
+|---|---|---|---|
+| 100 bans of 128 bytes | 21,490: 1,625 MB | 43,050: 3,262 MB | 0 of 388 |
+| A title of 195 bytes | 1,250,000: 4,497 MB | 2,500,000: 8,906 MB | 0 of 2,431 |
+
+With the mapped database, the leader ended at 3,869 and 10,177 MB, and its followers at up to 2,613 and 6,519 MB. The docs had stated no memory for the cluster's limit, and now do.
+
+**The refusal is right.** The tester's 120,000 lessons with the largest policy would need about 9 GB for one school. A school with 1,000 lessons a week can store 21 weeks of them, each with 100 bans of the longest ID. A refused request names the quota, and took under 100 ms.
