@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -91,7 +92,7 @@ func TestSlowReadersOfLargeListsBlockNoOtherList(t *testing.T) {
 		}
 		request, recorder := httptest.NewRequest(http.MethodGet, "/v1/meetings/math/attendance", nil), httptest.NewRecorder()
 		request.Header.Set("Authorization", "Bearer "+server.issueAPIToken(t, auth.Caller{ID: callerIDs[0], Scopes: []auth.Scope{auth.ScopeRead}}))
-		server.ServeHTTP(blockedWriter{recorder, func() { sendUnreadRequests(callerIDs[1:]...) }}, request)
+		server.ServeHTTP(blockedWriter{recorder, sync.OnceFunc(func() { sendUnreadRequests(callerIDs[1:]...) })}, request)
 		require.Equal(t, http.StatusOK, recorder.Code, "list of %s: %.200s", callerIDs[0], recorder.Body)
 		require.Contains(t, recorder.Body.String(), fmt.Sprint("student-", admin.MaxPageSize))
 	}
