@@ -8,6 +8,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
@@ -26,6 +27,13 @@ func (t *term) confirmLeadership(ctx context.Context) error {
 	// A transaction without writes is a linearizable read.
 	_, err := (*registry)(t).commit(ctx, clientv3.OpGet(store.LeaderKey))
 	return err
+}
+
+// isSubstituteLesson reports whether response has the unscheduled lesson in place of the one that request names. That denies
+// the named lesson, which a later term may have imported, and no owner can detect it. A session's own lesson is usually unscheduled.
+func isSubstituteLesson(request *clusterpb.ResolveMeetingRequest, response *clusterpb.AssignmentResponse) bool {
+	assignment := response.GetAssignment()
+	return request.LessonId != 0 && !request.NeedsSession && assignment.GetMeetingId() == request.MeetingId && assignment.GetUnscheduledLessonId() != request.LessonId
 }
 
 // probeStoreWrites records whether the member commits writes, until ctx ends. Like any failed write, a failure ends the term.

@@ -23,16 +23,15 @@ func (r *replica) LookUpMeetings(ctx context.Context, request *clusterpb.LookUpM
 	if len(request.Lookups) > lookupqueue.MaxBatchLength || slices.ContainsFunc(request.Lookups, func(lookup *clusterpb.ResolveMeetingRequest) bool { return !lookup.LookupOnly }) {
 		return nil, status.Errorf(codes.InvalidArgument, "lookups has %d entries; expected at most %d, each with lookup_only", len(request.Lookups), lookupqueue.MaxBatchLength)
 	}
-	results, hasError := current.lookUpMeetings(request.Lookups)
-	// As in callTerm, only an error needs the confirmation.
-	if current.ctx.Err() != nil || hasError && current.confirmLeadership(ctx) != nil {
+	results, needsConfirmation := current.lookUpMeetings(request.Lookups)
+	if current.ctx.Err() != nil || needsConfirmation && current.confirmLeadership(ctx) != nil {
 		return nil, errNotLeader
 	}
 	return &clusterpb.LookUpMeetingsResponse{Results: results}, nil
 }
 
-// lookUpMeetings returns a result for each of lookups, and whether the core has answered any with an error.
-func (t *term) lookUpMeetings(lookups []*clusterpb.ResolveMeetingRequest) (results []*clusterpb.LookupResult, hasError bool) {
+// lookUpMeetings returns a result for each of lookups, and whether any is an error or a substitute lesson, as in ResolveMeeting.
+func (t *term) lookUpMeetings(lookups []*clusterpb.ResolveMeetingRequest) (results []*clusterpb.LookupResult, needsConfirmation bool) {
 	type outcome struct {
 		index    int
 		response *clusterpb.AssignmentResponse
@@ -53,10 +52,10 @@ func (t *term) lookUpMeetings(lookups []*clusterpb.ResolveMeetingRequest) (resul
 		case received := <-outcomes:
 			failure := status.Convert(convertError(received.err))
 			results[received.index] = &clusterpb.LookupResult{Response: received.response, ErrorCode: uint32(failure.Code()), ErrorMessage: failure.Message()}
-			hasError = hasError || received.err != nil
+			needsConfirmation = needsConfirmation || received.err != nil || isSubstituteLesson(lookups[received.index], received.response)
 		case <-ctx.Done():
-			return results, hasError
+			return results, needsConfirmation
 		}
 	}
-	return results, hasError
+	return results, needsConfirmation
 }

@@ -152,10 +152,17 @@ func (r *replica) ResolveMeeting(ctx context.Context, request *clusterpb.Resolve
 			return nil, err
 		}
 	}
-	response, err := callLeader(ctx, r, allowedRoles, func(now time.Duration, leader *core.Leader, reply assignmentReply) {
+	current, err := r.getServingTerm(ctx, allowedRoles...)
+	if err != nil {
+		return nil, err
+	}
+	response, err := callTerm(ctx, current, func(now time.Duration, leader *core.Leader, reply assignmentReply) {
 		leader.SetWallTime(time.Now())
 		leader.ResolveMeeting(now, request, reply)
 	})
+	if isSubstituteLesson(request, response) && current.confirmLeadership(ctx) != nil {
+		return nil, errNotLeader
+	}
 	r.metrics.countRefusal("new_meeting", response)
 	return response, err
 }

@@ -93,6 +93,21 @@ func TestDeposedLeaderGivesNoFinalAnswer(t *testing.T) {
 	}))
 }
 
+func TestDeposedLeaderSubstitutesNoLessonForAnImportedOne(t *testing.T) {
+	o := startOperator(t)
+	o.writeAsSuccessor(store.GetAssignmentKey("math"), &clusterpb.Assignment{MeetingId: "math", Zone: "north", Owner: &clusterpb.Node{Name: "gateway"}})
+	schedule := newSchedule(time.Now().Add(time.Hour))
+	request := &clusterpb.ResolveMeetingRequest{MeetingId: "math", ResolveLesson: true, LessonId: schedule.LessonId, LookupOnly: true}
+	resolveLesson := func() error {
+		_, err := o.leader.ResolveMeeting(t.Context(), request)
+		return err
+	}
+	require.Equal(t, codes.OK, o.waitForFinalCode(resolveLesson), "the unscheduled lesson answers for an unknown ID")
+
+	o.writeAsSuccessor(fmt.Sprintf("%smath/%d", store.SchedulePrefix, schedule.StartUnixMs), schedule)
+	require.Equal(t, codes.NotFound, o.waitForFinalCode(resolveLesson), "the imported lesson has no assignment yet")
+}
+
 func TestDelayedWriteDoesNotOvertakeLaterWrite(t *testing.T) {
 	o, caller, startTime := startOperator(t), &auth.Caller{ID: "portal"}, time.Now().Add(time.Hour)
 	setSchedule := func(startTime time.Time) error {
