@@ -10,4 +10,10 @@
 
 **Failed attempt.** A `zone_duration` of 2 s is below the minimum of the lease protocol, and is refused.
 
+**Second failed attempt.** A prototype moved the whole meeting for a moderation that waited in a zone marked as partitioned. The owner sent all its clients to another zone, and the leader left the silent nodes at their first resume. In the test's cluster of real processes, without media, the close then took 0.5 to 0.7 s in four runs and 2.3 to 2.4 s in two, on four busy cores. It was not kept:
+
+- It still misses 1 s in a third of the runs. Why those were slower is untraced.
+- It moves a meeting whose members still receive their media. Those who reach only that zone stay behind in their rooms, while the teacher has an acknowledgement. Six tests of that rule fail, such as `TestMinorityOfSilenceReportsMovesNoMeeting`.
+- Any partition of about 1 s would move the media of each class whose teacher acts in it.
+
 **Test.** `TestRoomsCloseWithinOneSecondInPartitionedZone`, expected to fail.
