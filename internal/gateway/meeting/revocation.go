@@ -1,10 +1,14 @@
 package meeting
 
 import (
+	"cmp"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/lesson"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
@@ -22,14 +26,21 @@ func (m *Meeting) enforceRevocations() {
 	for client := range m.unjoined {
 		checkClient(client)
 	}
+	var absentKeys []sessionKey
 	for _, s := range m.sessions.byKey {
-		// A session that has not resumed at this owner cannot do so with a revoked token, and expires.
 		if s.lastClient != nil {
 			checkClient(s.lastClient)
 			if refusal := m.checkSessionToken(s); refusal != nil {
 				refusals[s.lastClient] = refusal
 			}
+		} else if m.isAbsentSessionRevoked(s) {
+			absentKeys = append(absentKeys, s.key)
 		}
+	}
+	slices.SortFunc(absentKeys, func(a, b sessionKey) int { return cmp.Compare(a.participantID, b.participantID) })
+	for _, key := range absentKeys {
+		origin := roster.Origin{ParticipantID: key.participantID, SessionID: key.sessionID, ConnectionSequence: math.MaxUint32}
+		_ = m.roster.Submit(m.now, &roster.Request{Origin: origin, IsRevoked: true}) // The next tick repeats a failed request.
 	}
 	for client, refusal := range sortClients(refusals) {
 		m.closeClient(client, refusal)
@@ -49,12 +60,30 @@ func (m *Meeting) checkSessionToken(s *session) *signaling.Error {
 	if token.ID == "" || token.ID == resumed.TokenID {
 		return nil
 	}
-	claims := &auth.Claims{TokenID: token.ID, IssuerTokenID: token.IssuerID, MeetingID: resumed.MeetingID, ParticipantID: resumed.ParticipantID}
-	claims.RequiresUnregisteredSchool = token.RequiresUnregisteredSchool
+	claims := buildStoredClaims(token, resumed.MeetingID, resumed.ParticipantID)
 	if token.IssueUnixMs != 0 {
 		claims.IssuedAt = time.UnixMilli(token.IssueUnixMs)
 	}
 	return m.findRevocation(claims)
+}
+
+// isAbsentSessionRevoked checks a session that has not resumed at this owner, but whose media continues. It omits
+// the cutoff of a restore, because a restored session may have ended long ago, and must not be reported as removed.
+func (m *Meeting) isAbsentSessionRevoked(s *session) bool {
+	if !s.isCommitted {
+		return false
+	}
+	token := m.roster.FindParticipant(s.key.participantID).Session.Token
+	meetingID, _ := lesson.ParseKey(m.id)
+	return token.ID != "" && m.findRevocation(buildStoredClaims(token, meetingID, s.key.participantID)) != nil
+}
+
+// buildStoredClaims returns the claims of token without IssuedAt.
+func buildStoredClaims(token roster.Token, meetingID, participantID string) *auth.Claims {
+	return &auth.Claims{
+		TokenID: token.ID, IssuerTokenID: token.IssuerID, MeetingID: meetingID, ParticipantID: participantID,
+		RequiresUnregisteredSchool: token.RequiresUnregisteredSchool,
+	}
 }
 
 // findRevocation returns nil also while it is unknown whether claims are revoked.

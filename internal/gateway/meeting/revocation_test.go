@@ -2,6 +2,7 @@ package meeting
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -50,6 +51,22 @@ func TestRevocationEndsOnlySessionOfItsToken(t *testing.T) {
 			require.Equal(t, 2, c.owner.roster.GetMemberCount())
 		})
 	}
+}
+
+func TestRevocationEndsSessionThatHasNotResumedSinceTakeover(t *testing.T) {
+	runMeeting(t, func(t *testing.T, c *fakeCluster) {
+		c.joinWithToken("target", "leaked").resume()
+		other := c.newParticipant("other", signaling.RoleStudent)
+		other.claims.TokenID, other.claims.IssuedAt = "valid", time.Now()
+		other.sendJoin()
+		c.replaceOwner()
+		c.revokeToken("leaked")
+		require.False(t, c.owner.roster.FindParticipant("target").IsMember())
+
+		// A restore's cutoff refuses the resume, and leaves the end of an absent session to its timeout.
+		c.revokeTokens(func(claims *auth.Claims) bool { return !claims.IssuedAt.IsZero() })
+		require.Len(t, c.readStoredRoster().Members, 1)
+	})
 }
 
 func TestRevocationEndsSessionThatResumedWithAnotherToken(t *testing.T) {
