@@ -1,7 +1,7 @@
 // Package database connects to the SQL database that holds a cluster's history: PostgreSQL, or an embedded SQLite on one host.
 //
 // Callers write each statement once, in the syntax that both accept, with the placeholders $1, $2 and so on.
-// A schema change is a new file in schema/. The first use of a Database applies the missing ones.
+// A schema change is a new file in schema/. The first use of a Database applies the missing ones, and so does the next use after a failover.
 package database
 
 import (
@@ -51,9 +51,9 @@ type Database struct {
 	servers *serverTracker
 	// callTimeout is the result of GetCallTimeout.
 	callTimeout time.Duration
-	// migrationLock serializes the callers of migrateSchema until isMigrated is set.
+	// migrationLock serializes the callers of migrateSchema until migratedEpoch is the result of getSchemaEpoch.
 	migrationLock *semaphore.Weighted
-	isMigrated    atomic.Bool
+	migratedEpoch atomic.Int64
 	// guard, unless nil, replaces migrateSchema: see WithGuard.
 	guard func(context.Context) error
 }

@@ -145,3 +145,26 @@ func TestOpenDatabaseUsesTheFileThatReplacesARemovedOne(t *testing.T) {
 	require.Equal(t, []string{"restored", "written"}, listMeetingIDs(t, running))
 	require.Equal(t, []string{"restored", "written"}, listMeetingIDs(t, databasetest.Open(t, cluster)))
 }
+
+func TestServerThatLacksMigrationsGetsThemFromRunningProcess(t *testing.T) {
+	server := databasetest.StartPostgreSQL(t)
+	opened := databasetest.Open(t, server.GetCluster())
+	waitForSchema := func(query string) {
+		require.Eventually(t, func() bool {
+			_, _ = database.QueryValue[int](t.Context(), opened, query)
+			hasColumn, _ := database.QueryValue[bool](t.Context(), opened, "SELECT true FROM information_schema.columns WHERE column_name = 'join_version'")
+			return hasColumn
+		}, time.Minute, 10*time.Millisecond, query)
+	}
+	revertMigrations := func() {
+		_, err := opened.ExecuteStatement(t.Context(), "DROP SCHEMA public CASCADE; CREATE SCHEMA public")
+		require.NoError(t, err)
+	}
+	// A connection pooler keeps the connections open.
+	revertMigrations()
+	waitForSchema("SELECT count(*) FROM lessons")
+	revertMigrations()
+	server.Kill()
+	server.Start()
+	waitForSchema("SELECT 1")
+}

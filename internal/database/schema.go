@@ -15,15 +15,16 @@ import (
 var schemaFiles embed.FS
 
 func (d *Database) migrateSchema(ctx context.Context) error {
-	if d.isMigrated.Load() {
+	if d.migratedEpoch.Load() == d.servers.getSchemaEpoch() {
 		return nil
 	}
 	if err := d.migrationLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer d.migrationLock.Release(1)
+	epoch := d.servers.getSchemaEpoch()
 	provider, err := d.newSchemaProvider()
-	if err == nil && !d.isMigrated.Load() {
+	if err == nil && d.migratedEpoch.Load() != epoch {
 		_, err = provider.Up(ctx)
 		// SQLite has no lock across transactions, so each step can fail once because another process has just done it.
 		for range len(provider.ListSources()) + 1 {
@@ -35,7 +36,7 @@ func (d *Database) migrateSchema(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("open the history database: %w", err)
 	}
-	d.isMigrated.Store(true)
+	d.migratedEpoch.Store(epoch)
 	return nil
 }
 

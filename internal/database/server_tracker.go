@@ -2,10 +2,13 @@ package database
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 )
 
 const (
@@ -21,6 +24,8 @@ type serverTracker struct {
 	mutex         sync.Mutex
 	lastStartTime string
 	changeCount   int
+	// schemaEpoch increases whenever the server may lack migrations that an earlier one had, as after a failover.
+	schemaEpoch atomic.Int64
 }
 
 // identifyServer prepares a new connection for TraceQueryStart.
@@ -39,13 +44,28 @@ func (s *serverTracker) TraceQueryStart(ctx context.Context, connection *pgx.Con
 	defer s.mutex.Unlock()
 	if startTime, isIdentified := connection.PgConn().CustomData()[startTimeKey].(string); isIdentified && startTime != s.lastStartTime {
 		s.lastStartTime = startTime
-		s.changeCount++
+		if s.changeCount++; s.changeCount > 1 {
+			s.schemaEpoch.Add(1)
+		}
 	}
 	return ctx
 }
 
-// TraceQueryEnd implements pgx.QueryTracer.
-func (*serverTracker) TraceQueryEnd(context.Context, *pgx.Conn, pgx.TraceQueryEndData) {}
+// TraceQueryEnd implements pgx.QueryTracer. Behind a connection pooler, only an error shows that the server has changed.
+func (s *serverTracker) TraceQueryEnd(_ context.Context, _ *pgx.Conn, result pgx.TraceQueryEndData) {
+	const undefinedTable, undefinedColumn = "42P01", "42703"
+	if err, isServerError := errors.AsType[*pgconn.PgError](result.Err); isServerError && (err.Code == undefinedTable || err.Code == undefinedColumn) {
+		s.schemaEpoch.Add(1)
+	}
+}
+
+// getSchemaEpoch returns a positive number. s is nil for SQLite.
+func (s *serverTracker) getSchemaEpoch() int64 {
+	if s == nil {
+		return 1
+	}
+	return 1 + s.schemaEpoch.Load()
+}
 
 func (s *serverTracker) getChangeCount() int {
 	s.mutex.Lock()
