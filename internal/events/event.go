@@ -7,6 +7,8 @@ package events
 import (
 	"encoding/json"
 	"fmt"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
@@ -75,6 +77,14 @@ type Event struct {
 	// Poll is a signaling.Poll, and Vote a signaling.Vote.
 	Poll json.RawMessage `json:"poll,omitempty"`
 	Vote json.RawMessage `json:"vote,omitempty"`
+}
+
+// ParseEventVersion returns the StoredEvent.RosterVersion in an Event.ID, or 0 for any other string.
+func ParseEventVersion(eventID string) (rosterVersion uint64) {
+	if parts := strings.Split(eventID, "/"); len(parts) >= 3 {
+		rosterVersion, _ = strconv.ParseUint(parts[len(parts)-2], 10, 64)
+	}
+	return rosterVersion
 }
 
 // DescribeEvent returns the public form of stored.

@@ -51,7 +51,8 @@ func NewResendCommand(eventID string) Command {
 	return newCommand(actionResend, cmp.Or(eventID, allEventsTarget))
 }
 
-// NewDiscardCommand forgets the rejected event with eventID. Its count is 0 if there is none.
+// NewDiscardCommand ends the delivery of the event with eventID, which the caller has found rejected. Its count is 0 if there is none.
+// After a failover, that event may be in the backlog again, or be inserted later.
 func NewDiscardCommand(eventID string) Command { return newCommand(actionDiscard, eventID) }
 
 const commandColumns = "event_ms, action, is_pending, record_count"
@@ -78,9 +79,9 @@ type commandStep func(*database.Transaction) (recordCount int64, isComplete bool
 func (t *Tables) prepareStep(ctx context.Context, command Command) (commandStep, error) {
 	action, target, _ := strings.Cut(command.Action, ":")
 	if action == actionResend || action == actionDiscard {
-		statement := map[string]string{actionResend: resendRejected, actionDiscard: deleteRejected}[action]
+		changeEvents := map[string]func(context.Context, *database.Transaction, string) (int64, error){actionResend: resendEvents, actionDiscard: discardEvent}[action]
 		return func(transaction *database.Transaction) (int64, bool, error) {
-			eventCount, err := transaction.ExecuteStatement(ctx, statement, target)
+			eventCount, err := changeEvents(ctx, transaction, target)
 			return eventCount, true, err
 		}, nil
 	}
@@ -131,8 +132,18 @@ func (t *Tables) ContinueCommand(ctx context.Context, command Command) (recordCo
 
 // ContinuePendingCommands calls ContinueCommand for each pending command, and reports whether there was any.
 func (t *Tables) ContinuePendingCommands(ctx context.Context) (hadWork bool, _ error) {
+	return t.continueCommands(ctx, "")
+}
+
+// CompleteDiscards applies the pending results of NewDiscardCommand.
+func (t *Tables) CompleteDiscards(ctx context.Context) error {
+	_, err := t.continueCommands(ctx, actionDiscard)
+	return err
+}
+
+func (t *Tables) continueCommands(ctx context.Context, actionPrefix string) (hadWork bool, _ error) {
 	pending, err := database.QueryRows(ctx, t.database, func(c *Command) []any { return []any{&c.UnixMs, &c.Action} },
-		"SELECT event_ms, action FROM history_commands WHERE is_pending = 1 ORDER BY event_ms")
+		"SELECT event_ms, action FROM history_commands WHERE is_pending = 1 AND action LIKE $1 ORDER BY event_ms", actionPrefix+"%")
 	for _, command := range pending {
 		if err == nil {
 			_, _, err = t.ContinueCommand(ctx, command)

@@ -2,6 +2,7 @@ package eventdb
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,6 +39,33 @@ func TestInsertedCommandIsAppliedOnceAndKeepsItsCount(t *testing.T) {
 			recordCount, isComplete, err := f.ContinueCommand(t.Context(), command)
 			require.NoError(t, err)
 			require.Equal(t, []any{expectedCount, true}, []any{recordCount, isComplete}, command.Action)
+		}
+	})
+}
+
+func TestRefilledDiscardAppliesInAnyOrderWithItsEvent(t *testing.T) {
+	runWithTables(t, func(t *testing.T, f *fixture) {
+		for _, steps := range [][]string{{"event", "record", "apply"}, {"record", "event", "apply"}, {"record", "apply", "event"}} {
+			batch := f.newCommit("math", eventstest.NewSession(1, "ada", startTime, time.Hour)...)
+			command := NewDiscardCommand(events.DescribeEvent(&batch[0]).ID)
+			for _, step := range steps {
+				switch step {
+				case "event":
+					require.NoError(t, f.InsertEvents(t.Context(), &f.cursor, batch))
+				case "record":
+					f.insertCommit(startTime, events.FleetID, roster.Event{Kind: events.KindChanged, UnixMs: command.UnixMs, Detail: command.Action})
+				default:
+					_, err := f.ContinuePendingCommands(t.Context())
+					require.NoError(t, err)
+				}
+			}
+			backlog := f.listBacklog()
+			require.Len(t, backlog, 1, steps)
+			require.Equal(t, events.DescribeEvent(&batch[1]).ID, backlog[0].ID, steps)
+			f.deliverBacklog()
+			recordCount, _, err := f.ContinueCommand(t.Context(), command)
+			require.NoError(t, err)
+			require.EqualValues(t, 1, recordCount, steps)
 		}
 	})
 }

@@ -18,6 +18,8 @@ import (
 const (
 	sessionKeyColumns = "meeting_id, joined_ms, participant_id, lesson_id"
 	auditKeyColumns   = "meeting_id, commit_order, roster_key, event_index"
+	// webhookIDColumn is the index of event_id in a row of Batch.webhookRows.
+	webhookIDColumn = 3
 
 	upsertLesson = `INSERT INTO lessons SELECT * FROM input WHERE true ON CONFLICT (meeting_id, lesson_id) DO UPDATE SET
 		first_ms = CASE WHEN excluded.first_ms < lessons.first_ms THEN excluded.first_ms ELSE lessons.first_ms END,
@@ -274,13 +276,20 @@ func (b *Batch) writeWebhookRows(ctx context.Context, transaction *database.Tran
 		return nil
 	}
 	newRows := slices.DeleteFunc(slices.Clone(b.webhookRows), func(row []any) bool { return row[0] != nil })
-	lastNumber, err := database.QueryValue[int64](ctx, transaction, "UPDATE webhook_state SET last_sequence_number = last_sequence_number + $1 RETURNING last_sequence_number", len(newRows))
+	var lastNumber int64
+	var hasUnmatchedDiscard bool
+	err := transaction.QueryRowContext(ctx, "UPDATE webhook_state SET last_sequence_number = last_sequence_number + $1 RETURNING last_sequence_number, EXISTS (SELECT 1"+
+		fromUnmatchedDiscards+")", len(newRows)).Scan(&lastNumber, &hasUnmatchedDiscard)
 	if err != nil {
 		return err
 	}
 	for index, row := range newRows {
 		row[0] = lastNumber - int64(len(newRows)-1-index)
 	}
-	return transaction.InsertRows(ctx, "webhook_events", "sequence_number, event_ms, roster_version, event_id, participant_id, actor_id, event_json, recorded_ms",
+	err = transaction.InsertRows(ctx, "webhook_events", "sequence_number, event_ms, roster_version, event_id, participant_id, actor_id, event_json, recorded_ms",
 		appendColumn(b.webhookRows, recordedMs))
+	if err != nil || !hasUnmatchedDiscard {
+		return err
+	}
+	return applyUnmatchedDiscards(ctx, transaction, b.webhookRows)
 }

@@ -161,11 +161,14 @@ func (s *Sender) runStep(ctx context.Context) (time.Duration, error) {
 	return s.deliverBacklog(ctx, backlog)
 }
 
-// completeErasures applies every acknowledged erasure, which the server with serverID may lack after a failover.
+// completeErasures applies every acknowledged erasure and discard, which the server with serverID may lack after a failover.
 func (s *Sender) completeErasures(ctx context.Context, serverID string) error {
 	err := s.ingester.WaitUntilCurrent(ctx, events.FleetID)
 	if err == nil {
 		err = s.tables.CompleteErasures(ctx)
+	}
+	if err == nil {
+		err = s.tables.CompleteDiscards(ctx)
 	}
 	if err == nil {
 		s.serverID = serverID

@@ -369,3 +369,20 @@ func TestSenderAppliesErasuresAfterServerChange(t *testing.T) {
 	}, testTimeout, testInterval)
 	require.EqualValues(t, 1, f.eventCount.Load())
 }
+
+func TestSenderAppliesDiscardsBeforeItsFirstRequestToAServer(t *testing.T) {
+	t.Parallel()
+	f := newFixtureOn(t, databasetest.StartPostgreSQL(t).GetCluster())
+	sender := f.newSender(func(_ http.Header, body string) int {
+		assert.NotContains(t, body, `"participant_id":"s0"`)
+		return http.StatusOK
+	})
+	f.queueEvents(2)
+	backlog, err := f.tables.ListBacklog(t.Context(), 0, 1)
+	require.NoError(t, err)
+	command := eventdb.NewDiscardCommand(backlog[0].ID)
+	record := roster.Event{Kind: events.KindChanged, UnixMs: command.UnixMs, Detail: command.Action}
+	require.NoError(t, sender.outbox.AddChanges(t.Context(), []events.StoredEvent{{RosterKey: events.FleetID, Event: record}}))
+	f.runSteps(sender, 10, 1)
+	require.EqualValues(t, 1, f.eventCount.Load())
+}

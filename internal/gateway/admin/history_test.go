@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"path/filepath"
 	"testing"
 	"time"
@@ -136,4 +137,20 @@ func TestReplayOfExpiredEventsIsRefusedWithoutEffect(t *testing.T) {
 	audit, err := client.ReadFleetAudit(t.Context(), PageRequest{})
 	require.NoError(t, err)
 	require.Empty(t, audit.Items)
+}
+
+func TestDiscardOfEventThatIsNotRejectedKeepsItInTheBacklog(t *testing.T) {
+	t.Parallel()
+	client := startTestClient(t)
+	client.environment.Config.Gateway.WebhookURL = "https://portal.example"
+	commitJoins(t, client, "first")
+	before, err := client.ListBacklog(t.Context(), PageRequest{})
+	require.NoError(t, err)
+	var event events.Event
+	require.NoError(t, json.Unmarshal(before.Items[0], &event))
+	_, err = client.DiscardRejected(t.Context(), &auth.Caller{ID: "operator"}, event.ID)
+	require.True(t, HasErrorCode(err, CodeNotFound), err)
+	after, err := client.ListBacklog(t.Context(), PageRequest{})
+	require.NoError(t, err)
+	require.Equal(t, before, after)
 }

@@ -140,6 +140,12 @@ func (c *Client) changeRejected(ctx context.Context, caller *auth.Caller, eventI
 		return 0, errNotRejected
 	}
 	err = c.callHistory(ctx, func(ctx context.Context, tables *eventdb.Tables) error {
+		// The record of a discard also applies to an event of the backlog.
+		if eventID != "" {
+			if isRejected, err := tables.IsRejected(ctx, eventID); !isRejected {
+				return cmp.Or[error](err, errNotRejected)
+			}
+		}
 		return c.applyAudited(ctx, caller, func() (err error) {
 			if eventCount, _, err = tables.ContinueCommand(ctx, command); err == nil && eventCount == 0 && eventID != "" {
 				return errNotRejected
