@@ -1,6 +1,7 @@
 package eventdb
 
 import (
+	"cmp"
 	"context"
 	"hash/crc32"
 	"slices"
@@ -25,6 +26,7 @@ type openSession struct {
 // ListCorrections returns the events that make the open sessions agree with members, the joins of all who
 // were present at version. The database must have the outbox's records up to version.
 //
+// It opens the session of a member again that an earlier call has ended.
 // The two differ after a migration, after a restore of the store and after a gap. Only the meetings that match isOfOutbox are compared.
 func (t *Tables) ListCorrections(ctx context.Context, cursor *Cursor, members []events.StoredEvent, version uint64, isOfOutbox func(rosterKey string) bool) ([]events.StoredEvent, error) {
 	openSessions, err := database.QueryRows(ctx, t.database, func(event *openSession) []any {
@@ -48,7 +50,7 @@ func (t *Tables) ListCorrections(ctx context.Context, cursor *Cursor, members []
 		}
 		delete(missingMembers, key)
 	}
-	if err := t.omitFinishedSessions(ctx, missingMembers); err != nil {
+	if err := t.omitKnownSessions(ctx, cursor.OutboxID, missingMembers); err != nil {
 		return nil, err
 	}
 	for _, member := range missingMembers {
@@ -70,22 +72,44 @@ func buildUnknownEnd(join events.StoredEvent, isForWebhook bool) events.StoredEv
 	return leave
 }
 
-func (t *Tables) omitFinishedSessions(ctx context.Context, members map[sessionKey]events.StoredEvent) error {
+// omitKnownSessions deletes the finished sessions from members, and those that reopenSessions opens.
+func (t *Tables) omitKnownSessions(ctx context.Context, outboxID string, members map[sessionKey]events.StoredEvent) error {
 	var keys [][]any
 	for key := range members {
 		keys = append(keys, key.listValues())
 	}
 	for chunk := range slices.Chunk(keys, maxQueriedSessionCount) {
-		err := t.database.RunTransaction(ctx, func(transaction *database.Transaction) error {
+		// An erasure must not run between the read of an ended row and the insertion of its open one.
+		err := t.runExclusively(ctx, func(transaction *database.Transaction) error {
 			isFinished, err := findFinishedSessions(ctx, transaction, chunk)
+			var finishedRows [][]any
 			for key := range isFinished {
+				finishedRows = append(finishedRows, key.listValues(int64(members[key].RosterVersion), outboxID))
 				delete(members, key)
 			}
-			return err
+			if err != nil {
+				return err
+			}
+			return reopenSessions(ctx, transaction, finishedRows)
 		})
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// reopenSessions opens those of rows that have only ended with EndReasonUnknown: the store that lacked them has been replaced by one that has them.
+// Each row has the values of sessionKeyColumns, the roster's version and the outbox's ID.
+func reopenSessions(ctx context.Context, transaction *database.Transaction, rows [][]any) error {
+	const (
+		columns   = sessionKeyColumns + ", roster_version, outbox_id"
+		isUnknown = "end_reason = '" + EndReasonUnknown + "'"
+	)
+	return cmp.Or(
+		transaction.ExecuteForRows(ctx, columns, rows, "INSERT INTO open_sessions ("+columns+", name, role, join_version) SELECT "+columns+
+			", name, role, join_version FROM input JOIN ended_sessions USING ("+sessionKeyColumns+") WHERE "+isUnknown+
+			" AND NOT EXISTS (SELECT 1 FROM ended_sessions AS known WHERE NOT known."+isUnknown+" AND (known.meeting_id, known.joined_ms, known.participant_id, known.lesson_id) = "+
+			"(input.meeting_id, input.joined_ms, input.participant_id, input.lesson_id)) ON CONFLICT DO NOTHING"),
+		transaction.ExecuteForRows(ctx, columns, rows, "DELETE FROM ended_sessions WHERE "+isUnknown+" AND ("+sessionKeyColumns+") IN (SELECT "+sessionKeyColumns+" FROM input)"))
 }

@@ -201,6 +201,30 @@ func TestRestoreOfStoreDoublesNoEventAndCorrectsOpenSessions(t *testing.T) {
 	})
 }
 
+func TestRestoreOfNewerBackupReopensSessionThatAnOlderOneEnded(t *testing.T) {
+	t.Parallel()
+	databasetest.RunWithEachEngine(t, func(t *testing.T, cluster *config.Cluster) {
+		f := newFixture(t, cluster)
+		eventstest.StartWorker(t, f.Run)
+		leave := f.commitMember("ada")
+		leave.Kind, leave.UnixMs, leave.Detail = roster.EventLeft, leave.UnixMs+60_000, "left"
+		f.requireHistory(1, "ada ")
+		records, err := f.client.Read(t.Context(), store.GetRosterPrefix("ada"))
+		require.NoError(t, err)
+		f.replaceGeneration(2, clientv3.OpDelete(store.GetRosterPrefix("ada"), clientv3.WithPrefix()), clientv3.OpDelete("h/ada/", clientv3.WithPrefix()))
+		f.requireHistory(2, "ada unknown")
+
+		var puts []clientv3.Op
+		for _, entry := range records.Entries {
+			puts = append(puts, clientv3.OpPut(entry.Key, string(entry.Value)))
+		}
+		f.replaceGeneration(3, puts...)
+		f.requireHistory(2, "ada ")
+		eventstest.CommitEvents(t, f.client, "ada", leave)
+		f.requireHistory(3, "ada left")
+	})
+}
+
 func TestErasedSessionReturnsNeitherAtRestoreNorAtItsEnd(t *testing.T) {
 	t.Parallel()
 	databasetest.RunWithEachEngine(t, func(t *testing.T, cluster *config.Cluster) {
