@@ -10,9 +10,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/events/ingest"
 	"github.com/galewood-learning/galemeet/internal/events/webhook"
-	"github.com/galewood-learning/galemeet/internal/gateway/meeting"
 	"github.com/galewood-learning/galemeet/internal/node"
-	"github.com/galewood-learning/galemeet/internal/quality"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
@@ -46,24 +44,6 @@ func startHistoryWorkers(environment *node.Environment, storeClient *store.Clien
 	return func() {
 		cancel()
 		workers.Wait()
-		opened.Close()
-	}, nil
-}
-
-// startQualityRecorder sets services.Quality. Every gateway writes summaries, so none keeps a connection between its writes.
-func startQualityRecorder(environment *node.Environment, storeClient *store.Client, services *meeting.Services) (stopRecorder func(), _ error) {
-	opened, err := database.Open(environment.Config)
-	if err != nil {
-		return nil, err
-	}
-	opened.DisableIdleConnections()
-	services.Quality = quality.NewRecorder(eventdb.NewAttached(opened, events.NewOutbox(storeClient)).WriteQuality)
-	ctx, cancel := context.WithCancel(context.Background())
-	var worker sync.WaitGroup
-	worker.Go(func() { services.Quality.Run(ctx, environment.Logger) })
-	return func() {
-		cancel()
-		worker.Wait()
 		opened.Close()
 	}, nil
 }

@@ -41,6 +41,11 @@ type entry struct {
 
 // Recorder collects the summaries of the sessions that a gateway owns. It is safe for concurrent use, and only Run waits for the database.
 type Recorder struct {
+	// ReadServerID is that of eventdb.Tables, or nil. It must be set before Run.
+	ReadServerID func(context.Context) (string, error)
+	// serverID is its last result.
+	serverID string
+
 	writeRows func(context.Context, []eventdb.QualityRow) (postponedIndexes []int, _ error)
 	mutex     sync.Mutex
 	entries   map[eventdb.QualityKey]*entry
@@ -103,7 +108,31 @@ func (r *Recorder) Run(ctx context.Context, logger *slog.Logger) {
 	}
 }
 
+// detectServerChange makes every summary due after a failover, whose standby may lack the last writes.
+func (r *Recorder) detectServerChange(ctx context.Context) error {
+	r.mutex.Lock()
+	entryCount := len(r.entries)
+	r.mutex.Unlock()
+	if entryCount == 0 || r.ReadServerID == nil {
+		return nil
+	}
+	serverID, err := r.ReadServerID(ctx)
+	if err != nil || serverID == r.serverID {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.serverID = serverID
+	for _, e := range r.entries {
+		e.version++
+	}
+	return nil
+}
+
 func (r *Recorder) flushEntries(ctx context.Context, now time.Time) error {
+	if err := r.detectServerChange(ctx); err != nil {
+		return err
+	}
 	for batch := range slices.Chunk(r.collectDueEntries(now), maxBatchRowCount) {
 		rows, versions := make([]eventdb.QualityRow, len(batch)), make([]int, len(batch))
 		for index, e := range batch {

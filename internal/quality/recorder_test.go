@@ -109,6 +109,21 @@ func TestRecorderKeepsSummaryUntilDatabaseHasItsSession(t *testing.T) {
 	require.Empty(t, recorder.entries)
 }
 
+func TestRecorderRepeatsWrittenSummariesAtTheNextFlushAfterFailover(t *testing.T) {
+	var serverID string
+	var writtenServerIDs []string
+	recorder := NewRecorder(func(context.Context, []eventdb.QualityRow) ([]int, error) {
+		writtenServerIDs = append(writtenServerIDs, serverID)
+		return nil, nil
+	})
+	recorder.ReadServerID = func(context.Context) (string, error) { return serverID, nil }
+	recorder.RecordEvent(startTime, eventdb.QualityKey{}, KindFailover, "f1")
+	for _, serverID = range []string{"primary", "primary", "standby", "standby"} {
+		require.NoError(t, recorder.flushEntries(t.Context(), startTime))
+	}
+	require.Equal(t, []string{"primary", "standby"}, writtenServerIDs)
+}
+
 // recordLesson records 45 minutes. Each layer changes about 5 times, and a fifth of the sessions are impaired for a tenth of the time.
 func recordLesson(recorder *Recorder, random *rand.Rand, key eventdb.QualityKey) {
 	height, isImpaired := uint32(720), random.IntN(5) == 0
