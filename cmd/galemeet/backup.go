@@ -123,6 +123,9 @@ func newRestoreCommand() *cobra.Command {
 		if !*continuesHistory {
 			options.CheckDatabase = func(ctx context.Context) error { return historybackup.RequireEmptyServer(ctx, environment.Config) }
 		}
+		options.FindEnds = func(ctx context.Context, lessons []events.RunningLesson) ([]events.LessonEnd, error) {
+			return historybackup.FindEnds(ctx, environment.Config, lessons)
+		}
 		var isHistoryWritten bool
 		if !*skipsHistory {
 			options.RestoreHistory = func(ctx context.Context, databaseID, snapshotPath string) (err error) {

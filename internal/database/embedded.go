@@ -79,3 +79,21 @@ func (d *Database) CheckIntegrity(ctx context.Context) error {
 	}
 	return err
 }
+
+// UseWithSnapshot calls use with a connection to the embedded database that also has the one at snapshotPath, as the schema "snapshot".
+func (d *Database) UseWithSnapshot(ctx context.Context, snapshotPath string, use func(Querier) error) error {
+	if err := d.prepareAccess(ctx); err != nil {
+		return err
+	}
+	connection, err := d.pool.Conn(ctx)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	if _, err := connection.ExecContext(ctx, "ATTACH $1 AS snapshot", snapshotPath); err != nil {
+		return err
+	}
+	useErr := use(connection)
+	_, err = connection.ExecContext(context.WithoutCancel(ctx), "DETACH snapshot")
+	return errors.Join(useErr, err)
+}

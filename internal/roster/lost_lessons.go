@@ -75,3 +75,10 @@ func (d *draft) closeRevivedLesson() {
 	meetingActions[signaling.ActionEnd](d, nil)
 	d.recordStops(&signaling.Moderate{Action: signaling.ActionEnd})
 }
+
+// RepeatEnd changes a backup's head to the state after the first commit of the signaling.ActionEnd with version, which the next owner completes.
+// If hasLaterMember is set, a later lesson has begun, so its students do not wait for a teacher.
+func (h *Head) RepeatEnd(version uint64, unixMs int64, hasLaterMember bool) {
+	h.Continuation, h.ClosedLessonID, h.IsEnded = continueClosing, max(h.ClosedLessonID, h.Lesson.ID), !hasLaterMember
+	h.Stops.Session, h.CloseUnixMs, h.AdmitAllVersion = version, unixMs, 0
+}

@@ -8,7 +8,7 @@
 
 **Fix.** It runs SQLite's `integrity_check`, and fails without a change if that finds an error. It does not replace the file, whose intact pages may have later events.
 
-**Limits.** SQLite has no checksums, so a changed value in a valid page passes unless an index has it too.
+**Limits.** SQLite has no checksums, so a changed value in a valid page passes unless an index or [the backup](sqlite-has-no-checksums.md) has it too.
 
 **Cost.** A restore reads the whole file once.
 

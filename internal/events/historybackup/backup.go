@@ -39,35 +39,53 @@ func readContent(ctx context.Context, cluster *config.Cluster) (content eventdb.
 	return content, err
 }
 
-// CheckEmbedded returns an error if cluster selects an embedded database that lacks a part of the history of outbox.
+// CheckEmbedded returns an error if the history of outbox is in an embedded database, and the one of cluster lacks a part of it.
 func CheckEmbedded(ctx context.Context, cluster *config.Cluster, outbox *events.Outbox) error {
-	path, _, err := database.IsMissing(cluster)
-	if err != nil || path == "" {
-		return err
-	}
+	_, err := selectEmbedded(ctx, cluster, outbox)
+	return err
+}
+
+// selectEmbedded is CheckEmbedded that also returns a cluster file that selects that database, or nil if the history is in PostgreSQL.
+func selectEmbedded(ctx context.Context, cluster *config.Cluster, outbox *events.Outbox) (*config.Cluster, error) {
 	attachment, err := outbox.ReadAttachment(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if cluster.History.DatabaseURLFile != "" {
+		if attachment.DatabaseID == "" || attachment.IsMoved {
+			return nil, nil
+		}
+		// Until the import, the cluster file selects PostgreSQL, and the gateways use the embedded database.
+		if content, _ := readContent(ctx, cluster); content.DatabaseID == attachment.DatabaseID {
+			return nil, nil
+		}
+		embedded := *cluster
+		embedded.History.DatabaseURLFile, cluster = "", &embedded
+	}
+	path, _, err := database.IsMissing(cluster)
 	if err != nil || attachment.DatabaseID == "" {
-		return err
+		return cluster, err
 	}
 	storeID, idErr := outbox.ReadStoreID(ctx)
 	deleted, deletedErr := outbox.ReadDeleted(ctx)
 	content, err := readContent(ctx, cluster)
 	if err = cmp.Or(idErr, deletedErr, err); err != nil {
-		return err
+		return nil, err
 	}
 	if attachment.IsMoved {
-		return errors.New("the cluster's history is in PostgreSQL; set history.database_url_file in this cluster file")
+		return nil, errors.New("the cluster's history is in PostgreSQL; set history.database_url_file in this cluster file")
 	}
 	if content.DatabaseID != attachment.DatabaseID || !content.Positions[storeID].ContainsAll(deleted.Position) {
-		return fmt.Errorf("%s is missing, or is not the gateways' history database; run the backup where their file is visible, or pass --skip-history", path)
+		return nil, fmt.Errorf("%s is missing, or is not the gateways' history database; run the backup where their file is visible, or pass --skip-history", path)
 	}
-	return nil
+	return cluster, nil
 }
 
-// WriteSnapshot copies the embedded database to outputPath, if it passes CheckEmbedded. It writes nothing if cluster uses PostgreSQL or no gateway has run yet.
+// WriteSnapshot copies the embedded database to outputPath, if it passes CheckEmbedded. It writes nothing if the history is in PostgreSQL or no gateway has run yet.
 func WriteSnapshot(ctx context.Context, cluster *config.Cluster, outbox *events.Outbox, outputPath string) error {
-	if err := CheckEmbedded(ctx, cluster, outbox); err != nil || cluster.History.DatabaseURLFile != "" {
+	embedded, err := selectEmbedded(ctx, cluster, outbox)
+	if err != nil || embedded == nil {
 		return err
 	}
-	return useDatabase(cluster, func(opened *database.Database) error { return opened.WriteSnapshot(ctx, outputPath) })
+	return useDatabase(embedded, func(opened *database.Database) error { return opened.WriteSnapshot(ctx, outputPath) })
 }

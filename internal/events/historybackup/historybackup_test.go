@@ -1,6 +1,7 @@
 package historybackup
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -14,6 +15,8 @@ import (
 	"github.com/galewood-learning/galemeet/internal/database/databasetest"
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/events/eventstest"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/storetest"
@@ -81,6 +84,24 @@ func TestSnapshotRequiresAttachedDatabase(t *testing.T) {
 	require.FileExists(t, outputPath)
 }
 
+func TestSnapshotHasEmbeddedDatabaseUntilItsImport(t *testing.T) {
+	t.Parallel()
+	outbox, server, embedded := events.NewOutbox(storetest.StartMember(t).GetClient()), databasetest.StartPostgreSQL(t), createDatabase(t, "id", nil)
+	require.NoError(t, outbox.AttachDatabase(t.Context(), "id"))
+	cluster, outputPath := server.GetCluster(), filepath.Join(t.TempDir(), "snapshot")
+	cluster.Directory = t.TempDir()
+	require.ErrorContains(t, WriteSnapshot(t.Context(), cluster, outbox, outputPath), "is not the gateways' history database")
+	cluster.History.EmbeddedFile = embedded.cluster.History.EmbeddedFile
+	require.NoError(t, WriteSnapshot(t.Context(), cluster, outbox, outputPath))
+	require.NoError(t, os.Remove(outputPath))
+
+	_, err := databasetest.Open(t, cluster).ImportEmbedded(t.Context(), cluster.History.EmbeddedFile)
+	require.NoError(t, errors.Join(err, WriteSnapshot(t.Context(), cluster, outbox, outputPath), outbox.RecordMove(t.Context(), "id")))
+	server.Kill()
+	require.NoError(t, WriteSnapshot(t.Context(), cluster, outbox, outputPath))
+	require.NoFileExists(t, outputPath)
+}
+
 func TestMinGenerationNeedsDatabaseOrFlag(t *testing.T) {
 	t.Parallel()
 	server := databasetest.StartPostgreSQL(t)
@@ -103,7 +124,7 @@ func TestRestoreRefusesNewerDatabaseWithGapThatBackupFills(t *testing.T) {
 	createWithGap := func(revision int64, period string) *config.Cluster {
 		created := createDatabase(t, "id", nil)
 		cursor := &eventdb.Cursor{OutboxID: "outbox", Inserted: events.Watermark{Position: events.Position{1: revision}, UnixMs: backupTime.UnixMilli()}}
-		gap := events.StoredEvent{RosterKey: events.FleetID, Event: roster.Event{Kind: events.KindChanged, Detail: eventdb.ActionGap + ":" + period}}
+		gap := events.StoredEvent{RosterKey: events.FleetID, RosterVersion: cursor.GetLastVersion(), Event: roster.Event{Kind: events.KindChanged, Detail: eventdb.ActionGap + ":" + period}}
 		require.NoError(t, eventdb.New(created.opened).InsertEvents(t.Context(), cursor, []events.StoredEvent{gap}))
 		return created.cluster
 	}
@@ -158,4 +179,59 @@ func TestRestoreRefusesCorruptFileWhoseCursorsAreReadable(t *testing.T) {
 	kept, err := readContent(t.Context(), corrupt)
 	require.NoError(t, err)
 	require.Equal(t, events.Position{1: 30}, kept.Positions["outbox"])
+}
+
+// restoreBesideChangedFile restores a snapshot beside the newer database, in whose file the last bit of each occurrence of text is flipped.
+func restoreBesideChangedFile(t *testing.T, text string) error {
+	existing, cursor := createDatabase(t, "id", nil), &eventdb.Cursor{OutboxID: "outbox"}
+	startTime, tables := time.Date(2030, 9, 2, 8, 0, 0, 0, time.UTC), eventdb.New(existing.opened)
+	commitAndCopy := func(rosterKey string, committed ...roster.Event) (copyPath string) {
+		cursor.Inserted.Position = events.Position{1: cursor.Inserted.Position[1] + 1}
+		var batch []events.StoredEvent
+		for index, event := range committed {
+			batch = append(batch, events.StoredEvent{Event: event, RosterKey: rosterKey, RosterVersion: cursor.GetLastVersion(), Index: index})
+		}
+		copyPath = filepath.Join(t.TempDir(), "copy.db")
+		require.NoError(t, errors.Join(tables.InsertEvents(t.Context(), cursor, batch), existing.opened.WriteSnapshot(t.Context(), copyPath)))
+		return copyPath
+	}
+	newSession := func(participantID, name string) []roster.Event {
+		session := eventstest.NewSession(1, participantID, startTime, time.Hour)
+		session[0].Name, session[1].Name = name, name
+		return session
+	}
+	snapshotPath := commitAndCopy("math", append(newSession("ada", "Ended Name"), newSession("bo", "Open Name")[0], newSession("cy", "Erased Name")[0],
+		roster.Event{Kind: roster.EventModerated, Detail: "mute", ParticipantID: "cy", Name: "Erased Name"},
+		roster.Event{Kind: roster.EventModerated, Detail: "disable_chat", ActorID: "cy"}, roster.Event{Kind: roster.EventModerated, Detail: "disable_cameras"},
+		roster.Event{Kind: roster.EventCaption, ParticipantID: "ada", Detail: `{"text":"Caption Text"}`})...)
+	commitAndCopy(events.FleetID, roster.Event{Kind: events.KindChanged, Detail: eventdb.ActionErase, ParticipantID: "cy", UnixMs: startTime.Add(2 * time.Hour).UnixMilli()})
+	changedPath := commitAndCopy("art", newSession("di", "Later Name")...)
+	if text != "" {
+		content, err := os.ReadFile(changedPath)
+		require.NoError(t, err)
+		require.True(t, bytes.Contains(content, []byte(text)), text)
+		changedText := []byte(text)
+		changedText[len(text)-1] ^= 1
+		require.NoError(t, os.WriteFile(changedPath, bytes.ReplaceAll(content, []byte(text), changedText), 0o600))
+	}
+	isWritten, err := Restore(t.Context(), &config.Cluster{History: config.History{EmbeddedFile: changedPath}}, "id", snapshotPath)
+	require.False(t, isWritten)
+	return err
+}
+
+func TestRestoreRefusesFileWithValueThatDiffersFromTheBackup(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, restoreBesideChangedFile(t, ""))
+	for text, table := range map[string]string{
+		"Open Name": "open_sessions", "Ended Name": "ended_sessions", "disable_cameras": "audit_events", "Caption Text": "captions", `"name":"Ended`: "webhook_events",
+	} {
+		require.ErrorContains(t, restoreBesideChangedFile(t, text), "its table "+table+" differs from the backup's")
+	}
+}
+
+func TestRestoreRefusesFileWithChangedValueThatTheBackupLacks(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "sqlite-has-no-checksums", "the restore has kept the changed value", func(t *testing.T) {
+		require.Error(t, restoreBesideChangedFile(t, "Later Name"), "the restore has kept the changed value")
+	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/database"
+	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 )
 
@@ -85,8 +86,10 @@ func Restore(ctx context.Context, cluster *config.Cluster, databaseID, snapshotP
 		}
 	}
 	switch {
-	case existing.DatabaseID == databaseID && (saved.DatabaseID != databaseID || existing.Contains(saved)):
+	case existing.DatabaseID == databaseID && saved.DatabaseID != databaseID:
 		return false, nil
+	case existing.DatabaseID == databaseID && existing.Contains(saved):
+		return false, compareEmbedded(ctx, cluster, snapshotPath)
 	case saved.DatabaseID != databaseID:
 		return false, errors.New("neither it nor this host has the cluster's history database; put the gateways' file at history.embedded_file, " +
 			"or pass --skip-history and run galemeet history attach afterwards")
@@ -104,4 +107,29 @@ func Restore(ctx context.Context, cluster *config.Cluster, databaseID, snapshotP
 	return true, useDatabase(snapshotCluster, func(snapshot *database.Database) error {
 		return useDatabase(cluster, func(target *database.Database) error { return target.ReplaceContent(ctx, snapshot) })
 	})
+}
+
+// compareEmbedded checks the embedded database of cluster against the snapshot at snapshotPath, which the backup's checksum has covered. It accepts a server.
+func compareEmbedded(ctx context.Context, cluster *config.Cluster, snapshotPath string) error {
+	if cluster.History.DatabaseURLFile != "" {
+		return nil
+	}
+	err := useDatabase(cluster, func(opened *database.Database) error {
+		return eventdb.New(opened).CompareWithSnapshot(ctx, snapshotPath)
+	})
+	if err != nil {
+		return fmt.Errorf("compare the history database; repair or remove it, or pass --skip-history: %w", err)
+	}
+	return nil
+}
+
+// FindEnds is eventdb.Tables.FindEnds for the database of cluster. A missing file has none.
+func FindEnds(ctx context.Context, cluster *config.Cluster, lessons []events.RunningLesson) (ends []events.LessonEnd, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	err := useDatabase(cluster, func(opened *database.Database) (err error) {
+		ends, err = eventdb.New(opened).FindEnds(ctx, lessons)
+		return err
+	})
+	return ends, err
 }

@@ -54,6 +54,8 @@ type RestoreOptions struct {
 	KeepsAPITokens bool
 	// CheckDatabase, which may be nil, can refuse the history database to the restored store. The restore of a shard does not call it.
 	CheckDatabase func(context.Context) error
+	// FindEnds, which may be nil, selects the lessons of the backup that the restore ends again.
+	FindEnds EndFinder
 	// RestoreHistory, which may be nil, is the last step that can refuse the restore. databaseID names the database that the backup has attached.
 	// snapshotPath has the output of the backup's AttachmentWriter, or is empty.
 	RestoreHistory func(ctx context.Context, databaseID, snapshotPath string) error
@@ -129,6 +131,9 @@ func Restore(ctx context.Context, environment *node.Environment, options Restore
 	err = editKeys(directory.getDatabasePath(stagingDirectory), func(keys mvcc.KV, _ backend.Backend) (err error) {
 		backupRevision = keys.Rev()
 		if err := restoreShardRecords(ctx, keys, cluster, shardNumber); err != nil {
+			return err
+		}
+		if err := repeatEnds(ctx, environment.Logger, keys, options.FindEnds); err != nil {
 			return err
 		}
 		attached, err := keys.Range(ctx, []byte(events.DatabaseIDKey), nil, mvcc.RangeOptions{})
