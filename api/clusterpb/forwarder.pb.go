@@ -1562,6 +1562,7 @@ type Event struct {
 	//	*Event_HandedOver
 	//	*Event_LayoutState
 	//	*Event_FeedbackTimeout
+	//	*Event_ConsentFailure
 	Kind isEvent_Kind `protobuf_oneof:"kind"`
 	// With feedback_timeout: how long the media has been unanswered.
 	UnansweredMs  uint32 `protobuf:"varint,42,opt,name=unanswered_ms,json=unansweredMs,proto3" json:"unanswered_ms,omitempty"`
@@ -1710,6 +1711,15 @@ func (x *Event) GetFeedbackTimeout() *TransportKey {
 	return nil
 }
 
+func (x *Event) GetConsentFailure() *TransportKey {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_ConsentFailure); ok {
+			return x.ConsentFailure
+		}
+	}
+	return nil
+}
+
 func (x *Event) GetUnansweredMs() uint32 {
 	if x != nil {
 		return x.UnansweredMs
@@ -1762,6 +1772,11 @@ type Event_FeedbackTimeout struct {
 	FeedbackTimeout *TransportKey `protobuf:"bytes,41,opt,name=feedback_timeout,json=feedbackTimeout,proto3,oneof"`
 }
 
+type Event_ConsentFailure struct {
+	// The client has selected an address that cannot give its consent, so it needs a new connection.
+	ConsentFailure *TransportKey `protobuf:"bytes,43,opt,name=consent_failure,json=consentFailure,proto3,oneof"`
+}
+
 func (*Event_Refusal) isEvent_Kind() {}
 
 func (*Event_MeetingSynced) isEvent_Kind() {}
@@ -1781,6 +1796,8 @@ func (*Event_HandedOver) isEvent_Kind() {}
 func (*Event_LayoutState) isEvent_Kind() {}
 
 func (*Event_FeedbackTimeout) isEvent_Kind() {}
+
+func (*Event_ConsentFailure) isEvent_Kind() {}
 
 type MeetingSynced struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2438,7 +2455,7 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x0eSourcePosition\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\rR\bsourceId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"\x0e\n" +
-	"\fCloseMeeting\"\xb2\x06\n" +
+	"\fCloseMeeting\"\x80\a\n" +
 	"\x05Event\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x1d\n" +
@@ -2455,7 +2472,8 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\vhanded_over\x18( \x01(\v2\x1f.galemeet.cluster.v1.HandedOverH\x00R\n" +
 	"handedOver\x12E\n" +
 	"\flayout_state\x18\x1e \x01(\v2 .galemeet.cluster.v1.LayoutStateH\x00R\vlayoutState\x12N\n" +
-	"\x10feedback_timeout\x18) \x01(\v2!.galemeet.cluster.v1.TransportKeyH\x00R\x0ffeedbackTimeout\x12#\n" +
+	"\x10feedback_timeout\x18) \x01(\v2!.galemeet.cluster.v1.TransportKeyH\x00R\x0ffeedbackTimeout\x12L\n" +
+	"\x0fconsent_failure\x18+ \x01(\v2!.galemeet.cluster.v1.TransportKeyH\x00R\x0econsentFailure\x12#\n" +
 	"\runanswered_ms\x18* \x01(\rR\funansweredMsB\x06\n" +
 	"\x04kindJ\x04\b\x11\x10\x12\"R\n" +
 	"\rMeetingSynced\x12A\n" +
@@ -2590,21 +2608,22 @@ var file_galemeet_cluster_v1_forwarder_proto_depIdxs = []int32{
 	14, // 38: galemeet.cluster.v1.Event.handed_over:type_name -> galemeet.cluster.v1.HandedOver
 	24, // 39: galemeet.cluster.v1.Event.layout_state:type_name -> galemeet.cluster.v1.LayoutState
 	3,  // 40: galemeet.cluster.v1.Event.feedback_timeout:type_name -> galemeet.cluster.v1.TransportKey
-	3,  // 41: galemeet.cluster.v1.MeetingSynced.transports:type_name -> galemeet.cluster.v1.TransportKey
-	21, // 42: galemeet.cluster.v1.Admitted.candidates:type_name -> galemeet.cluster.v1.Candidate
-	3,  // 43: galemeet.cluster.v1.TransportState.transport:type_name -> galemeet.cluster.v1.TransportKey
-	9,  // 44: galemeet.cluster.v1.TransportState.association:type_name -> galemeet.cluster.v1.Association
-	3,  // 45: galemeet.cluster.v1.ViewerStatus.transport:type_name -> galemeet.cluster.v1.TransportKey
-	12, // 46: galemeet.cluster.v1.ViewerStatus.tiles:type_name -> galemeet.cluster.v1.Tile
-	3,  // 47: galemeet.cluster.v1.LayoutState.transport:type_name -> galemeet.cluster.v1.TransportKey
-	3,  // 48: galemeet.cluster.v1.LayerDemand.transport:type_name -> galemeet.cluster.v1.TransportKey
-	0,  // 49: galemeet.cluster.v1.Forwarder.Control:input_type -> galemeet.cluster.v1.CommandBatch
-	1,  // 50: galemeet.cluster.v1.Forwarder.Control:output_type -> galemeet.cluster.v1.EventBatch
-	50, // [50:51] is the sub-list for method output_type
-	49, // [49:50] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	3,  // 41: galemeet.cluster.v1.Event.consent_failure:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 42: galemeet.cluster.v1.MeetingSynced.transports:type_name -> galemeet.cluster.v1.TransportKey
+	21, // 43: galemeet.cluster.v1.Admitted.candidates:type_name -> galemeet.cluster.v1.Candidate
+	3,  // 44: galemeet.cluster.v1.TransportState.transport:type_name -> galemeet.cluster.v1.TransportKey
+	9,  // 45: galemeet.cluster.v1.TransportState.association:type_name -> galemeet.cluster.v1.Association
+	3,  // 46: galemeet.cluster.v1.ViewerStatus.transport:type_name -> galemeet.cluster.v1.TransportKey
+	12, // 47: galemeet.cluster.v1.ViewerStatus.tiles:type_name -> galemeet.cluster.v1.Tile
+	3,  // 48: galemeet.cluster.v1.LayoutState.transport:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 49: galemeet.cluster.v1.LayerDemand.transport:type_name -> galemeet.cluster.v1.TransportKey
+	0,  // 50: galemeet.cluster.v1.Forwarder.Control:input_type -> galemeet.cluster.v1.CommandBatch
+	1,  // 51: galemeet.cluster.v1.Forwarder.Control:output_type -> galemeet.cluster.v1.EventBatch
+	51, // [51:52] is the sub-list for method output_type
+	50, // [50:51] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_forwarder_proto_init() }
@@ -2634,6 +2653,7 @@ func file_galemeet_cluster_v1_forwarder_proto_init() {
 		(*Event_HandedOver)(nil),
 		(*Event_LayoutState)(nil),
 		(*Event_FeedbackTimeout)(nil),
+		(*Event_ConsentFailure)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -6,7 +6,7 @@
 
 **Cause.** The forwarder sent a consent request only after a datagram from the address. Firefox has a new port after each adoption, sends one check from it, and then nothing until its next check about 5 s later.
 
-**Fix.** The session's service repeats the request to the selected address every 100 ms, until the consent timeout of 1 s.
+**Fix.** The session's service repeats the request to the selected address every 100 ms, until the consent timeout, which was 1 s and [is now 5 s](outage-during-failover-freezes-firefox.md).
 
 **Result.** With the same loss, a drain freezes Firefox for 0.3 s, and a crash for 0.7 to 0.8 s.
 

@@ -34,6 +34,6 @@ An adoption takes it too if the client's port changes, as in Firefox and behind 
 | Forwarder killed | 200 to 300 | 383 to 517 | 320 to 403 | 553 to 624 |
 | SIGTERM | 217 to 283 | 383 to 500 | 319 to 419 | 519 to 586 |
 
-A browser client that restarts ICE without the suffix opens a new connection instead.
+A browser client that restarts ICE without the suffix is [told to open a new connection](restart-without-password-freezes.md).
 
 **Test.** `consent_test.go`, and `ice_restart.test.js` in `web/test` and `web/test/network`. The last fails if the page omits the suffix. `external_turn.test.js` has both browsers behind coturn.

@@ -57,7 +57,8 @@ type connection struct {
 	relayedClients map[netip.Addr]netip.Addr
 
 	// isChecked is set by the first authenticated connectivity check.
-	isChecked bool
+	isChecked                bool
+	isConsentFailureReported bool
 }
 
 func (l *Loop) handleDatagram(datagram []byte, origin netip.AddrPort, arrivalTime time.Duration) {
@@ -171,6 +172,18 @@ func (c *connection) isBetterAlternative(client *clientAddress) bool {
 	}
 	isSelectedUnanswered := s.consentDeadline != 0 || s.sendContext == nil && !selected.hasConsent && !selected.hasSentDTLS
 	return isSelectedUnanswered || client.priority > selected.priority
+}
+
+// isSupersededByRestart reports whether an aggressive nomination of a later ICE generation has replaced origin within
+// addressHoldTime. Its agent sends from origin until the response arrives, and then closes that port.
+func (c *connection) isSupersededByRestart(origin netip.AddrPort) bool {
+	s := c.session
+	if s.loop.now-c.addressChangeTime >= addressHoldTime {
+		return false
+	}
+	client, selected := c.findAddress(origin), c.findAddress(s.address)
+	return client != nil && !selected.hasPlainCheck && client.remoteFragment != selected.remoteFragment &&
+		slices.Index(c.addresses, client) < slices.Index(c.addresses, selected)
 }
 
 // findAddress returns nil if address is not registered.

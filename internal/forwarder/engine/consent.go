@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
 )
 
@@ -12,8 +14,9 @@ import (
 // handshake gets media only after it has answered a STUN request with an unpredictable transaction ID (RFC 7675).
 
 const (
-	// consentTimeout is the time after which a selected address without consent gets no more responses to its checks.
-	consentTimeout = time.Second
+	// consentTimeout is the time after which a selected address without consent gets no more requests, and no
+	// responses to its checks. It covers each outage through which a client keeps its transport.
+	consentTimeout = signaling.PathFailureTimeout
 	// consentCheckInterval separates the requests to one address.
 	consentCheckInterval = 100 * time.Millisecond
 )
@@ -102,8 +105,19 @@ func (c *connection) getRemotePassword(client *clientAddress) string {
 func (c *connection) requestSelectedConsent() {
 	s := c.session
 	selected := c.findAddress(s.address)
+	c.reportMissingPassword(selected)
 	c.requestConsent(selected, s.loop.sessions.localAddresses[s.address])
 	s.scheduleService(max(selected.nextCheckTime, s.loop.now+tickDuration))
+}
+
+// reportMissingPassword tells the owner once if selected is from an ICE restart whose password the client has not passed.
+// The client can only refuse its consent requests.
+func (c *connection) reportMissingPassword(selected *clientAddress) {
+	s := c.session
+	if s.isConnected() && !c.isConsentFailureReported && selected.restartSuffix == "" && selected.remoteFragment != s.config.Parameters.RemoteIceUfrag {
+		c.isConsentFailureReported = true
+		s.meeting.state.EmitEvent(&clusterpb.Event{Kind: &clusterpb.Event_ConsentFailure{ConsentFailure: s.config.Key.ConvertToProto()}})
+	}
 }
 
 // requestConsent sends from localAddress, which must be the destination of an authentic datagram from client.

@@ -8,6 +8,7 @@ import (
 	"github.com/pion/stun/v3"
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
@@ -218,6 +219,52 @@ func TestAdoptionSendsWithoutConsentCheckOnlyToTheConsentedAddress(t *testing.T)
 			require.True(t, successor.isConnected())
 			require.Equal(t, change == "none", successor.canSend())
 			require.Equal(t, config.Adopted.ConsentedAddress, successor.connection.encodeConsentedAddress(), "the next successor")
+		})
+	}
+}
+
+// The outage begins after the client's first check from a new port, and Firefox repeats that check after 1.5 s.
+func TestMediaResumesAfterOutageDuringConsentCheck(t *testing.T) {
+	f := newConsentFixture(t)
+	s := f.listener.getSession()
+	f.sendCheck(offeredAgent, true, f.newAddress)
+	f.advanceTime(1500 * time.Millisecond)
+	f.requestCount, f.responseCount = 0, 0
+	f.advanceTime(2 * consentCheckInterval)
+	require.Positive(t, f.requestCount, "consent requests after the outage")
+	f.sendCheck(offeredAgent, true, f.newAddress)
+	f.advanceTime(consentCheckInterval)
+	require.Equal(t, 1, f.responseCount, "responses to the repeated check")
+	require.Zero(t, f.packetCount)
+	s.sendConsentResponse(f.newAddress)
+	f.advanceTime(consentCheckInterval)
+	require.Positive(t, f.packetCount)
+}
+
+func TestRestartWithoutPasswordIsReportedOnce(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		agent         testAgent
+		isNominating  bool
+		expectedCount int
+	}{
+		"no restart":                   {offeredAgent, true, 0},
+		"restart with the password":    {restartedAgent, true, 0},
+		"restart without it":           {testAgent{fragment: "restarted"}, true, 1},
+		"address that is not selected": {testAgent{fragment: "restarted"}, false, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, failureCount := newConsentFixture(t), 0
+			f.listener.getSession().meeting.state.EmitEvent = func(event *clusterpb.Event) {
+				if f.handleEvent(event); event.GetConsentFailure() != nil {
+					failureCount++
+				}
+			}
+			for range 3 {
+				f.sendCheck(testCase.agent, testCase.isNominating, f.newAddress)
+				require.Equal(t, testCase.expectedCount, failureCount)
+				f.advanceTime(time.Second)
+			}
+			require.Zero(t, f.packetCount)
 		})
 	}
 }

@@ -135,3 +135,34 @@ func TestAggressiveNominationSelectsThePathWithConsent(t *testing.T) {
 		})
 	}
 }
+
+// Firefox sends from its earlier port until a check of its ICE restart is answered, and then closes that port.
+func TestReportFromEarlierGenerationDoesNotUndoRestart(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		agent                    testAgent
+		isRegular, expectsReturn bool
+	}{
+		"aggressive nomination after a restart": {restartedAgent, false, false},
+		"regular nomination after a restart":    {restartedAgent, true, true},
+		"nomination without a restart":          {offeredAgent, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newConsentFixture(t, testCase.agent.buildSuccess()...)
+			s := f.listener.getSession()
+			firstAddress := s.address
+			f.sendCheck(offeredAgent, true, firstAddress)
+			if testCase.isRegular {
+				f.sendCheck(testCase.agent, false, f.newAddress)
+			}
+			f.sendCheck(testCase.agent, true, f.newAddress)
+			f.sendReport(firstAddress)
+			require.Equal(t, testCase.expectsReturn, s.address == firstAddress)
+
+			f.advanceTime(addressHoldTime)
+			f.sendReport(firstAddress)
+			require.Equal(t, firstAddress, s.address, "the client has stayed on its earlier port")
+			f.sendReport(f.newAddress)
+			require.Equal(t, f.newAddress, s.address, "the later generation is never ignored")
+		})
+	}
+}

@@ -89,7 +89,7 @@ func (r *rtcpChannel) handleRTCP(datagram []byte, origin netip.AddrPort) bool {
 		return false
 	}
 	// Only the newest packet moves the session, so a delayed or replayed one cannot restore an old path.
-	if isNewest {
+	if isNewest && (origin == s.address || !s.connection.isSupersededByRestart(origin)) {
 		s.followOrigin(origin)
 	}
 	s.noteActivity()

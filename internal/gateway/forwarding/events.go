@@ -35,6 +35,10 @@ func (c *Coordinator) HandleEvent(now time.Duration, incarnation uint64, event *
 		if t := c.findTransport(f, kind.FeedbackTimeout); t != nil {
 			c.handleFeedbackTimeout(now, t, time.Duration(event.UnansweredMs)*time.Millisecond)
 		}
+	case *clusterpb.Event_ConsentFailure:
+		if t := c.findTransport(f, kind.ConsentFailure); t != nil {
+			c.handleConsentFailure(t)
+		}
 	case *clusterpb.Event_HandedOver:
 		if t := c.findTransport(f, kind.HandedOver.Transport); t != nil {
 			c.handleHandedOver(now, t, kind.HandedOver)

@@ -105,3 +105,31 @@ func TestForwarderThatMissesAChangeOfRelayedSourcesIsReported(t *testing.T) {
 	f.CommitMember(Member{Index: speakerIndex, HasMedia: true})
 	require.Equal(t, []lease.Path{{Kind: lease.PathControl, Target: 1}, {Kind: lease.PathControl, Target: 2}}, f.tickWithoutAnswers(suspicionTimeout).FailedPaths)
 }
+
+func (f *moveFixture) reportConsentFailure(incarnation uint64, transportID uint32) {
+	key := &clusterpb.TransportKey{MemberIndex: viewerIndex, TransportId: transportID}
+	f.HandleEvent(f.now, incarnation, &clusterpb.Event{Kind: &clusterpb.Event_ConsentFailure{ConsentFailure: key}})
+	f.advanceTime(moveStepInterval)
+}
+
+func TestConsentFailureRequestsNewConnection(t *testing.T) {
+	f := newMoveFixture(true)
+	f.reportConsentFailure(1, 1)
+	f.expectMessage(t, viewerIndex, signaling.ServerMessage{Rehome: &signaling.Rehome{TransportID: 1}})
+	require.True(t, slices.ContainsFunc(f.commands, func(command *clusterpb.Command) bool { return command.GetRelease().GetMemberIndex() == viewerIndex }))
+	require.False(t, f.HasMediaTimeout(f.now, viewerIndex))
+}
+
+func TestConsentFailureOfAdoptionRequestsNewConnection(t *testing.T) {
+	for name, assignment := range map[string]*clusterpb.Assignment{"failover": assignForwarders(0, 2), "drain": assignForwarders(1, 1, 2)} {
+		t.Run(name, func(t *testing.T) {
+			f := newMoveFixture(true)
+			f.setAssignment(assignment)
+			f.reportConsentFailure(1, 1)
+			require.Empty(t, f.messages[viewerIndex], "the failure of the predecessor")
+			f.reportConnected(2, viewerIndex, 2, true)
+			f.reportConsentFailure(2, 2)
+			f.expectMessage(t, viewerIndex, signaling.ServerMessage{Rehome: &signaling.Rehome{TransportID: 2}})
+		})
+	}
+}

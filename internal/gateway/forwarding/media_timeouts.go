@@ -57,6 +57,20 @@ func (c *Coordinator) handleFeedbackTimeout(now time.Duration, t *transport, dur
 	t.feedbackTimeoutTime, c.lastFeedbackTimeoutTime = now, now
 }
 
+// handleConsentFailure requests a new connection. The forwarder works, so this counts as no media timeout.
+func (c *Coordinator) handleConsentFailure(t *transport) {
+	m := t.member
+	if t != m.findNewestTransport() {
+		return
+	}
+	// The client has left the predecessor of an adoption, and would ignore a rehome for that transport ID.
+	if old := t.findPredecessor(); old != nil && t.isAdopted {
+		c.releaseTransport(old)
+	}
+	c.CloseTransport(m.Index, t.id)
+	c.queueMove(m)
+}
+
 // ReportMediaTimeout records that a client receives nothing on a transport. If that holds for
 // most of the meeting's transports on one forwarder, it appears in Effects.TimedOutForwarders.
 func (c *Coordinator) ReportMediaTimeout(now time.Duration, index uint32, transportID uint16) {
