@@ -135,6 +135,9 @@ func requireErrorCode(t *testing.T, expected signaling.ErrorCode, err error) {
 	require.Equal(t, expected, refusal.Code)
 }
 
+// maxPictureInterval is three pictures of startPublishing, which covers pacing and the timers' jitter.
+const maxPictureInterval = 100 * time.Millisecond
+
 // testMember reads a client's events and checks every picture.
 type testMember struct {
 	*client.Client
@@ -151,7 +154,9 @@ type testMember struct {
 	lastPictureNumber        uint32
 	lastPictureTime          time.Time
 	// longestGap is the longest time between two pictures since waitForMedia last returned.
-	longestGap            time.Duration
+	longestGap time.Duration
+	// stallDuration sums what the gaps in that time exceed maxPictureInterval by.
+	stallDuration         time.Duration
 	readError, mediaError error
 }
 
@@ -205,7 +210,9 @@ func (m *testMember) readEvents() {
 		case client.AudioEvent:
 			m.audioCount++
 		case client.PictureEvent:
-			m.longestGap, m.lastPictureTime = max(m.longestGap, time.Since(cmp.Or(m.lastPictureTime, time.Now()))), time.Now()
+			gap := time.Since(cmp.Or(m.lastPictureTime, time.Now()))
+			m.longestGap, m.lastPictureTime = max(m.longestGap, gap), time.Now()
+			m.stallDuration += max(gap-maxPictureInterval, 0)
 			m.mediaError = errors.Join(m.mediaError, m.checkPicture(event.Picture))
 		}
 		m.mutex.Unlock()
@@ -283,5 +290,5 @@ func (m *testMember) waitForMedia(t *testing.T, layerCount int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	t.Logf("longest gap between pictures: %v", m.longestGap.Round(time.Millisecond))
-	m.longestGap = 0
+	m.longestGap, m.stallDuration = 0, 0
 }

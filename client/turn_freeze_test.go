@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,21 +62,44 @@ func TestSilentTURNServerFreezesDistantViewerForUnderTwoSeconds(t *testing.T) {
 	}
 	t.Cleanup(delayedTransport.CloseIdleConnections)
 	c.httpClient = &http.Client{Transport: delayedTransport}
-	viewer := c.joinMeeting(t, "class", signaling.RoleViewer, client.Config{SlotLayers: []uint32{2}, AudioSlotCount: 1, RequireTURN: true})
-	require.NoError(t, viewer.Subscribe([]client.Subscription{{SourceID: signaling.MakeSourceID(teacher.GetMemberIndex(), signaling.SourceCamera)}}))
-	viewer.waitForMedia(t, 1)
-
+	joinViewer := func(role signaling.Role) *testMember {
+		member := c.joinMeeting(t, "class", role, client.Config{SlotLayers: []uint32{2}, AudioSlotCount: 1, RequireTURN: true})
+		require.NoError(t, member.Subscribe([]client.Subscription{{SourceID: signaling.MakeSourceID(teacher.GetMemberIndex(), signaling.SourceCamera)}}))
+		member.waitForMedia(t, 1)
+		return member
+	}
+	viewer := joinViewer(signaling.RoleViewer)
 	viewer.waitUntil(t, "both allocations are open", func() bool { return viewer.CountOpenAllocations() == 2 })
 	pausedURL := viewer.waitForRelay(t)
+
+	// The control uses the same processes as the viewer's next path, so its gaps measure the stalls of the test machine.
+	controlTransport := directTransport.Clone()
+	controlTransport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if strings.Contains(pausedURL, address) {
+			return nil, fmt.Errorf("the control does not use the TURN server at %s", address)
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	t.Cleanup(controlTransport.CloseIdleConnections)
+	c.httpClient = &http.Client{Transport: controlTransport}
+	control := joinViewer(signaling.RoleStudent)
+	control.waitForRelay(t, pausedURL)
+	viewer.waitForMedia(t, 1)
+
 	require.NoError(t, c.Select(func(process *localcluster.Process) bool { return process.PublicURL == pausedURL })[0].Pause())
 	viewer.waitForRelay(t, pausedURL)
 	switchTime := time.Now()
-	var freezeDuration time.Duration
+	var freezeDuration, stallDuration time.Duration
 	// The first pictures are repetitions, so a second freeze could follow them.
 	viewer.waitUntil(t, "pictures arrive through the other TURN server for two round trips", func() bool {
 		freezeDuration = viewer.longestGap
 		return viewer.lastPictureTime.After(switchTime.Add(3 * roundTripTime))
 	})
-	t.Logf("the video froze for %v", freezeDuration)
-	require.Less(t, freezeDuration, 2*time.Second)
+	endTime := time.Now()
+	control.waitUntil(t, "the control has measured the same interval", func() bool {
+		stallDuration = control.stallDuration
+		return control.lastPictureTime.After(endTime)
+	})
+	t.Logf("the video froze for %v, and the machine stalled for %v", freezeDuration, stallDuration)
+	require.Less(t, freezeDuration-stallDuration, 2*time.Second)
 }

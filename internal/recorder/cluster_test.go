@@ -134,7 +134,7 @@ func (c *testCluster) startTeacher(meetingID string) {
 }
 
 // startPublisher publishes 30 pictures and 50 audio frames per second, each with a frame label, until the test ends. role is also the participant ID.
-func (c *testCluster) startPublisher(meetingID string, role signaling.Role, videoKind signaling.SourceKind) {
+func (c *testCluster) startPublisher(meetingID string, role signaling.Role, videoKind signaling.SourceKind) *client.Client {
 	token, err := c.keyring.IssueToken(auth.Claims{ParticipantID: string(role), MeetingID: meetingID, Role: role, ExpiresAt: time.Now().Add(time.Hour)})
 	require.NoError(c.t, err)
 	sources := signaling.MemberState{Microphone: true, Camera: videoKind == signaling.SourceCamera, Screen: videoKind == signaling.SourceScreen}
@@ -165,6 +165,7 @@ func (c *testCluster) startPublisher(meetingID string, role signaling.Role, vide
 		picture.Frames[0] = c.appendFrameLabel(picture.Frames[0], role, videoKind)
 		_ = publisher.PublishPicture(videoKind, &picture)
 	})
+	return publisher
 }
 
 func TestAPIControlsSharesAndDeletesRecording(t *testing.T) {
