@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/media/keyframe"
 )
 
 func TestKeyframeRequestWaitsForTheTransferOfThePreviousKeyframe(t *testing.T) {
@@ -57,4 +58,32 @@ func TestUplinkInterruptionInsideKeyframeDoesNotDelayNewViewer(t *testing.T) {
 			require.Equal(t, 1, camera.keyframeRequestCount)
 		})
 	}
+}
+
+// A detailed scene has given the enhancement layers keyframes that fit no link, and has ended since.
+func TestTileRegainsLayersAfterKeyframeSizesExpire(t *testing.T) {
+	m := newWireMeeting(t, 1)
+	camera := m.addPublisher(signaling.SourceCamera, 1)
+	m.addViewer(0, 0, camera)
+	m.advanceTime(3 * time.Second)
+	viewer := m.addViewer(0, 2, camera)
+	slot := viewer.getSession().viewing.tileSlots[0]
+	sizes := &slot.source.findActiveStream().keyframeSizes
+	sizes.StartKeyframe()
+	sizes.AddPacket(1, 100_000_000)
+	sizes.FinishKeyframe(false)
+	slot.source.refreshRates()
+	slot.cursor.SetTargetLayer(0)
+	m.advanceTime(3 * time.Second)
+
+	camera.keyframeRequestCount = 0
+	m.advanceTime(keyframe.MaxSizeAge - 4*time.Second)
+	require.Zero(t, slot.cursor.GetLayer())
+	require.Zero(t, camera.keyframeRequestCount, "requests before keyframe.MaxSizeAge")
+	m.advanceTime(8 * time.Second)
+	require.Equal(t, 2, slot.cursor.GetLayer())
+
+	camera.keyframeRequestCount = 0
+	m.advanceTime(2 * keyframe.MaxSizeAge)
+	require.Zero(t, camera.keyframeRequestCount, "requests while every tile has its layers")
 }

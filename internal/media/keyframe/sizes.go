@@ -19,13 +19,20 @@ const (
 	maxDeviationCount = 4
 	// initialVariation is the coefficient of variation that is assumed after the first keyframe.
 	initialVariation = 0.5
+	// MaxSizeAge is the time without a keyframe after which the sizes may describe another scene.
+	MaxSizeAge = 30 * time.Second
 )
 
 // Sizes measures the keyframes of one source. The zero value is ready for use.
 type Sizes struct {
 	layers [signaling.LayerCount]struct{ newestBytes, meanBytes, meanSquare, meanCount float32 }
 	kbps   [signaling.LayerCount]uint16
+	// isExpired makes the next keyframe replace the means.
+	isExpired bool
 }
+
+// Expire discards the earlier keyframes' sizes once the next one is complete.
+func (s *Sizes) Expire() { s.isExpired = true }
 
 // StartKeyframe precedes the first packet of a keyframe.
 func (s *Sizes) StartKeyframe() {
@@ -47,6 +54,9 @@ func (s *Sizes) FinishKeyframe(isIndependent bool) {
 	for index := range s.layers {
 		layer := &s.layers[index]
 		if layer.newestBytes > 0 {
+			if s.isExpired {
+				layer.meanCount = 0
+			}
 			layer.meanCount = min(layer.meanCount+1, maxMeanCount)
 			layer.meanBytes += (layer.newestBytes - layer.meanBytes) / layer.meanCount
 			layer.meanSquare += (layer.newestBytes*layer.newestBytes - layer.meanSquare) / layer.meanCount
@@ -56,6 +66,7 @@ func (s *Sizes) FinishKeyframe(isIndependent bool) {
 		}
 		s.kbps[index] = uint16(min(totalBytes*largeSizeRatio*8/float32(MaxTransferTime.Milliseconds()), math.MaxUint16))
 	}
+	s.isExpired = false
 }
 
 // GetKbps returns for each layer the IP rate that delivers a large keyframe within MaxTransferTime.
