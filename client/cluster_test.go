@@ -155,7 +155,7 @@ type testMember struct {
 	lastPictureTime          time.Time
 	// longestGap is the longest time between two pictures since waitForMedia last returned.
 	longestGap time.Duration
-	// stallDuration sums what the gaps in that time exceed maxPictureInterval by.
+	// stallDuration is the sum of all gaps' excess over maxPictureInterval.
 	stallDuration         time.Duration
 	readError, mediaError error
 }
@@ -173,9 +173,9 @@ func (c testCluster) startClass(t *testing.T) (teacher, student *testMember) {
 	return teacher, student
 }
 
-// joinMeeting joins with the role as the participant's ID.
+// joinMeeting joins with the role as the participant's ID, unless sessionConfig has a token.
 func (c testCluster) joinMeeting(t *testing.T, meetingID string, role signaling.Role, sessionConfig client.Config) *testMember {
-	sessionConfig.GatewayURLs, sessionConfig.Token = c.GetGatewayURLs(""), c.issueToken(t, meetingID, role, time.Hour)
+	sessionConfig.GatewayURLs, sessionConfig.Token = c.GetGatewayURLs(""), cmp.Or(sessionConfig.Token, c.issueToken(t, meetingID, role, time.Hour))
 	session, err := client.Join(createStepContext(t), sessionConfig, cmp.Or(c.httpClient, newHTTPClient()))
 	require.NoError(t, err)
 	member := &testMember{Client: session, forwarderNames: map[uint64]string{}}
@@ -290,5 +290,5 @@ func (m *testMember) waitForMedia(t *testing.T, layerCount int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	t.Logf("longest gap between pictures: %v", m.longestGap.Round(time.Millisecond))
-	m.longestGap, m.stallDuration = 0, 0
+	m.longestGap = 0
 }
