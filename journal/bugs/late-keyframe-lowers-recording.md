@@ -10,4 +10,4 @@
 
 **Cost.** A congested recorder gets a keyframe's upper layers until the allocation lowers its tile.
 
-**Test.** `TestRecorderGetsEveryLayerOfAKeyframeThatWaitedOnTheUplink`.
+**Test.** `TestRecorderGetsEveryLayerOfAKeyframeThatWaitedOnTheUplink`. The test that found it now waits for the publishers' estimates instead of 3 s. It still fails, in 2 of 2 runs, if a recorder starts at the default estimate.

@@ -19,6 +19,10 @@ At a round trip of 800 ms on real processes, the first fix alone froze for 2.4 a
 
 **Failed attempts.** The first fix was once dropped, because it gains nothing by itself. The third, applied to every nomination, raised the repairs of a simulated class with frequent changes of address to 2.6% of its bytes, above the limit.
 
-**Still open** in browsers, which allocate again in an ICE restart. Chromium froze for 1.5 s at 400 ms and for 2.7 s at 800 ms, behind a proxy that does not delay TCP's handshake. [A pool of allocations](../turn.md#freezes) was withdrawn. Untried: Chromium may accept media on a pair that it has not selected, so the forwarder could change the downlink by itself.
+**Still open** in browsers, which allocate again in an ICE restart. Chromium froze for 1.5 s at 400 ms and for 2.7 s at 800 ms, behind a proxy that does not delay TCP's handshake. [A pool of allocations](../turn.md#freezes) was withdrawn.
+
+A prototype let the forwarder change the downlink by itself: after 0.5 s without feedback, it sent to the client's allocation on the other server, which had consented at the join, and repeated the unacknowledged video. The change happened in 2 of 2 runs at 800 ms, and Chromium still froze for 2,750 ms in both. Whether the browser had closed that allocation or ignored it was not traced. The prototype was not kept.
 
 **Test.** `TestSilentTURNServerFreezesDistantViewerForUnderTwoSeconds`, `path_selector_test.go` and `TestChangeToTURNServerAfterPathFailureRepeatsUnacknowledgedVideo`. `distant_turn.test.js` is expected to fail.
+
+The first test uses real time, so it subtracts the stalls that a control viewer on the surviving server measures. With the forwarder paused for 0.9 s, it passed 3 of 3 runs with freezes of 2.1 to 2.2 s. Without the forwarder's repetition it fails 4 of 4, at 2.3 s. A first version joined the control after the viewer, and that later pause passed without the repetition.
