@@ -13,8 +13,8 @@ import (
 // abandonedPartialAge is the time without a write after which a temporary file belongs to no running backup.
 const abandonedPartialAge = 30 * time.Minute
 
-// partialSuffixPattern matches what generatePartialPath appends.
-var partialSuffixPattern = regexp.MustCompile(`^\.[A-Z2-7]{8}\.partial$`)
+// partialSuffixPattern matches what one or more calls of generatePartialPath append.
+var partialSuffixPattern = regexp.MustCompile(`^(\.[A-Z2-7]{8}\.partial)+$`)
 
 // generatePartialPath returns the path of a temporary file beside path that no overlapping backup uses.
 func generatePartialPath(path string) string { return path + "." + rand.Text()[:8] + ".partial" }

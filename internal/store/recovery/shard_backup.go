@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
@@ -19,7 +21,8 @@ import (
 )
 
 // WriteBackups is WriteBackup for the global group, and for each shard N at path with the suffix ".shard-N".
-// No transaction spans two groups, so the files need no common instant. A group that fails keeps its earlier file.
+// No transaction spans two groups, so the files need no common instant. A group that fails keeps its earlier file,
+// and all do if a shard is added meanwhile.
 func WriteBackups(ctx context.Context, environment *node.Environment, path string, writeAttachment AttachmentWriter) error {
 	global, err := store.NewClusterClient(environment)
 	if err != nil {
@@ -34,20 +37,62 @@ func WriteBackups(ctx context.Context, environment *node.Environment, path strin
 	} else if err != nil {
 		return err
 	}
+	var staged stagedBackups
+	defer staged.removeFiles()
 	var errs []error
 	for number := 1; number <= shardCount; number++ {
 		if hasFurtherRecord(ctx, global, layout, number) {
 			return errAdditionInProgress
 		}
-		errs = append(errs, WriteBackup(ctx, environment.SelectShardGroup(number), fmt.Sprintf("%s.shard-%d", path, number), nil))
+		errs = append(errs, staged.writeGroup(ctx, environment.SelectShardGroup(number), fmt.Sprintf("%s.shard-%d", path, number), nil))
 	}
-	if err := errors.Join(append(errs, WriteBackup(ctx, environment, path, writeAttachment))...); err != nil {
+	errs = append(errs, staged.writeGroup(ctx, environment, path, writeAttachment))
+	later, err := readSettledLayout(ctx, environment.Config, global)
+	if err == nil && (len(later.Records) != shardCount || later.CanceledAddition.Version != layout.CanceledAddition.Version) {
+		err = errAdditionInProgress
+	}
+	if err == nil || errors.Is(err, context.DeadlineExceeded) {
+		errs = append(errs, staged.installFiles())
+	}
+	return cmp.Or(errors.Join(errs...), err)
+}
+
+// stagedBackups has the files of WriteBackups until it knows that a restore accepts them together.
+type stagedBackups struct{ files []stagedBackup }
+
+type stagedBackup struct{ partialPath, path string }
+
+func (s *stagedBackups) writeGroup(ctx context.Context, environment *node.Environment, path string, writeAttachment AttachmentWriter) error {
+	path, err := prepareBackupPath(path)
+	if err != nil {
 		return err
 	}
-	if later, err := readSettledLayout(ctx, environment.Config, global); err != nil || len(later.Records) != shardCount || later.CanceledAddition.Version != layout.CanceledAddition.Version {
-		return cmp.Or(err, errAdditionInProgress)
+	partialPath := generatePartialPath(path)
+	if err = WriteBackup(ctx, environment, partialPath, writeAttachment); err == nil {
+		s.files = append(s.files, stagedBackup{partialPath, path})
+	}
+	return err
+}
+
+func (s *stagedBackups) installFiles() error {
+	for _, file := range s.files {
+		if err := os.Rename(file.partialPath, file.path); err != nil {
+			return err
+		}
+	}
+	// The syncs follow all renames, so that a kill rarely separates the files.
+	for _, file := range s.files {
+		if err := syncDirectory(filepath.Dir(file.path)); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+func (s *stagedBackups) removeFiles() {
+	for _, file := range s.files {
+		_ = os.Remove(file.partialPath) // An installed file no longer has this name.
+	}
 }
 
 var errAdditionInProgress = errors.New("a shard is being added; repeat the backup afterwards")
