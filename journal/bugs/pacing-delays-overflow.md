@@ -30,6 +30,8 @@ Seconds from the capacity's return to the last entry, in the test's model of one
 | 7,000 | 80 s | 105 | 26 |
 | 14,000 | 80 s | | 29 |
 
+On real processes, 5,450 students waited at a gateway with one processor, and forwarders started about 105 s after the first arrival. All had entered after 25 s, against 85 s before (one run each on four shared vCPUs, sampled every 5 s).
+
 **Rejected.** Having the leader forbid pacing while a zone can start: a zone counts as running from its first forwarder, before most of its capacity has registered. Early retries without a delay: they would double in each round trip, and saturate the gateway.
 
 **Cost.** A new optional field. A client that ignores it waits as before.

@@ -16,6 +16,8 @@
 - Both clients take such a list only if it is longer than the one they know. Otherwise each refusal of an outage would restart their backoff and their pass over the gateways.
 - A refused handshake can carry no list: it is not authenticated, so whoever forged it would get the token. The meeting page therefore takes the list from `/check-token`, which it calls anyway. That also covers a gateway that fails during the device check.
 
+On real processes, 100 newcomers got `unavailable` from paused global controllers, and their gateway was then killed. All entered after the outage, against none before.
+
 **What stays.** A program that has completed no handshake with the service knows only the gateways that it was configured with.
 
 **Cost.** One URL and zone per listed gateway in those messages. In an outage of the cluster, a newcomer now makes one pass over its gateways, as a member does. Neither is measured.
