@@ -247,17 +247,23 @@ func (t *Tables) CountParticipantRows(ctx context.Context, participantID string)
 }
 
 // EraseParticipant completes an inserted erasure at once. It also covers the stored rows to which a fast clock has given a later time.
-// After an error, a repetition completes it.
+// Like a refill, it keeps the rows whose versions follow the erasure. After an error, a repetition completes it.
 func (t *Tables) EraseParticipant(ctx context.Context, participantID string) error {
 	everything := erasure{participantID, math.MaxInt64}
+	var scope events.ErasureScope
 	var lastNumber *int64
 	// An insertion that has found an open session must commit first. Later ones omit that session's leave.
-	err := t.runExclusively(ctx, func(transaction *database.Transaction) (err error) {
+	err := t.runExclusively(ctx, func(transaction *database.Transaction) error {
+		versionsJSON, err := database.QueryValue[string](ctx, transaction,
+			"SELECT versions_json FROM erasures JOIN erasure_versions USING (participant_id, erased_ms) WHERE participant_id = $1", participantID)
+		if err = cmp.Or(err, json.Unmarshal([]byte(cmp.Or(versionsJSON, "[]")), &scope.Versions)); err != nil {
+			return err
+		}
 		lastNumber, err = database.QueryValue[*int64](ctx, transaction, "SELECT coalesce(max(sequence_number), 0) FROM webhook_events")
-		return cmp.Or(err, everything.eraseIndexedRows(ctx, transaction, events.ErasureScope{}))
+		return cmp.Or(err, everything.eraseIndexedRows(ctx, transaction, scope))
 	})
 	for err == nil && lastNumber != nil {
-		lastNumber, err = t.eraseQueuedEvents(ctx, everything, events.ErasureScope{}, *lastNumber)
+		lastNumber, err = t.eraseQueuedEvents(ctx, everything, scope, *lastNumber)
 	}
 	if err != nil {
 		return err

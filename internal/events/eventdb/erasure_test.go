@@ -14,6 +14,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventstest"
 	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 // SQLite runs one write at a time.
@@ -116,5 +117,19 @@ func TestNewestRetentionAppliesInAnyOrder(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, expected, retention)
 		}
+	})
+}
+
+func TestCompletionOfErasureKeepsWhatItsRefillKeeps(t *testing.T) {
+	runWithTables(t, func(t *testing.T, f *fixture) {
+		f.insertCommit(startTime, "earlier", eventstest.NewSession(1, "ada", startTime, time.Second)...)
+		scope := &events.ErasureScope{Versions: []uint64{store.NewVersion(1, f.revision)}, UntilUnixMs: startTime.UnixMilli()}
+		record := f.newCommit(events.FleetID, newErasure("ada", startTime.Add(time.Minute)))
+		record[0].Erasure = scope
+		require.NoError(t, f.InsertEvents(t.Context(), &f.cursor, record))
+		f.insertCommit(startTime, "later", eventstest.NewSession(1, "ada", startTime.Add(time.Hour), time.Second)...)
+		require.NoError(t, f.EraseParticipant(t.Context(), "ada"))
+		require.Equal(t, []string{"later ada left"}, f.listSessions(Filter{}))
+		require.Len(t, f.listBacklog(), 2)
 	})
 }
