@@ -47,6 +47,14 @@ func (o *Outbox) SelectShard(shardNumber int) *Outbox {
 	return &Outbox{o.global.GetShards().GetClient(shardNumber), o.global, shardNumber}
 }
 
+// SelectGlobal returns the outbox of the global group.
+func (o *Outbox) SelectGlobal() *Outbox { return NewOutbox(o.global) }
+
+// ReadShardCount is store.Shards.ReadCount. SelectShard accepts each number up to its result.
+func (o *Outbox) ReadShardCount(ctx context.Context) (int, error) {
+	return o.global.GetShards().ReadCount(ctx)
+}
+
 // commitTransaction retries until ctx ends, so the operations must be idempotent.
 func (o *Outbox) commitTransaction(ctx context.Context, guards []clientv3.Cmp, operations []clientv3.Op) (response *clientv3.TxnResponse, err error) {
 	err = o.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) (err error) {

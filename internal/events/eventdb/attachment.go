@@ -12,6 +12,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/database"
 	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 const (
@@ -74,10 +75,37 @@ func (t *Tables) VerifyAttachment(ctx context.Context, outbox *events.Outbox) (d
 	if err == nil {
 		outboxID, err = outbox.ReadID(ctx, databaseID)
 	}
+	if err == nil {
+		err = t.checkGeneration(ctx, outbox.SelectGlobal(), events.GetStoreID(outboxID))
+	}
 	if err == nil && !attachment.IsMoved && !t.database.IsEmbedded() {
 		err = outbox.RecordMove(ctx, databaseID)
 	}
 	return databaseID, outboxID, err
+}
+
+// checkGeneration returns an error if the present generation of the store has written to the database, and a later one has done so since.
+// A restore or bootstrap elsewhere has then replaced that store, whose rosters would end the sessions of its successor.
+func (t *Tables) checkGeneration(ctx context.Context, global *events.Outbox, storeID string) error {
+	// The cursors are read first, so that a restore of this store between the two reads is no error.
+	cursors, err := t.ReadCursors(ctx)
+	var lastNumber uint64
+	for outboxID, cursor := range cursors {
+		// The generations of earlier releases have no IDs, and those of their stores no order.
+		number := store.GetGeneration(cursor.GetLastVersion())
+		if _, hasID := cursor.GenerationIDs[number]; hasID && outboxID == events.GetStoreID(outboxID) {
+			lastNumber = max(lastNumber, number)
+		}
+	}
+	if err != nil || lastNumber <= store.FirstGeneration {
+		return err
+	}
+	generation, err := global.IdentifyGeneration(ctx)
+	if id, hasID := cursors[storeID].GenerationIDs[generation.Number]; err == nil && hasID && id == generation.ID && generation.Number < lastNumber {
+		return fmt.Errorf("another store with generation %d has continued the history database, and this one has %d; stop this cluster if that one has replaced it, "+
+			"and otherwise stop that one and run galemeet backup and restore here", lastNumber, generation.Number)
+	}
+	return err
 }
 
 // ReplaceImportedID gives the source of the attached database's import a new ID, and changes no other database.

@@ -14,8 +14,12 @@ import (
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 )
 
-// readTimeout outlasts the connection timeouts of several database hosts.
-const readTimeout = 20 * time.Second
+const (
+	// readTimeout outlasts the connection timeouts of several database hosts.
+	readTimeout = 20 * time.Second
+	// shardReadTimeout outlasts the election of a shard's leader.
+	shardReadTimeout = 3 * time.Second
+)
 
 // useDatabase calls use with the database of cluster, unless that is an embedded one whose file is missing.
 func useDatabase(cluster *config.Cluster, use func(*database.Database) error) error {
@@ -67,7 +71,7 @@ func selectEmbedded(ctx context.Context, cluster *config.Cluster, outbox *events
 		return cluster, err
 	}
 	storeID, idErr := outbox.ReadStoreID(ctx)
-	deleted, deletedErr := outbox.ReadDeleted(ctx)
+	deletedPositions, deletedErr := readDeletedPositions(ctx, outbox, storeID)
 	content, err := readContent(ctx, cluster)
 	if err = cmp.Or(idErr, deletedErr, err); err != nil {
 		return nil, err
@@ -75,10 +79,28 @@ func selectEmbedded(ctx context.Context, cluster *config.Cluster, outbox *events
 	if attachment.IsMoved {
 		return nil, errors.New("the cluster's history is in PostgreSQL; set history.database_url_file in this cluster file")
 	}
-	if content.DatabaseID != attachment.DatabaseID || !content.Positions[storeID].ContainsAll(deleted.Position) {
+	isComplete := content.DatabaseID == attachment.DatabaseID
+	for outboxID, position := range deletedPositions {
+		isComplete = isComplete && content.Positions[outboxID].ContainsAll(position)
+	}
+	if !isComplete {
 		return nil, fmt.Errorf("%s is missing, or is not the gateways' history database; run the backup where their file is visible, or pass --skip-history", path)
 	}
 	return cluster, nil
+}
+
+// readDeletedPositions returns, by outbox ID, the records that only the database has. It omits a shard that does not answer, whose own backup fails.
+func readDeletedPositions(ctx context.Context, global *events.Outbox, storeID string) (map[string]events.Position, error) {
+	deleted, err := global.ReadDeleted(ctx)
+	shardCount, countErr := global.ReadShardCount(ctx)
+	positions := map[string]events.Position{storeID: deleted.Position}
+	for shardNumber := 1; shardNumber <= shardCount; shardNumber++ {
+		shardContext, cancel := context.WithTimeout(ctx, shardReadTimeout)
+		deleted, _ = global.SelectShard(shardNumber).ReadDeleted(shardContext)
+		cancel()
+		positions[events.FormatOutboxID(storeID, shardNumber)] = deleted.Position
+	}
+	return positions, cmp.Or(err, countErr)
 }
 
 // WriteSnapshot copies the embedded database to outputPath, if it passes CheckEmbedded. It writes nothing if the history is in PostgreSQL or no gateway has run yet.

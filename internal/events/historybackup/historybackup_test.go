@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/database"
@@ -82,6 +83,18 @@ func TestSnapshotRequiresAttachedDatabase(t *testing.T) {
 	require.NoFileExists(t, outputPath)
 	require.NoError(t, WriteSnapshot(t.Context(), createDatabase(t, "id", nil).cluster, outbox, outputPath))
 	require.FileExists(t, outputPath)
+}
+
+func TestSnapshotRequiresTheRecordsThatAShardHasDeleted(t *testing.T) {
+	t.Parallel()
+	client, embedded := storetest.Connect(t, storetest.StartMember(t)), createDatabase(t, "id", nil)
+	outbox := events.NewOutbox(client)
+	require.NoError(t, outbox.AttachDatabase(t.Context(), "id"))
+	eventstest.ApplyOperations(t, storetest.AddFirstShard(t, client).GetClient(), clientv3.OpPut("history/deleted", `{"position":{"1":9}}`))
+	require.ErrorContains(t, CheckEmbedded(t.Context(), embedded.cluster, outbox), "is not the gateways' history database")
+	storeID, err := outbox.ReadStoreID(t.Context())
+	cursor := &eventdb.Cursor{OutboxID: events.FormatOutboxID(storeID, 1), Inserted: events.Watermark{Position: events.Position{1: 9}}}
+	require.NoError(t, errors.Join(err, eventdb.New(embedded.opened).InsertEvents(t.Context(), cursor, nil), CheckEmbedded(t.Context(), embedded.cluster, outbox)))
 }
 
 func TestSnapshotHasEmbeddedDatabaseUntilItsImport(t *testing.T) {

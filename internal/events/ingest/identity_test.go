@@ -46,6 +46,36 @@ func TestStoreThatRepeatsGenerationLosesNoSession(t *testing.T) {
 	})
 }
 
+func TestReplacedStoreThatReturnsChangesNothingUntilItsOwnRestore(t *testing.T) {
+	t.Parallel()
+	databasetest.RunWithEachEngine(t, func(t *testing.T, cluster *config.Cluster) {
+		replaced, successor := newFixture(t, cluster), newFixture(t, cluster)
+		replaced.commitSession("ada")
+		stopWorker := eventstest.StartWorker(t, replaced.Run)
+		replaced.requireHistory(2, "ada left")
+		stopWorker()
+		databaseID, cursor, err := replaced.readCursor(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, successor.outbox.AttachDatabase(t.Context(), databaseID))
+		successor.replaceGeneration(2, clientv3.OpPut("history/outbox-id", cursor.OutboxID))
+		successor.commitMember("bo")
+		stopWorker = eventstest.StartWorker(t, successor.Run)
+		successor.requireHistory(3, "ada left", "bo ")
+
+		replaced.commitSession("cy")
+		_, _, err = replaced.readCursor(t.Context())
+		require.ErrorContains(t, err, "another store with generation 2 has continued the history database")
+		eventstest.StartWorker(t, replaced.Run)
+		require.Eventually(t, func() bool { return testutil.ToFloat64(replaced.failureCount) > 0 }, testTimeout, testInterval)
+		successor.requireHistory(3, "ada left", "bo ")
+
+		// The successor was a rehearsal.
+		stopWorker()
+		replaced.replaceGeneration(3)
+		replaced.requireHistory(6, "ada left", "bo unknown", "cy left")
+	})
+}
+
 // The migration of a backup of format 2 has no outbox ID.
 func TestTermEndsAtRestoreThatReplacesOutboxID(t *testing.T) {
 	t.Parallel()
