@@ -171,7 +171,7 @@ func (s *slot) recordAudioPacket(now time.Duration, index uint64, datagramBytes 
 		record.DatagramBytes = uint16(datagramBytes)
 		record.TransportSequence = controller.RecordSentPacket(now, datagramBytes+ipOverheadBytes)
 	} else {
-		controller.RecordRepeatedPacket(now, record.TransportSequence, datagramBytes+ipOverheadBytes)
+		controller.RecordRepeatedPacket(record.TransportSequence, datagramBytes+ipOverheadBytes)
 	}
 	return record.TransportSequence
 }

@@ -76,8 +76,9 @@ type Controller struct {
 	isUplink         bool
 	// hasDefaultEstimate means that neither feedback nor a previous transport has supplied an estimate.
 	hasDefaultEstimate bool
-	// controlBytes is the size of the RTCP that has followed the latest RTP packet.
-	controlBytes int
+	// controlBytes and repeatedBytes are the sizes of the RTCP and of the repeated packets that have followed the latest
+	// RTP packet. Feedback reports neither, so they count as part of the next one.
+	controlBytes, repeatedBytes int32
 
 	protection  protection
 	pacingLimit pacingLimit
@@ -167,11 +168,11 @@ func (c *Controller) HandlePathChange(now time.Duration) {
 // RecordSentPacket records a packet of ipBytes that leaves at time now, and returns the transport-wide
 // sequence number to write into it. Call it for every RTP packet: media, RTX and padding.
 func (c *Controller) RecordSentPacket(now time.Duration, ipBytes int) uint16 {
-	spacingBytes := ipBytes
-	if c.controlBytes > 0 && (now == c.pacer.lastSendTime || c.delay.queueDelay > standingQueueDelay) {
-		spacingBytes += c.controlBytes
+	spacingBytes := ipBytes + int(c.repeatedBytes)
+	if c.controlBytes > 0 && c.isBottleneckBusy(now) {
+		spacingBytes += int(c.controlBytes)
 	}
-	c.controlBytes = 0
+	c.controlBytes, c.repeatedBytes = 0, 0
 	c.pacer.consumeBudget(now, ipBytes)
 	return c.history.addPacket(now, spacingBytes)
 }
@@ -179,10 +180,16 @@ func (c *Controller) RecordSentPacket(now time.Duration, ipBytes int) uint16 {
 // RecordControlPacket records an RTCP packet, which feedback does not report. A publisher's RTCP is 5%
 // of a narrow downlink, and delays the packet that follows it.
 func (c *Controller) RecordControlPacket(now time.Duration, ipBytes int) {
-	c.controlBytes += ipBytes
-	if now != c.pacer.lastSendTime && c.delay.queueDelay <= standingQueueDelay {
+	c.controlBytes = min(c.controlBytes+int32(ipBytes), historySizeMask)
+	if !c.isBottleneckBusy(now) {
 		c.controlBytes = 0
 	}
+}
+
+// isBottleneckBusy reports whether a packet that leaves at time now waits behind the previous one. In an own queue of
+// any length, the gaps between bursts are capacity samples.
+func (c *Controller) isBottleneckBusy(now time.Duration) bool {
+	return now == c.pacer.lastSendTime || c.delay.queueDelay > standingQueueDelay || c.delay.isOwnQueue
 }
 
 // SetRates tells the controller the rate of the selected layers and the rate of everything that the

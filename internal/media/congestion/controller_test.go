@@ -304,3 +304,51 @@ func TestUnreportedPacketsBeyondTheRecordedSizeAreNoCapacitySample(t *testing.T)
 	}
 	require.InEpsilon(t, 6000, path.controller.EstimateKbps(), 0.03)
 }
+
+func TestUnreportedPacketsInAShortQueueDoNotLowerTheEstimate(t *testing.T) {
+	// Each interval has two packets and unreportedBytes, which together fill the link.
+	const rateKbps, packetBytes, unreportedBytes, interval = 480, 600, 300, 25 * time.Millisecond
+	for name, record := range map[string]func(path *testPath){
+		"RTCP": func(path *testPath) { path.controller.RecordControlPacket(path.now, unreportedBytes) },
+		"audio repair": func(path *testPath) {
+			path.controller.RecordRepeatedPacket(path.controller.history.oldest-1, unreportedBytes)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := newTestPath(rateKbps)
+			sendPackets := func(ipBytes ...int) {
+				for _, size := range ipBytes {
+					arrival, _ := path.link.Send(path.now, size)
+					path.recorder.RecordPacket(arrival, path.controller.RecordSentPacket(path.now, size))
+				}
+			}
+			exchangeFeedback := func() {
+				require.NoError(t, path.controller.HandleFeedback(path.now, path.recorder.AppendFeedback(path.buffer, 1, 2)))
+			}
+			for range 2 * jitterWindowCount {
+				sendPackets(packetBytes, packetBytes)
+				path.now += twcc.FeedbackInterval
+				exchangeFeedback()
+			}
+			sendPackets(packetBytes, packetBytes)
+			for index := range 40 {
+				if index < 20 {
+					sendPackets(packetBytes, packetBytes, unreportedBytes)
+					path.now += interval
+				} else {
+					sendPackets(packetBytes, packetBytes)
+					path.now += interval / 2
+					path.link.Send(path.now, unreportedBytes)
+					record(path)
+					path.now += interval / 2
+				}
+				if index%2 == 1 {
+					exchangeFeedback()
+				}
+			}
+			require.True(t, path.controller.delay.isOwnQueue)
+			require.Less(t, path.controller.delay.queueDelay, standingQueueDelay)
+			require.InEpsilon(t, rateKbps, path.controller.EstimateKbps(), 0.02)
+		})
+	}
+}

@@ -43,12 +43,13 @@ func (h *sendHistory) isInFlight(sequence uint16) bool { return sequence-h.oldes
 
 // RecordRepeatedPacket records a copy of the packet with the transport-wide sequence number, which
 // the receiver has requested. That packet counts as lost: feedback would report the arrival of the copy.
-func (c *Controller) RecordRepeatedPacket(now time.Duration, sequence uint16, ipBytes int) {
+// The copy always counts as part of the next packet: the repairs of an overflow are a queue before feedback shows one.
+func (c *Controller) RecordRepeatedPacket(sequence uint16, ipBytes int) {
 	if h := &c.history; h.isInFlight(sequence) {
 		h.bytesInFlight -= int32(h.entries[sequence%historyCapacity] & historySizeMask)
 		h.entries[sequence%historyCapacity] &^= historySizeMask
 	}
-	c.RecordControlPacket(now, ipBytes)
+	c.repeatedBytes = min(c.repeatedBytes+int32(ipBytes), historySizeMask)
 }
 
 // getPacket returns a packet in flight. ipBytes is zero if it was repeated.
