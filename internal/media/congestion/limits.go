@@ -128,9 +128,15 @@ func (c *Controller) getBaseLimits(now time.Duration, current state) (keep, rais
 func (c *Controller) GetSafeKbps() int { return (c.estimate * baseRaiseShare).toKbps() }
 
 // ReserveSpeech lowers the limits of a viewer who receives no audio. Speech of audioKbps can start at any time. It may
-// use the margin of the limits, but must fit the link, unless that would suspend a tile with an ample margin.
+// use the margin of the limits, but must fit the link, unless that would suspend a tile with an ample margin,
+// or after feedback that has lowered the estimate only briefly.
 func (c *Controller) ReserveSpeech(limits *allocation.Limits, audioKbps int) {
 	audioRate, provenRate := rateFromKbps(audioKbps), min(c.estimate, c.bound.rate)
-	limits.KeepKbps = min(limits.KeepKbps, max(c.estimate-audioRate, c.estimate*baseRaiseShare).toKbps())
+	keepRate := max(c.estimate-audioRate, c.estimate*baseRaiseShare)
+	if c.toleratesFall(c.fall.updateTime) {
+		limits.EnhancementKeepKbps = min(limits.EnhancementKeepKbps, keepRate.toKbps())
+		keepRate = max(keepRate, c.allocatedRate/keepShare)
+	}
+	limits.KeepKbps = min(limits.KeepKbps, keepRate.toKbps())
 	limits.RaiseKbps = min(limits.RaiseKbps, max(provenRate-audioRate, provenRate*raiseShare).toKbps())
 }

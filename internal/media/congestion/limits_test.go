@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/internal/media/allocation"
+	"github.com/galewood-learning/galemeet/internal/media/twcc"
 )
 
 func TestCollapseDropsEnhancementLayerThatBarelyFits(t *testing.T) {
@@ -30,4 +31,23 @@ func TestLongerQueueOfDownloadLeavesFewerLayers(t *testing.T) {
 		yieldToLongQueue(&limits, queueDelay)
 		require.Equal(t, expected, limits, "queueDelay = %v", queueDelay)
 	}
+}
+
+func TestSpeechReserveSuspendsBaseLayersOnlyAfterLastingFall(t *testing.T) {
+	const allocatedKbps, speechKbps = 4500, 63
+	path := newTestPath(6000)
+	getLimits := func() allocation.Limits {
+		limits := path.controller.GetLimits(path.now)
+		path.controller.ReserveSpeech(&limits, speechKbps)
+		return limits
+	}
+	path.controller.SetRates(allocatedKbps, allocatedKbps)
+	path.exchangeBursts(t, 20)
+	path.setRate(4200)
+	path.exchangeBursts(t, 3)
+	require.Less(t, path.controller.EstimateKbps(), allocatedKbps)
+	require.GreaterOrEqual(t, getLimits().KeepKbps, allocatedKbps)
+	require.LessOrEqual(t, getLimits().EnhancementKeepKbps, path.controller.EstimateKbps()-speechKbps)
+	path.exchangeBursts(t, int(lateQueueDelay/twcc.FeedbackInterval))
+	require.LessOrEqual(t, getLimits().KeepKbps, path.controller.EstimateKbps()-speechKbps)
 }
