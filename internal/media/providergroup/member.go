@@ -78,11 +78,15 @@ func (m *Member) Allocate(
 		if m.IsLimited() {
 			limits.FairShareKbps, limits.Dither = int(g.shareKbps), m.computeDither()
 			limits.BaseShareKbps, limits.MinBaseDither = int(g.getBaseShareKbps(now)), g.getMinBaseDither(now)
+			control = g.getControl()
 			if g.hasSeparateDownload(controller, now) {
 				limits.BaseShareKbps = unlimitedKbps
+			} else if control.IsCongested && limits.MinBaseDither >= 1 && len(tiles) > 0 {
+				// The queue of a fall has no room for the keyframes of tiles that only baseShareGain admits.
+				firstTileKbps := audioKbps + int(tiles[0].Rates.CumulativeKbps[0])
+				limits.RaiseKbps = min(limits.RaiseKbps, max(int(g.baseShareKbps/baseShareGain), firstTileKbps))
 			}
 			limits.EnhancementRaiseKbps = min(limits.EnhancementRaiseKbps, int(max(g.shareKbps, ownLinkShare*float32(controller.EstimateKbps()))))
-			control = g.getControl()
 			control.PaddingKbps = m.getPaddingKbps(now, controller.EstimateKbps())
 		} else {
 			control.HasSeparateQueue = !g.hasCommonQueue

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/internal/media/allocation"
 	"github.com/galewood-learning/galemeet/internal/media/congestion"
 )
 
@@ -36,4 +37,32 @@ func TestOnlyMembersThatReportNoQueueAreExempt(t *testing.T) {
 	require.True(t, noisy.IsLimited(), "jitter hides a short queue")
 	require.False(t, outside.IsLimited(), "jitter is no queue")
 	require.False(t, silent.IsLimited(), "it has since missed the episodes")
+}
+
+func TestTilesReturnWithinTheMeasuredShareWhileTheQueueOfAFallStands(t *testing.T) {
+	// The base share carries four tiles, but only three without baseShareGain.
+	baseShareKbps := 4.1 * float32(allocation.NominalRates.CumulativeKbps[0])
+	for name, c := range map[string]struct {
+		phase                            phase
+		heldTileCount, expectedTileCount int
+	}{
+		"queue stands":      {phaseMeasuring, 2, 3},
+		"queue has drained": {phaseResting, 2, 4},
+		"tiles are held":    {phaseMeasuring, 4, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			controller, now := measureLink(t, 0)
+			member := Member{group: &group{phase: c.phase, shareKbps: 300, baseShareKbps: baseShareKbps, fallTime: now}}
+			tiles := make([]allocation.Tile, 5)
+			for index := range tiles {
+				if tiles[index].Rates = allocation.NominalRates; index >= c.heldTileCount {
+					tiles[index].Layer = allocation.Suspended
+				}
+			}
+			member.Allocate(controller, now, tiles, 0, controller.GetLimits(now))
+			for index, tile := range tiles {
+				require.Equal(t, index < c.expectedTileCount, tile.Layer != allocation.Suspended, "tile %d", index)
+			}
+		})
+	}
 }
