@@ -25,6 +25,8 @@ So a sender can do better, but neither remedy ends the bug, and neither was buil
 
 **Fourth attempt.** The backup now opens earlier on long paths, and the timeout waits for it. At 450 ms and 3% loss, 6 of 6,000 simulated joins are unanswered, against 7. That is no change.
 
+**Fifth attempt.** From a round trip of 300 ms, the backup opened as soon as a handshake or the first message was an eighth of a round trip late. At 450 ms and 3% loss, 13 of 12,000 simulated joins were unanswered, against 15, on the same 12 seeds. Most were the same joins, so it was not kept.
+
 **Arithmetic,** whose four figures a second model developer has reproduced. For a round trip *T* and independent losses of rate *p*:
 
 - Each of the 8 flights waits for its slowest segment. One of *n* segments needs at most *k* retransmissions with probability (1 − *p*^(*k*+1))^*n*, and *k* cost (2^*k* − 1) × (*T* + 200 ms). A join is late if 4*T* and these costs exceed 5 s.
