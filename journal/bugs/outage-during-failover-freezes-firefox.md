@@ -17,7 +17,7 @@
 | After 40 ms, before the consent | 4,923, 5,154, 6,251 | 1,556, 1,590, 1,671 |
 | After 260 to 360 ms, six faults | 1,035 to 1,382, 3,270, 3,334 | 1,140 to 1,455 |
 
-An outage that starts before `adopt` arrives delays that message by TCP's backoff. In 1 of 3 such faults the heartbeat timeout replaced the WebSocket first, and the gap was 3.3 s. That is the cost of a reconnection, and is unchanged.
+An outage that starts before `adopt` arrives delays that message by TCP's backoff. Of three outages within 200 ms of the crash, one let the heartbeat timeout replace the WebSocket first, with a gap of 3.3 s. That is the cost of a reconnection, which this fix does not affect.
 
 **Cost.** A member that forges a source address directs up to 50 STUN requests there instead of 10, at the same 10 per second. If only the earlier port works after an ICE restart, its media resumes up to 2 s later.
 

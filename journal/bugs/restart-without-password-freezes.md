@@ -24,6 +24,8 @@
 
 With ICE-TCP, three faults of each kind froze Firefox for 1.2 to 1.9 s, and Chromium for at most 1.1 s.
 
+The current library passes the password only with the answer. With that answer delayed by 0.4 to 1.5 s, Chromium's new port sent no check before it, and neither browser got a `rehome`.
+
 **Cost.** One more kind of event, which an earlier gateway ignores. Such a page needs a handshake where the current library needs none, which takes about 0.8 s more at this round trip.
 
 **Test.** `TestRestartWithoutPasswordIsReportedOnce`, `TestConsentFailureRequestsNewConnection` and `TestConsentFailureOfAdoptionRequestsNewConnection`.
