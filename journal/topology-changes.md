@@ -64,3 +64,17 @@ Real processes on an idle 32-vCPU AMD EPYC VM, at full scale with the scenarios'
 | `rack-loss.yaml` | 1,063 | 100% | 0, 449, 482 ms |
 
 The controllers of a zone that was declared lost while it only was unreachable stayed ready, because no leader calls them again. Without a leader's stream, a controller now asks the others for their topology every 5 s.
+
+## Random faults at b482a407
+
+The model tester `shards` wrote a script that adds shards and changes the topology amid kills, pauses, partitions and replaced disks, and checks every acknowledgement afterwards. Three new seeds ran at once for 120 s, as real processes without media on four busy cores.
+
+| Seed | Changes | Faults | Acknowledgements | Violations | Unexpected exits |
+|---|---|---|---|---|---|
+| 91001 | 9 | 11 | 4,783 | 0 | 0 |
+| 91002 | 8 | 13 | 5,129 | 0 | 0 |
+| 91003 | 10 | 7 | 3,960 | 0 | 0 |
+
+Of the 12 scripts of the control plane's earlier bugs, 11 passed at a15bf994. That of [ready-before-shards-are-loaded](bugs/ready-before-shards-are-loaded.md) reached its timeout of 235 s beside other tests, without a result. It passed at b482a407 with less load.
+
+`--lost` still trusts the operator. The command and the leader both probe the named controllers. A zone that is cut off from both sends them nothing, as a stopped one does, and in an even split it must keep its media going. So no check can tell the two apart, and no change was tried.
