@@ -15,6 +15,8 @@ Real processes on four shared cores, with 60,000 schedules. The fault begins wit
 | `fsfreeze` on two members' file systems | No answer in 40 s | 5.1 s |
 | All packets between the new members dropped | No answer in 40 s | 10.5 s |
 
+Without a fault and at a round trip of 80 ms, neither 800,000 nor 2.4 million schedules caused a cancellation, in one run each. A request waited 31 and 77 s.
+
 **Rejected.** A timeout for the whole copy [has failed before](large-shard-addition-never-ends.md). A disk probe alone: it waits behind the copy's own sync, and shows no partition. The CPU time of the copying thread: it stands still while another goroutine verifies the same database.
 
 **Cost.** With a source of 1 GiB, meetings wait 68 s for a stalled copy. A member with a step that is slower than its timeout causes a needless cancellation. `ShardRecord` and `GetStartFailureResponse` each have a new field.
