@@ -86,6 +86,7 @@ func (t *Tables) VerifyAttachment(ctx context.Context, outbox *events.Outbox) (d
 
 // checkGeneration returns an error if the present generation of the store has written to the database, and a later one has done so since.
 // A restore or bootstrap elsewhere has then replaced that store, whose rosters would end the sessions of its successor.
+// It also refuses a generation's first use of PostgreSQL while another store runs, which a restore that could not read it has not checked.
 func (t *Tables) checkGeneration(ctx context.Context, global *events.Outbox, storeID string) error {
 	// The cursors are read first, so that a restore of this store between the two reads is no error.
 	cursors, err := t.ReadCursors(ctx)
@@ -97,11 +98,20 @@ func (t *Tables) checkGeneration(ctx context.Context, global *events.Outbox, sto
 			lastNumber = max(lastNumber, number)
 		}
 	}
-	if err != nil || lastNumber <= store.FirstGeneration {
+	if err != nil || lastNumber == 0 {
 		return err
 	}
 	generation, err := global.IdentifyGeneration(ctx)
-	if id, hasID := cursors[storeID].GenerationIDs[generation.Number]; err == nil && hasID && id == generation.ID && generation.Number < lastNumber {
+	switch own := cursors[storeID]; {
+	case err != nil:
+	case !own.hasGeneration(generation) && !t.database.IsEmbedded():
+		// Another process of this store may have begun meanwhile, and written the heartbeat.
+		if err = t.RequireStoppedStore(ctx); errors.Is(err, errRunningStore) {
+			if cursor, readErr := t.ReadCursor(ctx, storeID); cursor.hasGeneration(generation) {
+				return readErr
+			}
+		}
+	case own.hasGeneration(generation) && generation.Number < lastNumber:
 		return fmt.Errorf("another store with generation %d has continued the history database, and this one has %d; stop this cluster if that one has replaced it, "+
 			"and otherwise stop that one and run galemeet backup and restore here", lastNumber, generation.Number)
 	}

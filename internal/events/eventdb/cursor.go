@@ -42,6 +42,11 @@ func (c *Cursor) SetGeneration(generation store.Generation) {
 	c.GenerationID, c.GenerationIDs, ids[generation.Number] = generation.ID, ids, generation.ID
 }
 
+func (c *Cursor) hasGeneration(generation store.Generation) bool {
+	id, hasID := c.GenerationIDs[generation.Number]
+	return hasID && id == generation.ID
+}
+
 // GetLastVersion returns the highest version of which the database may have an event.
 func (c *Cursor) GetLastVersion() uint64 {
 	version := c.Inserted.Position.GetLastVersion()

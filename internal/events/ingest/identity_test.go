@@ -76,6 +76,27 @@ func TestReplacedStoreThatReturnsChangesNothingUntilItsOwnRestore(t *testing.T) 
 	})
 }
 
+func TestRestoredCopyOfRunningStoreCannotUseItsDatabase(t *testing.T) {
+	t.Parallel()
+	cluster := databasetest.StartPostgreSQL(t).GetCluster()
+	original, rehearsal := newFixture(t, cluster), newFixture(t, cluster)
+	stopWorker := eventstest.StartWorker(t, original.Run)
+	original.commitMember("ada")
+	original.requireHistory(1, "ada ")
+	databaseID, cursor, err := original.readCursor(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, rehearsal.outbox.AttachDatabase(t.Context(), databaseID))
+	rehearsal.replaceGeneration(2, clientv3.OpPut("history/outbox-id", cursor.OutboxID))
+	require.Eventually(t, func() bool {
+		_, _, err = rehearsal.readCursor(t.Context())
+		return err != nil
+	}, testTimeout, testInterval)
+	require.ErrorContains(t, err, "another running store")
+	stopWorker()
+	eventstest.StartWorker(t, rehearsal.Run)
+	rehearsal.requireHistory(2, "ada unknown")
+}
+
 // The migration of a backup of format 2 has no outbox ID.
 func TestTermEndsAtRestoreThatReplacesOutboxID(t *testing.T) {
 	t.Parallel()
