@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/recording"
 	"github.com/galewood-learning/galemeet/internal/recording/storage"
 )
@@ -48,6 +51,34 @@ func TestEmptyOrMissingIndexIsRebuiltAlthoughItIsCached(t *testing.T) {
 		}
 		require.Contains(t, c.waitForResponse("GET", manifestPath, "", `"tracks"`), `"audio-1"`)
 	}
+}
+
+func TestIndexThatWasRebuiltFromAnIncompleteCopyGetsTheLaterSegments(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, 1)
+	c.startTeacher("north.math")
+	c.applyAction("north.math", signaling.ActionStartRecording, "roster_version")
+	for range 2 {
+		c.waitForNewStoredFrame(signaling.SourceMicrophone)
+	}
+	c.applyAction("north.math", signaling.ActionStopRecording, "roster_version")
+	recordingID := c.waitForRecordings(1, eventdb.RecordingReady)[0].ID
+	token, err := c.keyring.IssuePlaybackToken(recordingID, "north.math", "", time.Now().Add(time.Hour))
+	require.NoError(t, err)
+	manifestPath, directory := "/playback/"+token+"/manifest.json", filepath.Join(filepath.Dir(c.ConfigPath), "recordings", recordingID)
+	completeManifest := c.waitForResponse("GET", manifestPath, "", `"tracks"`)
+	segmentPaths, segmentErr := filepath.Glob(filepath.Join(directory, "*"+recording.SegmentSuffix))
+	indexPaths, err := filepath.Glob(filepath.Join(directory, "*"+storage.IndexSuffix))
+	require.NoError(t, errors.Join(segmentErr, err))
+	require.Greater(t, len(segmentPaths), 1)
+	movedPath := filepath.Join(t.TempDir(), "segment")
+	require.NoError(t, os.Rename(segmentPaths[0], movedPath))
+	for _, path := range indexPaths {
+		require.NoError(t, os.Truncate(path, 0))
+	}
+	require.NotEqual(t, completeManifest, c.waitForResponse("GET", manifestPath, "", `"tracks"`))
+	require.NoError(t, os.Rename(movedPath, segmentPaths[0]))
+	c.waitForResponse("GET", manifestPath, "", completeManifest)
 }
 
 func TestMissingIndexIsNotRebuiltFromAnIncompleteCopy(t *testing.T) {

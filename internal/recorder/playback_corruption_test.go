@@ -79,6 +79,7 @@ func TestPlaybackContinuesAfterALostSegmentAndMarksIt(t *testing.T) {
 			require.Equal(t, []int64{media.DurationMs / 3, extents[4].Clusters[0].TimeMs}, []int64{freezes[0].TimeMs, freezes[0].TimeMs + freezes[0].DurationMs})
 
 			require.NoError(t, os.WriteFile(path, content, 0o600))
+			require.Empty(t, listFreezes(), "before the next read")
 			require.Equal(t, intactVideo, readTrack(recording.TrackFirstCamera))
 			readTrack(recording.TrackFirstAudio)
 			require.Empty(t, listFreezes())

@@ -93,14 +93,24 @@ func ReadIndex(ctx context.Context, objects storage.Storage, recordingID, indexN
 // With fewer, the recording may be deleted or the storage an incomplete copy, and WriteIndex would drop the rest for good.
 func LacksOnlyIndex(ctx context.Context, objects storage.Storage, recordingID, indexName string, byteCount int64) bool {
 	byteCountsByName, err := listObjectSizes(ctx, objects, recordingID)
-	var storedBytes int64
+	_, hasIndex := byteCountsByName[indexName]
+	return err == nil && !hasIndex && countSegmentBytes(byteCountsByName) >= max(byteCount, 1)
+}
+
+// HasUnindexedSegments reports whether the segments of a recording exceed byteCount, which is StoredIndex.ByteCount.
+// That follows the rebuild of a corrupt index from an incomplete copy of the storage.
+func HasUnindexedSegments(ctx context.Context, objects storage.Storage, recordingID string, byteCount int64) bool {
+	byteCountsByName, err := listObjectSizes(ctx, objects, recordingID)
+	return err == nil && countSegmentBytes(byteCountsByName) > byteCount
+}
+
+func countSegmentBytes(byteCountsByName map[string]int64) (byteCount int64) {
 	for name, objectBytes := range byteCountsByName {
 		if strings.HasSuffix(name, SegmentSuffix) {
-			storedBytes += objectBytes
+			byteCount += objectBytes
 		}
 	}
-	_, hasIndex := byteCountsByName[indexName]
-	return err == nil && !hasIndex && storedBytes >= max(byteCount, 1)
+	return byteCount
 }
 
 // FindTrack returns the track with name, or nil.

@@ -52,6 +52,15 @@ func (m *Media) isLost(cluster *Cluster) bool {
 	return isLost
 }
 
+func (m *Media) hasLostCluster(extent *Extent) bool {
+	for index := range extent.Clusters {
+		if m.isLost(&extent.Clusters[index]) {
+			return true
+		}
+	}
+	return false
+}
+
 // isDecodable reports whether no cluster of track is lost from the previous keyframe up to the one at extentIndex and clusterIndex.
 func (m *Media) isDecodable(track *IndexedTrack, extentIndex, clusterIndex int) bool {
 	for clusters := track.Extents[extentIndex].Clusters; !m.isLost(&clusters[clusterIndex]); clusterIndex-- {
@@ -77,6 +86,12 @@ func (m *Media) ListGaps(ctx context.Context) ([]Gap, error) {
 	for _, track := range m.Tracks {
 		needsKeyframe := false
 		for _, extent := range track.Extents {
+			// The operator may have restored the segment since.
+			if extent.isStored(byteCountsByName) && m.hasLostCluster(&extent) {
+				if _, err := m.readExtent(ctx, &extent); err != nil {
+					return nil, err
+				}
+			}
 			for index := range extent.Clusters {
 				cluster := &extent.Clusters[index]
 				switch isLost := m.isLost(cluster) || !extent.isStored(byteCountsByName); {

@@ -222,11 +222,16 @@ func (c *Client) OpenRecording(ctx context.Context, target *eventdb.Recording) (
 	if err == nil {
 		media.Index, err = recording.ReadIndex(ctx, objects, target.ID, target.IndexName)
 	}
-	if errors.Is(err, recording.ErrCorruptIndex) || err != nil && objects != nil && recording.LacksOnlyIndex(ctx, objects, target.ID, target.IndexName, target.ByteCount) {
-		dueErr := c.callDatabase(ctx, func(ctx context.Context, tables *eventdb.Tables) error {
+	requestIndex := func() error {
+		return c.callDatabase(ctx, func(ctx context.Context, tables *eventdb.Tables) error {
 			return tables.PostponeRecording(ctx, target.ID, 0)
 		})
-		err = cmp.Or(dueErr, fmt.Errorf("%w; a gateway now rebuilds it, so retry in a minute", err))
+	}
+	if err == nil && recording.HasUnindexedSegments(ctx, objects, target.ID, target.ByteCount) {
+		_ = requestIndex() // The present index still plays, and the next call repeats the request.
+	}
+	if errors.Is(err, recording.ErrCorruptIndex) || err != nil && objects != nil && recording.LacksOnlyIndex(ctx, objects, target.ID, target.IndexName, target.ByteCount) {
+		err = cmp.Or(requestIndex(), fmt.Errorf("%w; a gateway now rebuilds it, so retry in a minute", err))
 	}
 	if err != nil {
 		return nil, &signaling.Error{Code: signaling.CodeUnavailable, Message: err.Error()}

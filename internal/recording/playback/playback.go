@@ -115,11 +115,13 @@ func (h *Handler) findRecording(request *http.Request) (*eventdb.Recording, erro
 	return found, err
 }
 
-func (h *Handler) openMedia(ctx context.Context, found *eventdb.Recording) (*recording.Media, error) {
+func (h *Handler) openMedia(ctx context.Context, found *eventdb.Recording, isManifest bool) (*recording.Media, error) {
 	key := [2]string{found.ID, found.IndexName}
 	if media, isCached := h.mediaByIndex.Get(key); isCached {
 		// A restored database can list a deleted recording, whose captions are in the cached index.
-		if _, err := media.Objects.ReadRange(ctx, found.ID, found.IndexName, 0, 1); err == nil {
+		_, err := media.Objects.ReadRange(ctx, found.ID, found.IndexName, 0, 1)
+		// OpenRecording requests an index for further segments.
+		if err == nil && (!isManifest || !recording.HasUnindexedSegments(ctx, media.Objects, found.ID, found.ByteCount)) {
 			return media, nil
 		}
 	}
@@ -139,7 +141,7 @@ func (h *Handler) serveFile(writer http.ResponseWriter, request *http.Request) e
 	if err != nil {
 		return err
 	}
-	media, err := h.openMedia(request.Context(), found)
+	media, err := h.openMedia(request.Context(), found, request.PathValue("file") == manifestName)
 	if err != nil {
 		return err
 	}
