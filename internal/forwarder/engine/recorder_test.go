@@ -90,3 +90,24 @@ func TestRecorderGetsEveryLayerOfAKeyframeThatWaitedOnTheUplink(t *testing.T) {
 	}
 	require.EqualValues(t, 2, topLayer, "the top layer of the first picture")
 }
+
+func TestRecorderGetsTheWholeAudioBacklogOfAStalledUplink(t *testing.T) {
+	for _, stallDuration := range []time.Duration{3 * time.Second, 9 * time.Second} {
+		for loopIndex := range 2 {
+			m := newWireMeeting(t, 1)
+			microphone, listener, recorder := m.addPublisher(signaling.SourceMicrophone, 1), m.addViewer(loopIndex, 0), m.addClient()
+			recorder.isRecorder = true
+			recorder.connectTo(loopIndex)
+			m.advanceTime(5 * time.Second)
+			startTime, firstNumber := m.now, microphone.packetCount+1
+			microphone.computeDelay = func(wireStamp, bool) time.Duration { return max(startTime+stallDuration-m.now, 0) }
+			m.advanceTime(stallDuration + time.Second)
+			stamps := recorder.listStampsSince(microphone, startTime+1)
+			require.InDelta(t, microphone.packetCount-firstNumber, len(stamps), 2, "stall of %v, loop %d", stallDuration, loopIndex)
+			for index, stamp := range stamps {
+				require.Equal(t, firstNumber+uint32(index), stamp.PacketNumber)
+			}
+			require.Less(t, len(listener.listStampsSince(microphone, startTime)), 90, "a listener gets 32 packets of the backlog, and the following second")
+		}
+	}
+}

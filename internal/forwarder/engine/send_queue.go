@@ -53,8 +53,18 @@ func (q *sendQueue) seekReadySlots(now time.Duration) {
 func (q *sendQueue) collectAudio(builder *burstBuilder) (ipBytes int) {
 	for remaining := q.readySlots >> q.videoSlotCount; remaining != 0; remaining &= remaining - 1 {
 		slot := &q.slots[q.videoSlotCount+bits.TrailingZeros64(remaining)]
-		for size := builder.addMedia(slot); size > 0; size = builder.addMedia(slot) {
-			ipBytes += size
+		for {
+			// A recorder has no playout deadline, so it gets the whole backlog of a stall.
+			if builder.session.config.IsRecorder {
+				slot.cursor.StartAudioBatch()
+			}
+			for size := builder.addMedia(slot); size > 0; size = builder.addMedia(slot) {
+				ipBytes += size
+			}
+			if !slot.cursor.IsAudioBatchFull() {
+				break
+			}
+			builder.sendBurst()
 		}
 	}
 	q.readySlots &= 1<<q.videoSlotCount - 1

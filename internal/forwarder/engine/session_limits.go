@@ -19,6 +19,8 @@ const (
 	// maxMicrophoneKbps is an IP rate that fits Opus at 160 kbps. Audio is neither paced nor shed, and each
 	// listener has reserved only audioSlotKbps, so a microphone at overload.MaxSourceKbps would displace other meetings.
 	maxMicrophoneKbps = 200
+	// microphoneBucketCapacity admits the backlog of a stall of 10 s at an IP rate of 80 kbps. A new uplink has only bucketCapacity of it.
+	microphoneBucketCapacity = 4 * time.Second
 )
 
 // allowRTCPPacket charges packet by the sequence numbers that it names, of which a few bytes can name thousands.
@@ -45,7 +47,11 @@ func (u *uplink) allowPacket(sequence uint32) bool {
 // limitAudioRate removes the payload of a packet above maxMicrophoneKbps. Its log entry then needs no repair.
 func (u *uplink) limitAudioRate(packet *packetlog.Packet) {
 	ipBytes := len(packet.Payload) + rtpOverheadBytes + ipOverheadBytes
-	if !u.audio.rateBucket.ChargeCost(u.session.loop.now, time.Duration(ipBytes)*8*time.Millisecond/maxMicrophoneKbps, bucketCapacity) {
+	bucket, now := &u.audio.rateBucket, u.session.loop.now
+	if u.stream.log.IsEmpty() {
+		bucket.ChargeCost(now, microphoneBucketCapacity-bucketCapacity, microphoneBucketCapacity)
+	}
+	if !bucket.ChargeCost(now, time.Duration(ipBytes)*8*time.Millisecond/maxMicrophoneKbps, microphoneBucketCapacity) {
 		packet.Payload = nil
 		u.session.loop.counters.RejectedDatagrams++
 	}

@@ -19,7 +19,22 @@ const (
 	audioHistoryLength = 32
 	// maxAudioRepairCount bounds the traffic that a viewer can cause per audio packet.
 	maxAudioRepairCount = 3
+	// audioWindowDuration is the least time for which an audio log keeps an entry. Two windows of speech fit minCapacity.
+	audioWindowDuration = 250 * time.Millisecond
 )
+
+// insertionWindows has the first sequence numbers of an audio log's last two windows. It does not use
+// Packet.ArrivalTime, which is already old if a backlog has waited in the forwarder's socket.
+type insertionWindows struct {
+	endTime                              time.Duration
+	startSequence, previousStartSequence int64
+}
+
+func (w *insertionWindows) observeInsertion(now time.Duration, sequence int64) {
+	if now >= w.endTime {
+		*w = insertionWindows{now + audioWindowDuration, sequence, w.startSequence}
+	}
+}
 
 // AudioRecord describes one index of an audio slot. Browsers have no RTX stream for audio, so
 // a repair has the SRTP index, and therefore the AES-GCM nonce, of the first transmission.
@@ -49,8 +64,20 @@ func (c *Cursor) SeekNewest(now time.Duration, log *Log) {
 	}
 }
 
+// StartAudioBatch makes an audio cursor read its whole backlog, instead of the newest audioHistoryLength entries. It reads
+// until IsAudioBatchFull. The caller sends that batch before the next one, which overwrites its AudioRecord values.
+func (c *Cursor) StartAudioBatch() { c.batchEndIndex = c.nextIndex + audioHistoryLength }
+
+// IsAudioBatchFull reports whether ReadPacket needs another StartAudioBatch.
+func (c *Cursor) IsAudioBatchFull() bool {
+	return c.batchEndIndex != 0 && c.nextIndex >= c.batchEndIndex
+}
+
 func (c *Cursor) readAudioPacket(now time.Duration, output *Output) bool {
-	for c.next = max(c.next, c.log.tail); c.next < c.log.head; {
+	if c.batchEndIndex == 0 {
+		c.next = max(c.next, c.log.head-audioHistoryLength)
+	}
+	for c.next = max(c.next, c.log.tail); c.next < c.log.head && !c.IsAudioBatchFull(); {
 		packet := c.log.findEntry(c.next)
 		if packet.missing && now-packet.ArrivalTime < AudioReorderTimeout {
 			return false

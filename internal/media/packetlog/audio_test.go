@@ -83,3 +83,26 @@ func TestJoinWaitingFramesAndRepairThemWithTheSameBytes(t *testing.T) {
 	require.True(t, path.cursor.ReadAudioRepair(uint16(first.Index), &output, new(Packet), 111))
 	require.Equal(t, first, output)
 }
+
+func TestAudioLogGrowsOnlyForABacklog(t *testing.T) {
+	path := newAudioPath()
+	for sequence := range uint32(200) {
+		path.receivePackets(20*time.Millisecond, sequence)
+	}
+	require.Len(t, path.log.entries, minCapacity)
+
+	// The backlog has waited in the socket, so its arrival times are old.
+	for sequence := uint32(200); sequence < 350; sequence++ {
+		path.log.InsertPacket(7*time.Second, &Packet{Payload: []byte{1}, Sequence: sequence, ArrivalTime: time.Duration(sequence) * 20 * time.Millisecond})
+	}
+	var batchLengths []int
+	for nextSequence := uint32(200); path.cursor.HasBacklog(); {
+		path.cursor.StartAudioBatch()
+		firstSequence := nextSequence
+		for output := (Output{}); path.cursor.ReadPacket(7*time.Second, &output); nextSequence++ {
+			require.Equal(t, nextSequence, output.Packet.Sequence)
+		}
+		batchLengths = append(batchLengths, int(nextSequence-firstSequence))
+	}
+	require.Equal(t, []int{32, 32, 32, 32, 22}, batchLengths, "no batch overwrites its own records")
+}

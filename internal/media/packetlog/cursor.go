@@ -64,6 +64,8 @@ type Cursor struct {
 	keyframeTime  time.Duration
 	// handOverTime is the argument of HandOver, or zero.
 	handOverTime time.Duration
+	// batchEndIndex is the Output.Index that follows the batch of StartAudioBatch, or zero before the first one.
+	batchEndIndex uint64
 	// nextCopyIndex is the Output.Index at which ReadCopy continues.
 	nextCopyIndex uint64
 	// A queueing cursor began its latest picture at pictureTime, and IsSendingSlowly until slowPictureEnd.

@@ -60,6 +60,8 @@ type Log struct {
 	repairExtension time.Duration
 	// lateLossTime is the result of GetLateLossTime.
 	lateLossTime time.Duration
+	// recentAudio is unused for video.
+	recentAudio insertionWindows
 }
 
 // NewLog returns an empty log. generation identifies the publisher's transport.
@@ -228,8 +230,11 @@ func (l *Log) restartAt(packet *Packet) {
 }
 
 func (l *Log) appendMissingEntry(now time.Duration) {
+	if l.audio {
+		l.recentAudio.observeInsertion(now, l.head)
+	}
 	if l.head-l.tail == int64(len(l.entries)) {
-		if !l.audio && len(l.entries) < maxCapacity && now-l.findEntry(l.tail).ArrivalTime < l.getRetentionTime() {
+		if len(l.entries) < maxCapacity && l.needsOldestEntry(now) {
 			l.growRing()
 		} else {
 			l.tail++
@@ -238,6 +243,13 @@ func (l *Log) appendMissingEntry(now time.Duration) {
 	l.head++
 	entry := l.findEntry(l.head - 1)
 	*entry = Packet{ArrivalTime: now, Sequence: uint32(l.head - 1), missing: true}
+}
+
+func (l *Log) needsOldestEntry(now time.Duration) bool {
+	if l.audio {
+		return l.tail >= l.recentAudio.previousStartSequence
+	}
+	return now-l.findEntry(l.tail).ArrivalTime < l.getRetentionTime()
 }
 
 func (l *Log) growRing() {
