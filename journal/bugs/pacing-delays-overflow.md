@@ -36,4 +36,4 @@ On real processes, 5,450 students waited at a gateway with one processor, and fo
 
 **Cost.** A new optional field. A client that ignores it waits as before.
 
-**Tests.** `TestCapacityThatReturnsLateReachesStudentsWithinMinute`, whose model now has admissions and the message, `TestEarlyRetriesAreBoundedByAdmissions`, `TestOwnerPacesOnlyWaitingStudentsAndKeepsTheirConnections`, and the last trace of `join_refusals.txt`.
+**Tests.** `TestCapacityThatReturnsLateReachesStudentsWithinMinute`, whose model now has admissions and the message, `TestEarlyRetriesAreBoundedByAdmissions`, `TestOwnerRequestsEarlyRetriesAfterAdmittingPacedStudent`, and the last trace of `join_refusals.txt`.

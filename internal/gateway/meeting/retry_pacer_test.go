@@ -141,15 +141,32 @@ func TestOwnerPacesOnlyWaitingStudentsAndKeepsTheirConnections(t *testing.T) {
 		c.advance(interval)
 		c.update(func() { c.forwarders[1].capacity = 2 })
 		require.NotNil(t, last.retryJoin().Joined, "the connection has not outlasted its retry interval")
-		earlyRetryCount := 0
-		for _, student := range students {
-			if slices.ContainsFunc(student.receive().messages, func(message *signaling.ServerMessage) bool { return message.RetryJoinAfterMs != 0 }) {
-				earlyRetryCount++
-			}
-		}
-		require.Equal(t, earlyRetriesPerAdmission, earlyRetryCount)
 		c.advance(2*studentCount*overloadRetryInterval + UnjoinedTimeout)
 		require.Zero(t, pacer.waitingCount.Load(), "closed and joined connections still count")
 		require.Zero(t, pacer.earlyRetries.Len())
+	})
+}
+
+func TestOwnerRequestsEarlyRetriesAfterAdmittingPacedStudent(t *testing.T) {
+	runFullMeeting(t, func(t *testing.T, c *fakeCluster, _ *participant) {
+		// Even the shortest random interval of this spacing is an extension.
+		pacer := &RetryPacer{retrySpacing: 4 * overloadRetryInterval}
+		c.update(func() { c.owner.services.RetryPacer = pacer })
+		students := make([]*participant, earlyRetriesPerAdmission+2)
+		for index := range students {
+			students[index] = c.addRefusedParticipant(fmt.Sprint("student-", index), signaling.RoleStudent)
+		}
+		for waitTime := time.Duration(0); waitTime < overflowStartTime; waitTime += overloadRetryInterval {
+			for _, student := range students {
+				student.retryJoin()
+			}
+		}
+		c.advance(overloadRetryInterval)
+		c.update(func() { c.forwarders[1].capacity = 2 })
+		require.NotNil(t, students[len(students)-1].retryJoin().Joined)
+		for index, student := range students {
+			hasEarlyRetry := slices.ContainsFunc(student.receive().messages, func(message *signaling.ServerMessage) bool { return message.RetryJoinAfterMs != 0 })
+			require.Equal(t, index < earlyRetriesPerAdmission, hasEarlyRetry, "student %d", index)
+		}
 	})
 }
