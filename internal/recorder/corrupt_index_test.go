@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/database"
+	"github.com/galewood-learning/galemeet/internal/database/databasetest"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/recording"
 	"github.com/galewood-learning/galemeet/internal/recording/storage"
@@ -77,6 +79,12 @@ func TestIndexThatWasRebuiltFromAnIncompleteCopyGetsTheLaterSegments(t *testing.
 		require.NoError(t, os.Truncate(path, 0))
 	}
 	require.NotEqual(t, completeManifest, c.waitForResponse("GET", manifestPath, "", `"tracks"`))
+	// Each failed request has made the recording due, and a remaining pass would index the segment.
+	opened := databasetest.Open(t, c.Config)
+	c.waitUntil("the recording is not due", func() bool {
+		dueCount, err := database.QueryValue[int](t.Context(), opened, "SELECT count(*) FROM recording_uploads")
+		return err == nil && dueCount == 0
+	})
 	require.NoError(t, os.Rename(movedPath, segmentPaths[0]))
 	c.waitForResponse("GET", manifestPath, "", completeManifest)
 }

@@ -10,6 +10,8 @@
 
 **Failed attempt.** Only padding in place of lost video. Chromium and Firefox then stalled if the first keyframe was lost.
 
+**Attempt at the first manifest.** A manifest that reads and verifies every extent passes `TestFirstManifestMarksACorruptSegment`. It was not kept: each playback would start only after a read of the whole recording, which is 675 MB for an hour at 1.5 Mbps, by arithmetic. A listing cannot replace that read, because corruption in place keeps an object's size.
+
 **Rejected.** Rebuilding the index without the lost segment: a copy of the storage that is still running would shorten recordings for good, and a restored segment would stay unused.
 
 **Limits.** The manifest marks a corrupt segment only once that gateway has read it, so its first viewer gets unmarked silence. `gap_count` omits these gaps.
