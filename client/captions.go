@@ -31,12 +31,18 @@ func (c *Client) SendCaption(ctx context.Context, caption signaling.Caption) err
 }
 
 // SendCaption submits a caption and returns the request's ID. Captions keep their order. One is refused if the member moves before its commit.
-// The default of caption.RosterVersion is the current version.
+// caption.RosterVersion and caption.EndRosterVersion default to the versions that the session had at the start and the end of the speech.
 func (e *Engine) SendCaption(now time.Duration, caption signaling.Caption) uint64 {
 	if caption.Room == nil && e.meeting.memberIndex != 0 {
 		caption.Room = new(e.GetRoom())
 	}
-	caption.RosterVersion = cmp.Or(caption.RosterVersion, e.meeting.rosterVersion)
+	duration := time.Duration(caption.DurationMs) * time.Millisecond
+	startTime := now - duration
+	if caption.StartUnixMs != 0 {
+		startTime = min(startTime, time.Duration(caption.StartUnixMs)*time.Millisecond-e.meeting.ownerClockOffset)
+	}
+	caption.RosterVersion = cmp.Or(caption.RosterVersion, e.meeting.versions.findVersionAt(startTime))
+	caption.EndRosterVersion = cmp.Or(caption.EndRosterVersion, e.meeting.versions.findVersionAt(startTime+duration))
 	return e.membership.submitRosterRequest(now, &signaling.ClientMessage{Caption: &caption})
 }
 

@@ -32,6 +32,8 @@ type meetingReplica struct {
 	chat             chatState
 	// captionIDs has those of the latest captions.
 	captionIDs []string
+	// versions dates the speech of the session's captions.
+	versions versionHistory
 	// ownerClockOffset is the owner gateway's Unix time minus the engine's time.
 	ownerClockOffset time.Duration
 	// memberIndex is zero until the join is acknowledged.
@@ -97,6 +99,7 @@ func (m *meetingReplica) applySnapshot(now time.Duration, snapshot *signaling.Ro
 	for index := range m.members {
 		m.idHashes = append(m.idHashes, hashMemberID(m.members[index].ID))
 	}
+	m.versions.addVersion(now, snapshot.Version)
 	m.emitEvent(now, RosterEvent{Version: snapshot.Version})
 }
 
@@ -124,6 +127,7 @@ func (m *meetingReplica) applyDelta(now time.Duration, delta *signaling.RosterDe
 		m.settings, m.rooms = *delta.Settings, delta.Rooms
 	}
 	m.rosterVersion = delta.Version
+	m.versions.addVersion(now, delta.Version)
 	m.emitEvent(now, RosterEvent{Version: delta.Version, Delta: delta})
 }
 

@@ -60,7 +60,10 @@ type RosterHeadRecord struct {
 	RecordingDisabled    bool                  `protobuf:"varint,73,opt,name=recording_disabled,json=recordingDisabled,proto3" json:"recording_disabled,omitempty"`
 	TeacherPeriod        *RecordedPeriodRecord `protobuf:"bytes,74,opt,name=teacher_period,json=teacherPeriod,proto3" json:"teacher_period,omitempty"`
 	StudentPeriod        *RecordedPeriodRecord `protobuf:"bytes,75,opt,name=student_period,json=studentPeriod,proto3" json:"student_period,omitempty"`
-	AutomaticCaptions    bool                  `protobuf:"varint,80,opt,name=automatic_captions,json=automaticCaptions,proto3" json:"automatic_captions,omitempty"`
+	// The periods before those two, newest first.
+	EarlierTeacherPeriods []*RecordedPeriodRecord `protobuf:"bytes,76,rep,name=earlier_teacher_periods,json=earlierTeacherPeriods,proto3" json:"earlier_teacher_periods,omitempty"`
+	EarlierStudentPeriods []*RecordedPeriodRecord `protobuf:"bytes,77,rep,name=earlier_student_periods,json=earlierStudentPeriods,proto3" json:"earlier_student_periods,omitempty"`
+	AutomaticCaptions     bool                    `protobuf:"varint,80,opt,name=automatic_captions,json=automaticCaptions,proto3" json:"automatic_captions,omitempty"`
 	// Absent before store format 4, whose upgrade restarts every forwarder.
 	HasUnenforcedRestriction bool `protobuf:"varint,90,opt,name=has_unenforced_restriction,json=hasUnenforcedRestriction,proto3" json:"has_unenforced_restriction,omitempty"`
 	unknownFields            protoimpl.UnknownFields
@@ -349,6 +352,20 @@ func (x *RosterHeadRecord) GetStudentPeriod() *RecordedPeriodRecord {
 	return nil
 }
 
+func (x *RosterHeadRecord) GetEarlierTeacherPeriods() []*RecordedPeriodRecord {
+	if x != nil {
+		return x.EarlierTeacherPeriods
+	}
+	return nil
+}
+
+func (x *RosterHeadRecord) GetEarlierStudentPeriods() []*RecordedPeriodRecord {
+	if x != nil {
+		return x.EarlierStudentPeriods
+	}
+	return nil
+}
+
 func (x *RosterHeadRecord) GetAutomaticCaptions() bool {
 	if x != nil {
 		return x.AutomaticCaptions
@@ -368,6 +385,7 @@ type RecordedPeriodRecord struct {
 	StartVersion  uint64                 `protobuf:"varint,1,opt,name=start_version,json=startVersion,proto3" json:"start_version,omitempty"`
 	StartUnixMs   int64                  `protobuf:"varint,2,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
 	EndUnixMs     int64                  `protobuf:"varint,3,opt,name=end_unix_ms,json=endUnixMs,proto3" json:"end_unix_ms,omitempty"`
+	EndVersion    uint64                 `protobuf:"varint,4,opt,name=end_version,json=endVersion,proto3" json:"end_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +437,13 @@ func (x *RecordedPeriodRecord) GetStartUnixMs() int64 {
 func (x *RecordedPeriodRecord) GetEndUnixMs() int64 {
 	if x != nil {
 		return x.EndUnixMs
+	}
+	return 0
+}
+
+func (x *RecordedPeriodRecord) GetEndVersion() uint64 {
+	if x != nil {
+		return x.EndVersion
 	}
 	return 0
 }
@@ -1103,6 +1128,7 @@ type CaptionsRecord_Caption struct {
 	// The roster's version when the caption's owner loaded it, and how far that owner's clock was behind.
 	ClockLoadedVersion uint64 `protobuf:"varint,13,opt,name=clock_loaded_version,json=clockLoadedVersion,proto3" json:"clock_loaded_version,omitempty"`
 	ClockLagMs         int64  `protobuf:"varint,14,opt,name=clock_lag_ms,json=clockLagMs,proto3" json:"clock_lag_ms,omitempty"`
+	SeenVersion        uint64 `protobuf:"varint,15,opt,name=seen_version,json=seenVersion,proto3" json:"seen_version,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1224,6 +1250,13 @@ func (x *CaptionsRecord_Caption) GetClockLoadedVersion() uint64 {
 func (x *CaptionsRecord_Caption) GetClockLagMs() int64 {
 	if x != nil {
 		return x.ClockLagMs
+	}
+	return 0
+}
+
+func (x *CaptionsRecord_Caption) GetSeenVersion() uint64 {
+	if x != nil {
+		return x.SeenVersion
 	}
 	return 0
 }
@@ -1718,7 +1751,7 @@ var File_galemeet_cluster_v1_roster_record_proto protoreflect.FileDescriptor
 
 const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\n" +
-	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xe7\f\n" +
+	"'galemeet/cluster/v1/roster_record.proto\x12\x13galemeet.cluster.v1\"\xad\x0e\n" +
 	"\x10RosterHeadRecord\x12\x1f\n" +
 	"\vindex_limit\x18\x01 \x01(\rR\n" +
 	"indexLimit\x12&\n" +
@@ -1760,13 +1793,17 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x17recording_start_unix_ms\x18H \x01(\x03R\x14recordingStartUnixMs\x12-\n" +
 	"\x12recording_disabled\x18I \x01(\bR\x11recordingDisabled\x12P\n" +
 	"\x0eteacher_period\x18J \x01(\v2).galemeet.cluster.v1.RecordedPeriodRecordR\rteacherPeriod\x12P\n" +
-	"\x0estudent_period\x18K \x01(\v2).galemeet.cluster.v1.RecordedPeriodRecordR\rstudentPeriod\x12-\n" +
+	"\x0estudent_period\x18K \x01(\v2).galemeet.cluster.v1.RecordedPeriodRecordR\rstudentPeriod\x12a\n" +
+	"\x17earlier_teacher_periods\x18L \x03(\v2).galemeet.cluster.v1.RecordedPeriodRecordR\x15earlierTeacherPeriods\x12a\n" +
+	"\x17earlier_student_periods\x18M \x03(\v2).galemeet.cluster.v1.RecordedPeriodRecordR\x15earlierStudentPeriods\x12-\n" +
 	"\x12automatic_captions\x18P \x01(\bR\x11automaticCaptions\x12<\n" +
-	"\x1ahas_unenforced_restriction\x18Z \x01(\bR\x18hasUnenforcedRestrictionJ\x04\b\x0f\x10\x12J\x04\b\x1f\x10 J\x04\b!\x10$J\x04\b'\x10.\"\x7f\n" +
+	"\x1ahas_unenforced_restriction\x18Z \x01(\bR\x18hasUnenforcedRestrictionJ\x04\b\x0f\x10\x12J\x04\b\x1f\x10 J\x04\b!\x10$J\x04\b'\x10.\"\xa0\x01\n" +
 	"\x14RecordedPeriodRecord\x12#\n" +
 	"\rstart_version\x18\x01 \x01(\x04R\fstartVersion\x12\"\n" +
 	"\rstart_unix_ms\x18\x02 \x01(\x03R\vstartUnixMs\x12\x1e\n" +
-	"\vend_unix_ms\x18\x03 \x01(\x03R\tendUnixMs\"\x92\x01\n" +
+	"\vend_unix_ms\x18\x03 \x01(\x03R\tendUnixMs\x12\x1f\n" +
+	"\vend_version\x18\x04 \x01(\x04R\n" +
+	"endVersion\"\x92\x01\n" +
 	"\x12StopVersionsRecord\x12\x1e\n" +
 	"\n" +
 	"microphone\x18\x01 \x01(\x04R\n" +
@@ -1790,9 +1827,9 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x02to\x18\x06 \x01(\tR\x02to\x12\x17\n" +
 	"\ato_name\x18\a \x01(\tR\x06toName\x12\x1b\n" +
 	"\tall_rooms\x18\b \x01(\bR\ballRooms\x12\x12\n" +
-	"\x04room\x18\t \x01(\rR\x04room\"\xdc\x03\n" +
+	"\x04room\x18\t \x01(\rR\x04room\"\xff\x03\n" +
 	"\x0eCaptionsRecord\x12G\n" +
-	"\bcaptions\x18\x01 \x03(\v2+.galemeet.cluster.v1.CaptionsRecord.CaptionR\bcaptions\x1a\x80\x03\n" +
+	"\bcaptions\x18\x01 \x03(\v2+.galemeet.cluster.v1.CaptionsRecord.CaptionR\bcaptions\x1a\xa3\x03\n" +
 	"\aCaption\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -1810,7 +1847,8 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\brecorded\x18\f \x01(\bR\brecorded\x120\n" +
 	"\x14clock_loaded_version\x18\r \x01(\x04R\x12clockLoadedVersion\x12 \n" +
 	"\fclock_lag_ms\x18\x0e \x01(\x03R\n" +
-	"clockLagMsJ\x04\b\v\x10\f\"\xa0\x01\n" +
+	"clockLagMs\x12!\n" +
+	"\fseen_version\x18\x0f \x01(\x04R\vseenVersionJ\x04\b\v\x10\f\"\xa0\x01\n" +
 	"\n" +
 	"PollRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x1a\n" +
@@ -1941,20 +1979,22 @@ var file_galemeet_cluster_v1_roster_record_proto_depIdxs = []int32{
 	2,  // 0: galemeet.cluster.v1.RosterHeadRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
 	1,  // 1: galemeet.cluster.v1.RosterHeadRecord.teacher_period:type_name -> galemeet.cluster.v1.RecordedPeriodRecord
 	1,  // 2: galemeet.cluster.v1.RosterHeadRecord.student_period:type_name -> galemeet.cluster.v1.RecordedPeriodRecord
-	8,  // 3: galemeet.cluster.v1.ChatRecord.messages:type_name -> galemeet.cluster.v1.ChatRecord.Message
-	9,  // 4: galemeet.cluster.v1.CaptionsRecord.captions:type_name -> galemeet.cluster.v1.CaptionsRecord.Caption
-	10, // 5: galemeet.cluster.v1.BallotsRecord.ballots:type_name -> galemeet.cluster.v1.BallotsRecord.Ballot
-	11, // 6: galemeet.cluster.v1.ParticipantRecord.session:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
-	11, // 7: galemeet.cluster.v1.ParticipantRecord.ended_sessions:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
-	2,  // 8: galemeet.cluster.v1.ParticipantRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
-	12, // 9: galemeet.cluster.v1.ParticipantRecord.waits:type_name -> galemeet.cluster.v1.ParticipantRecord.Wait
-	14, // 10: galemeet.cluster.v1.ParticipantRecord.restrictions:type_name -> galemeet.cluster.v1.ParticipantRecord.Restriction
-	13, // 11: galemeet.cluster.v1.ParticipantRecord.room_moves:type_name -> galemeet.cluster.v1.ParticipantRecord.RoomMove
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	1,  // 3: galemeet.cluster.v1.RosterHeadRecord.earlier_teacher_periods:type_name -> galemeet.cluster.v1.RecordedPeriodRecord
+	1,  // 4: galemeet.cluster.v1.RosterHeadRecord.earlier_student_periods:type_name -> galemeet.cluster.v1.RecordedPeriodRecord
+	8,  // 5: galemeet.cluster.v1.ChatRecord.messages:type_name -> galemeet.cluster.v1.ChatRecord.Message
+	9,  // 6: galemeet.cluster.v1.CaptionsRecord.captions:type_name -> galemeet.cluster.v1.CaptionsRecord.Caption
+	10, // 7: galemeet.cluster.v1.BallotsRecord.ballots:type_name -> galemeet.cluster.v1.BallotsRecord.Ballot
+	11, // 8: galemeet.cluster.v1.ParticipantRecord.session:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
+	11, // 9: galemeet.cluster.v1.ParticipantRecord.ended_sessions:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
+	2,  // 10: galemeet.cluster.v1.ParticipantRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
+	12, // 11: galemeet.cluster.v1.ParticipantRecord.waits:type_name -> galemeet.cluster.v1.ParticipantRecord.Wait
+	14, // 12: galemeet.cluster.v1.ParticipantRecord.restrictions:type_name -> galemeet.cluster.v1.ParticipantRecord.Restriction
+	13, // 13: galemeet.cluster.v1.ParticipantRecord.room_moves:type_name -> galemeet.cluster.v1.ParticipantRecord.RoomMove
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_roster_record_proto_init() }

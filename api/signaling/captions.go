@@ -38,9 +38,11 @@ type Caption struct {
 	// StartUnixMs is the start of the speech on the clock of ServerMessage.UnixMs. The default is DurationMs before the commit.
 	StartUnixMs int64 `json:"start_unix_ms,omitempty"`
 	DurationMs  int64 `json:"duration_ms,omitempty"`
-	// RosterVersion is the version that the client had at the start of Audio, which is refused if a teacher has muted the
-	// sender since. The default is the version of the session's last applied Join, Change or Moderate.
+	// RosterVersion is the version that the client had at the start of the speech. Audio is refused if a teacher has muted the
+	// sender since that version, or without it since the session's last applied Join, Change or Moderate.
 	RosterVersion uint64 `json:"roster_version,omitempty"`
+	// EndRosterVersion is the version that the client had at the end of the speech. A recording omits the caption unless it ran in both versions.
+	EndRosterVersion uint64 `json:"end_roster_version,omitempty"`
 }
 
 // CaptionMessage is a stored Caption.

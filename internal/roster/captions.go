@@ -48,10 +48,12 @@ type Caption struct {
 	// Version is its commit's ExpectedVersion, which decides its audience, and UnixMs that commit's time.
 	Version uint64
 	UnixMs  int64
-	// IsRecorded is set if its speech is within its speaker's RecordedPeriod.
+	// IsRecorded is set if its speech is within a RecordedPeriod of its speaker.
 	IsRecorded bool
 	// ClockLag is that of the owner that committed it, so that later owners compute the same audience.
 	ClockLag ClockLag
+	// SeenVersion is its signaling.Caption.RosterVersion.
+	SeenVersion uint64
 }
 
 // LoggedCaption is the Event.Detail of an EventCaption.
@@ -68,10 +70,11 @@ func (r *Roster) CanReadCaption(reader *Participant, caption *Caption) bool {
 		return false
 	}
 	move, joinUnixMs := reader.findMoveAt(caption.Version), caption.ClockLag.getJoinTime(&reader.Session)
-	// The join precedes the caption's commit, so a later joinUnixMs is from another clock.
-	isAfterJoin := caption.StartUnixMs >= joinUnixMs || caption.UnixMs < joinUnixMs
+	// The join precedes the caption's commit, so a later joinUnixMs is from another clock, unless a negative LagMs has delayed it.
+	isAfterJoin := (caption.StartUnixMs >= joinUnixMs || caption.UnixMs < joinUnixMs && caption.ClockLag.LagMs >= 0) &&
+		!caption.ClockLag.isUnseenAcrossTakeover(reader.Session.JoinVersion, caption.SeenVersion)
 	return caption.Version >= reader.Session.JoinVersion && caption.Room == move.Room &&
-		(reader.ID == caption.SpeakerID || isAfterJoin && caption.StartUnixMs >= caption.ClockLag.convertTime(move.UnixMs, move.Version))
+		(reader.ID == caption.SpeakerID || isAfterJoin && caption.ClockLag.isAfterMove(caption.StartUnixMs, caption.SeenVersion, move))
 }
 
 // ListRecentCaptions returns the captions that a resuming client may have missed, in the order of their commits.
@@ -126,7 +129,7 @@ func (d *draft) checkCaption(sender *Participant, caption *signaling.Caption) Ca
 	case !isAutomatic && !sender.isTeacher() && !sender.Captioner:
 		return captionNeedsCaptioner
 	case caption.Room != nil && *caption.Room != move.Room,
-		caption.Room == nil && isAutomatic && d.getSpeechStart(caption) < d.roster.captionClock.convertTime(move.UnixMs, move.Version):
+		caption.Room == nil && isAutomatic && !d.selectClockLag(caption).isAfterMove(d.getSpeechStart(caption), caption.RosterVersion, move):
 		return captionOfOtherRoom
 	case isAutomatic && d.head.getStops(sender, sender.Role).Microphone > seenVersion:
 		return captionAfterMute
@@ -137,6 +140,10 @@ func (d *draft) checkCaption(sender *Participant, caption *signaling.Caption) Ca
 // getSpeechStart returns signaling.CaptionMessage.StartUnixMs.
 func (d *draft) getSpeechStart(caption *signaling.Caption) int64 {
 	return min(cmp.Or(caption.StartUnixMs, d.unixMs), d.unixMs-caption.DurationMs)
+}
+
+func (d *draft) selectClockLag(caption *signaling.Caption) ClockLag {
+	return d.roster.captionClock.selectLag(d.getSpeechStart(caption), caption.RosterVersion)
 }
 
 // applyCaption stores a refusal too, because another attempt of request may be in transcription or follow.
@@ -182,7 +189,7 @@ func (d *draft) applyOperatorCaption(request *Request) *signaling.Error {
 }
 
 func (d *draft) addCaption(captionID, authorID string, caption *signaling.Caption, room uint8) CaptionOutcome {
-	added := Caption{Version: d.roster.version, UnixMs: d.unixMs, ClockLag: d.roster.captionClock.ClockLag, CaptionMessage: signaling.CaptionMessage{
+	added := Caption{Version: d.roster.version, UnixMs: d.unixMs, ClockLag: d.selectClockLag(caption), SeenVersion: caption.RosterVersion, CaptionMessage: signaling.CaptionMessage{
 		ID: captionID, SpeakerID: caption.SpeakerID, Text: caption.Text, Automatic: caption.AudioFormat != "", Room: room,
 		StartUnixMs: d.getSpeechStart(caption), DurationMs: caption.DurationMs,
 	}}
@@ -192,7 +199,7 @@ func (d *draft) addCaption(captionID, authorID string, caption *signaling.Captio
 	} else if caption.SpeakerID != "" {
 		return captionOfAbsentSpeaker
 	}
-	added.IsRecorded = d.head.getRecordedPeriod(role).includesSpeech(&added.CaptionMessage, caption.RosterVersion)
+	added.IsRecorded = room == signaling.MainRoom && d.isSpeechRecorded(role, caption)
 	// The message type has no field that JSON cannot represent.
 	encoded, _ := json.Marshal(LoggedCaption{added.CaptionMessage, added.IsRecorded})
 	d.events = append(d.events, Event{Kind: EventCaption, UnixMs: d.unixMs, LessonID: d.head.Lesson.ID, ParticipantID: added.SpeakerID, ActorID: authorID, Detail: string(encoded)})

@@ -130,6 +130,7 @@ func TestCaptionNeedsAReaderWhoWasPresentAtTheStartOfItsSpeech(t *testing.T) {
 	w.moderate(signaling.ActionCloseRooms, "")
 	w.addMembers(signaling.RoleStudent, "late")
 	w.takeOver()
+	require.Nil(t, w.BeginCommit(w.wallTime))
 	w.wallTime = w.wallTime.Add(time.Second)
 	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "before", DurationMs: 1001}))
 	w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "after", DurationMs: 1000}))

@@ -2,39 +2,61 @@ package roster
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
-// RecordedPeriod is the latest interval in which the speech of a role was recorded. It lasts from a recorder's join until
+// maxRecordedPeriodCount bounds the size of the head. A caption is not recorded if that many periods start between its speech and its commit.
+const maxRecordedPeriodCount = 8
+
+// RecordedPeriod is an interval in which the speech of a role was recorded. It lasts from a recorder's join until
 // a pause, a stop or a scope without that role, also across the replacement of the recorder.
 type RecordedPeriod struct {
 	// StartVersion is the least roster version in which a client sees that recorder's status.
 	StartVersion uint64
+	// EndVersion is the least roster version in which a client sees the end. It is zero while the period lasts, and in records of earlier builds.
+	EndVersion uint64
 	// EndUnixMs is zero while the period lasts.
 	StartUnixMs, EndUnixMs int64
 }
 
-func (h *Head) getRecordedPeriod(role signaling.Role) *RecordedPeriod {
+// RecordedPeriods has the latest periods of a role, newest first. Unused elements are zero.
+type RecordedPeriods [maxRecordedPeriodCount]RecordedPeriod
+
+func (h *Head) getRecordedPeriods(role signaling.Role) *RecordedPeriods {
 	if role == signaling.RoleTeacher {
-		return &h.TeacherPeriod
+		return &h.TeacherPeriods
 	}
-	return &h.StudentPeriod
+	return &h.StudentPeriods
 }
 
 func (d *draft) updateRecordedPeriod(role signaling.Role) {
-	period, recording, recorder := d.head.getRecordedPeriod(role), d.head.Settings.Recording, d.findRecord(signaling.RecorderID)
-	isOpen := period.StartVersion != 0 && period.EndUnixMs == 0
+	periods, recording, recorder := d.head.getRecordedPeriods(role), d.head.Settings.Recording, d.findRecord(signaling.RecorderID)
+	latest := &periods[0]
+	isOpen := latest.StartVersion != 0 && latest.EndUnixMs == 0
 	isIncluded := recording.StartUnixMs != 0 && recording.Status != signaling.RecordingPaused && recording.Scope.IncludesRole(role)
 	if isOpen && !isIncluded {
-		period.EndUnixMs = d.unixMs
+		latest.EndVersion, latest.EndUnixMs = d.roster.version+1, d.unixMs
 	} else if !isOpen && isIncluded && recorder.IsMember() {
-		*period = RecordedPeriod{StartVersion: cmp.Or(recorder.Session.JoinVersion, d.roster.version+1), StartUnixMs: recorder.Session.JoinUnixMs}
+		copy(periods[1:], periods[:])
+		*latest = RecordedPeriod{StartVersion: cmp.Or(recorder.Session.JoinVersion, d.roster.version+1), StartUnixMs: recorder.Session.JoinUnixMs}
 	}
 }
 
-// includesSpeech reports whether all speech of caption was recorded. seenVersion is its signaling.Caption.RosterVersion.
-func (p *RecordedPeriod) includesSpeech(caption *signaling.CaptionMessage, seenVersion uint64) bool {
-	return p.StartVersion != 0 && caption.Room == signaling.MainRoom && (seenVersion == 0 || seenVersion >= p.StartVersion) &&
-		caption.StartUnixMs >= p.StartUnixMs && (p.EndUnixMs == 0 || caption.StartUnixMs < p.EndUnixMs && caption.StartUnixMs+caption.DurationMs <= p.EndUnixMs)
+// isSpeechRecorded reports whether one period of role has all speech of caption, both by the sender's roster versions and by time.
+// The versions miss a change that has not reached the sender, and the times are only as exact as its estimate of the owner's clock.
+func (d *draft) isSpeechRecorded(role signaling.Role, caption *signaling.Caption) bool {
+	clock, startUnixMs := &d.roster.captionClock, d.getSpeechStart(caption)
+	return slices.ContainsFunc(d.head.getRecordedPeriods(role)[:], func(period RecordedPeriod) bool {
+		endUnixMs := clock.limitToLoadTime(period.EndUnixMs, period.EndVersion)
+		return period.includesVersions(caption) && startUnixMs >= clock.limitToLoadTime(period.StartUnixMs, period.StartVersion) &&
+			(period.EndUnixMs == 0 || startUnixMs < endUnixMs && startUnixMs+caption.DurationMs <= endUnixMs)
+	})
+}
+
+// includesVersions ignores the versions that caption omits.
+func (p *RecordedPeriod) includesVersions(caption *signaling.Caption) bool {
+	return p.StartVersion != 0 && (caption.RosterVersion == 0 || caption.RosterVersion >= p.StartVersion) &&
+		(p.EndVersion == 0 || max(caption.RosterVersion, caption.EndRosterVersion) < p.EndVersion)
 }

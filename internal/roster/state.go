@@ -61,8 +61,8 @@ type Head struct {
 	AdmitAllVersion uint64
 	// Stops has the actions on all participants but the teachers.
 	Stops StopVersions
-	// TeacherPeriod and StudentPeriod select the captions for the recording. Viewers count as students.
-	TeacherPeriod, StudentPeriod RecordedPeriod
+	// TeacherPeriods and StudentPeriods select the captions for the recording. Viewers count as students.
+	TeacherPeriods, StudentPeriods RecordedPeriods
 	// HasUnenforcedRestriction is set from a commit that may restrict media until every forwarder has confirmed it.
 	HasUnenforcedRestriction bool
 	// PrunedVersion is the newest version of any deleted record. No delta can start before it.

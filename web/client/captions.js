@@ -1,4 +1,5 @@
 /** @import { ServerMessage } from './messages.js' */
+/** @import { VersionHistory } from './version_history.js' */
 
 /** Exceeds the captions that a resume repeats. */
 const MAX_REMEMBERED_ID_COUNT = 1000;
@@ -10,16 +11,21 @@ const MAX_REMEMBERED_ID_COUNT = 1000;
  * @property {number} [startUnixMs] The start of the speech, on the local clock.
  * @property {number} [durationMs]
  * @property {number} [rosterVersion] The session's at the start of the speech. Audio is refused if a teacher has muted the sender since.
+ * @property {number} [endRosterVersion] The session's at the end of the speech. A recording omits the caption unless it ran in both versions.
+ *   Both default to the versions at startUnixMs and durationMs later, for speech of the last minute.
  */
 
 /**
  * @param {string | {audio: Uint8Array, format: string}} content A text, or a file with one utterance of the sender.
  * @param {CaptionOptions} options
  * @param {number} clockOffsetMs The owner gateway's wall clock less the local one.
+ * @param {VersionHistory} versions
  */
-export function buildCaption(content, { speakerID, room, startUnixMs, durationMs = 0, rosterVersion }, clockOffsetMs) {
+export function buildCaption(content, { speakerID, room, startUnixMs, durationMs = 0, rosterVersion, endRosterVersion }, clockOffsetMs, versions) {
+  const startTimeMs = performance.now() - Math.max(durationMs, startUnixMs ? Date.now() - startUnixMs : 0);
+  const speechVersions = { roster_version: rosterVersion ?? versions.findVersionAt(startTimeMs), end_roster_version: endRosterVersion ?? versions.findVersionAt(startTimeMs + durationMs) };
   const body = typeof content === 'string' ? { text: content } : { audio: btoa(Array.from(content.audio, (byte) => String.fromCharCode(byte)).join('')), audio_format: content.format };
-  return { ...body, speaker_id: speakerID, room, start_unix_ms: startUnixMs && Math.round(startUnixMs + clockOffsetMs), duration_ms: Math.round(durationMs), roster_version: rosterVersion };
+  return { ...body, speaker_id: speakerID, room, start_unix_ms: startUnixMs && Math.round(startUnixMs + clockOffsetMs), duration_ms: Math.round(durationMs), ...speechVersions };
 }
 
 /** Turns the gateway's captions and their repetitions into one event per caption. */

@@ -75,7 +75,8 @@
  * @property {number} [room] Room, if set, refuses the caption unless the sender is still in that room. For the HTTP API it selects the room.
  * @property {number} [start_unix_ms] StartUnixMs is the start of the speech on the clock of ServerMessage.UnixMs. The default is DurationMs before the commit.
  * @property {number} [duration_ms]
- * @property {number} [roster_version] RosterVersion is the version that the client had at the start of Audio, which is refused if a teacher has muted the sender since. The default is the version of the session's last applied Join, Change or Moderate.
+ * @property {number} [roster_version] RosterVersion is the version that the client had at the start of the speech. Audio is refused if a teacher has muted the sender since that version, or without it since the session's last applied Join, Change or Moderate.
+ * @property {number} [end_roster_version] EndRosterVersion is the version that the client had at the end of the speech. A recording omits the caption unless it ran in both versions.
  */
 
 /**

@@ -17,6 +17,7 @@ import { getGeneration, Roster } from './roster.js';
 import { createEndedError, SignalingError } from './signaling_error.js';
 import { getSourceID, SOURCE_KINDS, validateSource, validateTileRequests } from './sources.js';
 import { IS_FIREFOX } from './transport.js';
+import { VersionHistory } from './version_history.js';
 import { OWN_SOURCE_ID } from './voice_activity.js';
 
 /**
@@ -116,6 +117,7 @@ export class MeetingSession extends SessionEventTarget {
   #lessonID = 0;
   /** The highest roster version of any session. The gateway lets no rejoin or change undo a later action of a teacher. */
   #seenVersion = 0;
+  #versionHistory = new VersionHistory();
   /** @type {ServerMessage['recording_notice']} Waits for a snapshot. */
   #unconfirmedNotice;
   /** When the member last received a message. The wall clock also runs while the computer sleeps. */
@@ -163,6 +165,7 @@ export class MeetingSession extends SessionEventTarget {
     this.#lessonID = suspended.lessonID;
     this.timetable = suspended.timetable ?? {};
     this.#seenVersion = suspended.seenVersion ?? 0;
+    this.#versionHistory.addVersion(performance.now(), this.#seenVersion);
     this.#contactTimer.contactUnixMs = suspended.contactUnixMs;
     this.#isHandRaised = suspended.isHandRaised;
     // An adoption whose message the earlier page missed has used the next ID.
@@ -373,7 +376,7 @@ export class MeetingSession extends SessionEventTarget {
    * @returns {Promise<void>} Resolved once the caption is stored. Captions keep their order.
    */
   async sendCaption(content, options = {}) {
-    await this.#connection.sendRequest({ caption: buildCaption(content, { room: this.room, rosterVersion: this.rosterVersion, ...options }, this.#clockOffsetMs + performance.now() - Date.now()) });
+    await this.#connection.sendRequest({ caption: buildCaption(content, { room: this.room, ...options }, this.#clockOffsetMs + performance.now() - Date.now(), this.#versionHistory) });
   }
 
   /** @param {number} room A student needs `rooms.self_select`. */
@@ -577,6 +580,7 @@ export class MeetingSession extends SessionEventTarget {
       this.#connection.sendRequest({ change: { hand: true, roster_version: this.#seenVersion } }).catch(() => {});
     }
     this.#seenVersion = Math.max(this.#seenVersion, this.#roster.version, message.joined?.roster_version ?? 0);
+    this.#versionHistory.addVersion(performance.now(), this.#seenVersion);
     if (this.self) this.#isHandRaised = Boolean(this.self.hand_order) && this.#pendingLoweringCount === 0;
     if (this.self) this.#lastRoom = this.room;
     this.#chat.handleMessage(message);

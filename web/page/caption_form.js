@@ -8,7 +8,8 @@ import { findElement, KeyedList, showNotice } from './dom.js';
 import { translate } from './localization.js';
 import { getDisplayName } from './names.js';
 
-/** @typedef {{text: string, origin?: {room: number, startUnixMs: number}, speakerID?: string}} SavedCaptionDraft */
+/** @typedef {{text: string, origin?: DraftOrigin, speakerID?: string}} SavedCaptionDraft */
+/** @typedef {{room: number, startUnixMs: number, rosterVersion?: number}} DraftOrigin */
 
 /** In an assembly, the list has the teachers and those whose microphones are on first. */
 const MAX_LISTED_COUNT = 100;
@@ -19,7 +20,7 @@ export class CaptionForm {
   #input = findElement('#caption-text', HTMLInputElement);
   #select = findElement('#caption-speaker', HTMLSelectElement);
   #options = new KeyedList(this.#select, (/** @type {Member} */ { id }) => id, ({ id }) => new Option('', id));
-  /** @type {{room: number, startUnixMs: number} | undefined} Where and when the draft was begun. */
+  /** @type {DraftOrigin | undefined} Where and when the draft was begun. */
   #draft;
   /** @type {string | undefined} The selection until the list has been rendered. */
   #restoredSpeakerID;
@@ -35,14 +36,15 @@ export class CaptionForm {
     [this.#input.value, this.#draft, this.#restoredSpeakerID] = [saved.text, saved.origin, saved.speakerID];
     this.#session = session;
     this.#input.addEventListener('input', () => {
-      this.#draft = this.#input.value ? (this.#draft ?? { room: session.room, startUnixMs: Date.now() }) : undefined;
+      this.#draft = this.#input.value ? (this.#draft ?? { room: session.room, startUnixMs: Date.now(), rosterVersion: session.rosterVersion }) : undefined;
       const isTooLong = new TextEncoder().encode(this.#input.value).length > MAX_CAPTION_BYTES;
       this.#input.setCustomValidity(isTooLong ? translate('This caption is too long. Send it in parts.') : '');
     });
     this.#form.addEventListener('submit', (event) => {
       event.preventDefault();
       const durationMs = Math.min(Math.max(Date.now() - (this.#draft?.startUnixMs ?? Infinity), 0), MAX_CAPTION_DURATION_MS);
-      const [text, options] = [this.#input.value.trim(), { ...this.#draft, durationMs, speakerID: this.#select.value }];
+      // The limit of durationMs can precede the draft's end.
+      const [text, options] = [this.#input.value.trim(), { ...this.#draft, durationMs, endRosterVersion: session.rosterVersion, speakerID: this.#select.value }];
       [this.#input.value, this.#draft] = ['', undefined];
       if (text) actions.runAction({ key: `caption ${text}`, label: translate('Caption'), name: text }, () => session.sendCaption(text, options));
     });

@@ -34,7 +34,7 @@ func convertCaptions(captions []roster.Caption) *clusterpb.CaptionsRecord {
 		record.Captions = append(record.Captions, &clusterpb.CaptionsRecord_Caption{
 			Id: caption.ID, SpeakerId: caption.SpeakerID, Name: caption.Name, Text: caption.Text, Automatic: caption.Automatic, Room: uint32(caption.Room),
 			StartUnixMs: caption.StartUnixMs, DurationMs: caption.DurationMs, Version: caption.Version, UnixMs: caption.UnixMs, Recorded: caption.IsRecorded,
-			ClockLoadedVersion: caption.ClockLag.LoadedVersion, ClockLagMs: caption.ClockLag.LagMs,
+			ClockLoadedVersion: caption.ClockLag.LoadedVersion, ClockLagMs: caption.ClockLag.LagMs, SeenVersion: caption.SeenVersion,
 		})
 	}
 	return record
@@ -45,7 +45,7 @@ func appendDecodedCaptions(captions []roster.Caption, value []byte) ([]roster.Ca
 	err := store.DecodeRecord(value, batch)
 	for _, record := range batch.Captions {
 		lag := roster.ClockLag{LoadedVersion: record.ClockLoadedVersion, LagMs: record.ClockLagMs}
-		captions = append(captions, roster.Caption{Version: record.Version, UnixMs: record.UnixMs, IsRecorded: record.Recorded, ClockLag: lag, CaptionMessage: signaling.CaptionMessage{
+		captions = append(captions, roster.Caption{Version: record.Version, UnixMs: record.UnixMs, IsRecorded: record.Recorded, ClockLag: lag, SeenVersion: record.SeenVersion, CaptionMessage: signaling.CaptionMessage{
 			ID: record.Id, SpeakerID: record.SpeakerId, Name: record.Name, Text: record.Text, Automatic: record.Automatic, Room: uint8(record.Room),
 			StartUnixMs: record.StartUnixMs, DurationMs: record.DurationMs,
 		}})

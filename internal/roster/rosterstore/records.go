@@ -51,8 +51,11 @@ func convertHead(head *roster.Head, generation uint64) *clusterpb.RosterHeadReco
 		RecordingScope:       string(head.Settings.Recording.Scope),
 		RecordingStartUnixMs: head.Settings.Recording.StartUnixMs,
 		RecordingDisabled:    head.Lesson.IsRecordingDisabled,
-		TeacherPeriod:        convertRecordedPeriod(head.TeacherPeriod),
-		StudentPeriod:        convertRecordedPeriod(head.StudentPeriod),
+
+		TeacherPeriod:         convertRecordedPeriod(head.TeacherPeriods[0]),
+		StudentPeriod:         convertRecordedPeriod(head.StudentPeriods[0]),
+		EarlierTeacherPeriods: convertEarlierPeriods(&head.TeacherPeriods),
+		EarlierStudentPeriods: convertEarlierPeriods(&head.StudentPeriods),
 
 		HasUnenforcedRestriction: head.HasUnenforcedRestriction,
 	}
@@ -79,8 +82,8 @@ func decodeHead(value []byte, version uint64) (roster.Head, uint64, error) {
 		AdmitAllVersion:      record.AdmitAllVersion,
 		CloseUnixMs:          record.CloseUnixMs,
 		Rooms:                signaling.Rooms{Count: uint8(record.RoomCount), SelfSelect: record.RoomsSelfSelect, EndUnixMs: record.RoomsEndUnixMs},
-		TeacherPeriod:        restoreRecordedPeriod(record.TeacherPeriod),
-		StudentPeriod:        restoreRecordedPeriod(record.StudentPeriod),
+		TeacherPeriods:       restoreRecordedPeriods(record.TeacherPeriod, record.EarlierTeacherPeriods),
+		StudentPeriods:       restoreRecordedPeriods(record.StudentPeriod, record.EarlierStudentPeriods),
 
 		HasUnenforcedRestriction: record.HasUnenforcedRestriction,
 		Lesson: roster.Lesson{
@@ -248,11 +251,28 @@ func convertRecordedPeriod(period roster.RecordedPeriod) *clusterpb.RecordedPeri
 	if period == (roster.RecordedPeriod{}) {
 		return nil
 	}
-	return &clusterpb.RecordedPeriodRecord{StartVersion: period.StartVersion, StartUnixMs: period.StartUnixMs, EndUnixMs: period.EndUnixMs}
+	return &clusterpb.RecordedPeriodRecord{StartVersion: period.StartVersion, EndVersion: period.EndVersion, StartUnixMs: period.StartUnixMs, EndUnixMs: period.EndUnixMs}
+}
+
+func convertEarlierPeriods(periods *roster.RecordedPeriods) (records []*clusterpb.RecordedPeriodRecord) {
+	for _, period := range periods[1:] {
+		if record := convertRecordedPeriod(period); record != nil {
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
+func restoreRecordedPeriods(latest *clusterpb.RecordedPeriodRecord, earlier []*clusterpb.RecordedPeriodRecord) (periods roster.RecordedPeriods) {
+	periods[0] = restoreRecordedPeriod(latest)
+	for index := range min(len(earlier), len(periods)-1) {
+		periods[index+1] = restoreRecordedPeriod(earlier[index])
+	}
+	return periods
 }
 
 func restoreRecordedPeriod(record *clusterpb.RecordedPeriodRecord) roster.RecordedPeriod {
-	return roster.RecordedPeriod{StartVersion: record.GetStartVersion(), StartUnixMs: record.GetStartUnixMs(), EndUnixMs: record.GetEndUnixMs()}
+	return roster.RecordedPeriod{StartVersion: record.GetStartVersion(), EndVersion: record.GetEndVersion(), StartUnixMs: record.GetStartUnixMs(), EndUnixMs: record.GetEndUnixMs()}
 }
 
 func convertSession(session *roster.Session) *clusterpb.ParticipantRecord_Session {
