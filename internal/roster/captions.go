@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -160,16 +161,17 @@ func (d *draft) applyCaption(sender *Participant, request *Request) *signaling.E
 	case request.IsUntranscribed:
 		outcome = captionUntranscribed
 	case request.Caption.Text != "":
-		outcome = d.addMemberCaption(sender, request.ID, *request.Caption)
+		outcome = d.addMemberCaption(sender, request)
 	}
 	session := &d.editRecord(sender.ID).Session
 	session.LastCaptionRequestID, session.LastCaptionVersion, session.CaptionOutcome = request.ID, 0, outcome
 	return captionErrors[outcome]
 }
 
-func (d *draft) addMemberCaption(sender *Participant, requestID uint64, caption signaling.Caption) CaptionOutcome {
+func (d *draft) addMemberCaption(sender *Participant, request *Request) CaptionOutcome {
+	caption := *request.Caption
 	caption.SpeakerID = cmp.Or(caption.SpeakerID, sender.ID)
-	return d.addCaption(formatRequestKey(sender.Index, requestID), sender.ID, &caption, sender.findRoomAt(d.roster.version))
+	return d.addCaption(formatRequestKey(sender.Index, request.ID), sender.ID, &caption, sender.findRoomAt(d.roster.version), request.SpeakerNoticeID)
 }
 
 func (d *draft) applyOperatorCaption(request *Request) *signaling.Error {
@@ -185,21 +187,26 @@ func (d *draft) applyOperatorCaption(request *Request) *signaling.Error {
 	case room > d.roster.head.Rooms.Count:
 		return rejectRequest("room is %d; expected 0 to %d", room, d.roster.head.Rooms.Count)
 	}
-	return captionErrors[d.addCaption(fmt.Sprintf("api.%d.%d", d.roster.version, len(d.captions)), "api/"+request.OperatorID, request.Caption, room)]
+	return captionErrors[d.addCaption(fmt.Sprintf("api.%d.%d", d.roster.version, len(d.captions)), "api/"+request.OperatorID, request.Caption, room, request.SpeakerNoticeID)]
 }
 
-func (d *draft) addCaption(captionID, authorID string, caption *signaling.Caption, room uint8) CaptionOutcome {
+func (d *draft) addCaption(captionID, authorID string, caption *signaling.Caption, room uint8, speakerNoticeID *uint64) CaptionOutcome {
 	added := Caption{Version: d.roster.version, UnixMs: d.unixMs, ClockLag: d.selectClockLag(caption), SeenVersion: caption.RosterVersion, CaptionMessage: signaling.CaptionMessage{
 		ID: captionID, SpeakerID: caption.SpeakerID, Text: caption.Text, Automatic: caption.AudioFormat != "", Room: room,
 		StartUnixMs: d.getSpeechStart(caption), DurationMs: caption.DurationMs,
 	}}
 	var role signaling.Role
+	noticeVersion := uint64(math.MaxUint64)
 	if speaker := d.findRecord(caption.SpeakerID); speaker.IsListed() && speaker.findRoomAt(d.roster.version) == room {
 		added.Name, role = speaker.Name, speaker.Role
+		// A speaker may have confirmed a previous owner's notice, and one who joins in this draft has JoinVersion 0.
+		if speakerNoticeID != nil && speaker.Session.JoinVersion != 0 {
+			noticeVersion = max(*speakerNoticeID, speaker.Session.JoinVersion, d.roster.captionClock.LoadedVersion)
+		}
 	} else if caption.SpeakerID != "" {
 		return captionOfAbsentSpeaker
 	}
-	added.IsRecorded = room == signaling.MainRoom && d.isSpeechRecorded(role, caption)
+	added.IsRecorded = room == signaling.MainRoom && d.isSpeechRecorded(role, caption, noticeVersion)
 	// The message type has no field that JSON cannot represent.
 	encoded, _ := json.Marshal(LoggedCaption{added.CaptionMessage, added.IsRecorded})
 	d.events = append(d.events, Event{Kind: EventCaption, UnixMs: d.unixMs, LessonID: d.head.Lesson.ID, ParticipantID: added.SpeakerID, ActorID: authorID, Detail: string(encoded)})

@@ -46,11 +46,13 @@ func (d *draft) updateRecordedPeriod(role signaling.Role) {
 
 // isSpeechRecorded reports whether one period of role has all speech of caption, both by the sender's roster versions and by time.
 // The versions miss a change that has not reached the sender, and the times are only as exact as its estimate of the owner's clock.
-func (d *draft) isSpeechRecorded(role signaling.Role, caption *signaling.Caption) bool {
+// The speaker has no notice of the periods that start after noticeVersion.
+func (d *draft) isSpeechRecorded(role signaling.Role, caption *signaling.Caption, noticeVersion uint64) bool {
 	clock, startUnixMs := &d.roster.captionClock, d.getSpeechStart(caption)
 	return slices.ContainsFunc(d.head.getRecordedPeriods(role)[:], func(period RecordedPeriod) bool {
 		endUnixMs := clock.limitToLoadTime(period.EndUnixMs, period.EndVersion)
-		return period.includesVersions(caption) && startUnixMs >= clock.limitToLoadTime(period.StartUnixMs, period.StartVersion) &&
+		return period.StartVersion <= noticeVersion && period.includesVersions(caption) &&
+			startUnixMs >= clock.limitToLoadTime(period.StartUnixMs, period.StartVersion) &&
 			(period.EndUnixMs == 0 || startUnixMs < endUnixMs && startUnixMs+caption.DurationMs <= endUnixMs)
 	})
 }

@@ -30,6 +30,9 @@ type Request struct {
 	Caption *signaling.Caption
 	// IsUntranscribed refuses a Caption whose audio has no transcription, unless an earlier attempt has an outcome.
 	IsUntranscribed bool
+	// SpeakerNoticeID is the last signaling.RecordingNotice that Caption.SpeakerID has confirmed to this owner, or zero.
+	// It is nil if the sender is the speaker, or if that member has no session.
+	SpeakerNoticeID *uint64
 	// LeavesLobby is a Leave that has no effect on a member.
 	LeavesLobby bool
 	// LobbyVersion is the roster version whose lobby signaling.ActionAdmitAll admits.

@@ -42,6 +42,7 @@ type recorderState struct {
 
 // submitToRoster is roster.Submit for a request that may start a recording, which must find capacity first.
 func (m *Meeting) submitToRoster(request *roster.Request, handleError func(*signaling.Error)) {
+	request.SpeakerNoticeID = m.findSpeakerNoticeID(request)
 	submitWithRefusal := func(refusal *signaling.Error) {
 		request.RecordingRefusal = refusal
 		if err := m.roster.Submit(m.now, request); err != nil {

@@ -44,6 +44,17 @@ func (m *Meeting) needsNotice(participant *roster.Participant) bool {
 		m.sessions.byKey[getSessionKey(participant)].confirmedNoticeID != noticeID
 }
 
+// findSpeakerNoticeID returns roster.Request.SpeakerNoticeID.
+func (m *Meeting) findSpeakerNoticeID(request *roster.Request) *uint64 {
+	if request.Caption == nil || request.Caption.SpeakerID == request.ParticipantID {
+		return nil
+	}
+	if speaker := m.roster.FindParticipant(request.Caption.SpeakerID); speaker.IsListed() {
+		return new(m.sessions.byKey[getSessionKey(speaker)].confirmedNoticeID)
+	}
+	return nil
+}
+
 // addJoinNotice completes the answer to the join of participant.
 func (m *Meeting) addJoinNotice(client *Client, participant *roster.Participant, answer *signaling.ServerMessage) {
 	if m.needsNotice(participant) {

@@ -76,3 +76,27 @@ func TestConfirmationInTheFirstBatchOfANewOwnerReachesTheRecorder(t *testing.T) 
 		require.Empty(t, recorder.listPendingIndexes())
 	})
 }
+
+func TestTypedCaptionIsRecordedOnlyAfterItsSpeakerHasTheNotice(t *testing.T) {
+	runScheduledLesson(t, func(t *testing.T, c *fakeCluster) {
+		c.scheduleRecordedLesson()
+		teacher, student := c.addTeacher(), c.addConfirmingStudent("a")
+		recorder := c.addMember(signaling.RecorderID, signaling.RoleRecorder, signaling.MemberState{})
+		typeCaption := func(text, speakerID string) {
+			teacher.requireCode("", signaling.ClientMessage{Caption: &signaling.Caption{Text: text, SpeakerID: speakerID}})
+		}
+		typeCaption("unconfirmed", "a")
+		student.notify(signaling.ClientMessage{ConfirmRecording: student.findNotice()})
+		typeCaption("confirmed", "a")
+		c.addConfirmingStudent("late")
+		typeCaption("joined later", "late")
+		require.Equal(t, []string{"confirmed", "joined later"}, recorder.listCaptionTexts())
+		require.Equal(t, []string{"unconfirmed", "confirmed", "joined later"}, student.listCaptionTexts())
+
+		c.replaceOwner()
+		teacher.resume()
+		recorder.resume()
+		typeCaption("after the takeover", "a")
+		require.Contains(t, recorder.listCaptionTexts(), "after the takeover")
+	})
+}
