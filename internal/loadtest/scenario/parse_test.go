@@ -30,7 +30,8 @@ func listScenarioFiles(t testing.TB) []string {
 	t.Helper()
 	paths, err := filepath.Glob("../../../scenarios/*.yaml")
 	require.NoError(t, err)
-	var scenarioPaths []string
+	scenarioPaths, err := filepath.Glob("../../../scenarios/situations/*.yaml")
+	require.NoError(t, err)
 	for _, path := range paths {
 		if filepath.Base(path) != "defaults.yaml" {
 			scenarioPaths = append(scenarioPaths, path)
