@@ -54,3 +54,16 @@ In three traced runs with 13 keyframes, the extra ones were of two kinds: distan
 Either form changes when viewers start, and so redraws the eight fixed seeds of two shared-link cases, of which each seed must pass. The first then failed `short-queue`, and the second `fifteen-viewers-fit-in-time`. That is no regression: the latter fails 6 of 500 unused seeds with the rule, and 9 without. A threshold above that case's 15 viewers would only serve its seeds. The rule needs those two cases to judge a rate first.
 
 Without it, `forwarder-crash.yaml` passed 3 of 3 further new seeds, each with 12 keyframes.
+
+**A second attempt, also not in use.** On 100 paired unused seeds of three classes of 75, the first frame took 1,250 to 1,255 ms at p99 in every row.
+
+| A newcomer starts at layer 1 | Runs above 12 keyframes | Fixed seeds of existing tests |
+|---|---|---|
+| Only after a wait, as now | 11 | All pass |
+| Whenever a deferred request would wait | 4 | `short-queue` and `near-base-layers` fail |
+| If the source exceeds its sustained rate of keyframes | 5 | `slow-decline` fails; the other tests were stopped then |
+| If it has sent keyframes without a pause for 4 s | 7 | Not run |
+
+On 100 other seeds, the second row took 23 such runs to 4. It is no measurable regression on unused seeds: the cases of five viewers, of fifteen and `near-base-layers` fail 1, 3 and 5 of 100, against 2, 1 and 5. But it redraws the tests' seeds, and loosening those tests was [rejected before](../reviews/media.md). Trying further forms until the seeds pass would select for them. The rule therefore waits for a fix of the rare late downshifts on shared links.
+
+Without it, `forwarder-crash.yaml` passed 2 of 3 seeds from 9750001.

@@ -38,9 +38,23 @@ On real processes, the line of nine members fell to 800 kbps each in 3 seeds. Wi
 
 **Test.** `TestSmallSchoolLineKeepsTheTilesThatFit`, and two cases of `TestFewViewersRecoverOnLinkThatCarriesOnlyBaseLayers` that were expected to fail. On unused seeds, those two still fail in 2 of 6 sets of 8 runs each, against 6 and 3, so their `-rate` variants [keep the mark](../reviews/media.md).
 
+**Tiles that return together.** In both traced failures of a line of nine, the cut of base layers ended while the queue still stood at 40 to 80 ms. The base share exceeds the measured share by 10%, so each viewer added two tiles instead of one. Their keyframes refilled the queue, and a second cut followed. Now only kept tiles get those 10% while the queue of a fall stands.
+
+| Paired unused seeds | Failed runs | Late downshifts |
+|---|---|---|
+| 400 of `line-falls-back.yaml` | 2 → 0 | 8 → 0 |
+| 100 of `far-below-base-layers` | 67 → 53 | 2,179 → 1,580 |
+| 100 of `near-base-layers` | 9 → 5 | 14 → 14 |
+| 100 of `joins-fill-line.yaml` | 3 → 3 | 1 → 1 |
+| 100 each of 5 and of 15 viewers with one tile | 3 → 3 | 15 → 15 |
+
+These include the [two](repairs-lower-estimate.md) [fixes](speech-reserve-suspends-tiles.md) of the estimator. Main tiles on the filling line froze for 2.0 instead of 1.9% of the time. Withholding the 10% also after the queue had drained failed 7 instead of 1 of 200 runs of classes of 4 to 20, and was not kept. The test is `TestTilesReturnWithinTheMeasuredShareWhileTheQueueOfAFallStands`.
+
 ## A provider declines, recovers and falls again
 
 The long suspensions were reproduced with 100 viewers with thumbnails, and [are fixed](shared-link-late-downshift.md#base-layers-after-a-fall): 0 instead of 7 of 50 seeds fail. An earlier scenario of this situation, with 16 of 40 failures, was not kept, and so was not run again.
+
+**Open.** In `provider-declines-twice.yaml`, the second fall goes from 2,500 to 950 kbps in 3 s. 90 of 100 seeds have late downshifts, against 92 before the last fixes, and 18% of all downshifts are late. The listed ones start 1.2 to 1.5 s into that fall and take up to 2.6 s. This is untraced, and counted as [shared-link-late-downshift](shared-link-late-downshift.md), whose attempts concern such steep falls. `TestDownshiftsFollowSecondFallOfProvider` is expected to fail.
 
 ## A household's link halves beside a download
 
@@ -49,6 +63,10 @@ The long suspensions were reproduced with 100 viewers with thumbnails, and [are 
 **Cause.** Nearly all late downshifts have a download's queue of over 400 ms. In the traced one, the layers fitted after 0.5 s, but the queue stayed at 460 to 540 ms for 8 s, so every picture was late. A download that reacts only to loss refills whatever the media releases.
 
 **Partial fix.** Probes took a fifth of the viewer's rate there, although no layer is added above 270 ms. They are no longer sent. On 100 paired seeds, late downshifts fell from 158 to 125 of 2,089.
+
+**Failed attempt.** Only loss shrinks the download's window, so the forwarder padded at half of the capacity above a queue of 375 ms, until the queue overflowed. On 100 paired seeds, late downshifts rose from 121 to 134, although main tiles froze for 6.5 instead of 8.9% of the time. It was not kept.
+
+**Rate.** 69 of 100 seeds fail, with 122 late downshifts of 2,079. With queues of at most 150 instead of 300 ms before the fall, 6 fail, with 5 late downshifts.
 
 ## A large keyframe at 650 kbps
 
@@ -73,3 +91,23 @@ Simulated on seeds 872001 to 872003, after the fixes of [copies](late-downshifts
 | A downshift while the owner is paused | 3 | |
 
 Two builds with [a further rule for newcomers](keyframe-limits-exceeded.md#newcomers-at-a-fresh-keyframe) ran seeds 870001 to 870003. The household failed all six runs, the decline one, and the keyframe one. The others passed; the assembly ran with one of those builds.
+
+## Three new seeds each, on e13e65a5
+
+Simulated. The assembly also has `--cpu-factor 4`.
+
+```sh
+galemeet simulate scenarios/situations/NAME.yaml --packets --seed 9750001 --seed-count 3
+galemeet simulate scenarios/forwarder-crash.yaml --packets --seed 9750001 --seed-count 3
+```
+
+| Scenario | Passed | Failures |
+|---|---|---|
+| `provider-declines-twice` | 0 | 26, 19 and 54 late downshifts. Its second fall is newly written, so the earlier table does not compare |
+| `joins-fill-line` | 3 | None of a promise, but only 53% of one run's sessions are smooth |
+| `line-falls-back` | 3 | |
+| `household-link-halves` | 1 | One late downshift each, at a queue of over 400 ms |
+| `undeclared-assembly` | 3 | |
+| `keyframe-at-650-kbps` | 3 | None, but 12 of 100 other seeds fail |
+| `downshift-during-pause` | 3 | |
+| `forwarder-crash` | 2 | [13 keyframes](keyframe-limits-exceeded.md) |

@@ -86,7 +86,28 @@ The same VM. A temporary tool sampled each vCPU's steal time and the forwarders'
 | Unanswered joins and late first tiles, in 9610011, 16 and 21 | [overload-delays-join-answers](overload-delays-join-answers.md) |
 | 9610006: pictures 0.6 s late on a survivor at 94% | [admission-leaves-no-margin](admission-leaves-no-margin.md#the-failover-raises-the-cost) |
 | 9610027: an address change on a forwarder at 92%, during planned moves | Open: [full-school-hour-freezes](full-school-hour-freezes.md) |
-| 9610033 and 40: the estimate fell to 69 and 73% of a link of 970 and 489 kbps, which suspended a thumbnail. The forwarders ran at 79 and 67%. One in each of 9610005 and 15 looks alike | Open, and counted as [false-suspensions](false-suspensions.md). Why the estimate fell is untraced |
+| 9610033 and 40: the estimate fell to 69 and 73% of a link of 970 and 489 kbps, which suspended a thumbnail. The forwarders ran at 79 and 67%. One in each of 9610005 and 15 looks alike | Probably [speech-reserve-suspends-tiles](speech-reserve-suspends-tiles.md), which a later trace shows with the same effect |
 | 9620003: one late downshift. 9620005: refusals, a cohort that was 91% smooth, and a first frame after 1.67 s at p99 | Untraced. Neither is a safety violation |
 | 9610011: thumbnails in one class had no picture for 20 s | Untraced, and not seen again |
 | Check 4, in both collapses of 4cab3940 only: a client got an older epoch | Probably [replaced-owner-sends-older-epoch](replaced-owner-sends-older-epoch.md), which is fixed |
+
+## School hours with more narrow links
+
+The same type of VM, with a temporary log of each allocation below 2,400 kbps. In the first twelve runs, 50% instead of 20% of the members had steps, and to 400 to 1,400 kbps instead of up to 2,500.
+
+| Build | Scale | Seeds | Viewers per core | Refused, % | Violations | Wait, s |
+|---|---|---|---|---|---|---|
+| e29937d4, more narrow links | 6.5 | 9700001 to 9700006 | 559, 584, 583, 632, 621, 640 | 29, 25, 28, 23, 17, 19 | One each in four runs | 15, 3, 2, 1, 1, 1 |
+| The same with the fixes up to cb2c05c6 | 6.5 | 9700007 to 9700012 | 430, 559, 504, 684, 703, 684 | 34, 29, 35, 15, 10, 11 | None | 439, 270, 280, 1, 1, 1 |
+| e13e65a5, unchanged scenario | 4.5 | 9700015, 9700018 | 512, 534 | 0 | None; both pass | 1, 1 |
+| | 6.5 | 9700014, 9700017 | 639, 648 | 16, 16 | None | 1, 1 |
+| | 13 | 9700013, 9700016 | 603, 618 | 58, 59 | 62 in the first, none in the second | 3, 1 |
+
+| Violations | Cause |
+|---|---|
+| 9700002: a thumbnail froze for 0.2 s | [speech-reserve-suspends-tiles](speech-reserve-suspends-tiles.md) |
+| 9700004 and 9700006: a downshift of 2.3 and 4.5 s | [repairs-lower-estimate](repairs-lower-estimate.md) |
+| 9700001, and two in 9700013: layers of 567 kbps on links of 560 to 566 kbps (check 12) | Open, as [sent-layers-exceed-link](sent-layers-exceed-link.md). In the traced one, three tiles of 508 kbps fitted only without speech |
+| 9700013: 58 freezes (check 9) and two late downshifts. In the two printed freezes, one source of a lecture gave no picture for 6 s from 74.5 s, on two forwarders at 79 and 84% | **Open and untraced.** The source sent 180 pictures, the tiles were not suspended, and there was no new transport or epoch. It resembles 9610011. A guess is a late change of speaker. No test reproduces it |
+
+The simulator did not show the last row in four school hours at scale 0.5, which have no overload.

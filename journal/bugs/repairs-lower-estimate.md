@@ -16,7 +16,7 @@ Simulated, on 100 paired unused seeds with 54 links each that fall to 470 to 490
 | Every repair | 74 |
 | **Also RTCP in an own queue** | 26 |
 
-Late downshifts are too rare there to compare: 1 in 26,000 before.
+Late downshifts are too rare there to compare: 1 in 20,500 before.
 
 **Cost.** None was measured. With all three changes to the estimator and the groups, 100 paired seeds of the household link had 122 instead of 121 late downshifts, and the keyframe at 650 kbps failed 12 instead of 11.
 

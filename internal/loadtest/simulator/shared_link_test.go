@@ -6,6 +6,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/loadtest/checker"
+	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
+	"github.com/galewood-learning/galemeet/internal/loadtest/simulator"
 )
 
 // A wrong share of the base layers causes both: a suspended reference tile also delays a downshift.
@@ -84,5 +90,18 @@ link_changes: [{type: shared_capacity_curve, target: 'provider:degraded', kbps_p
 			name: "near-base-layers", scenario: buildDecline(22, "[[5, 1700], [18, 900]]"),
 			seedCount: 4 * knownBugSeedCount, knownBug: "shared-link-freezes", failurePattern: wrongSharePattern,
 		},
+	})
+}
+
+func TestDownshiftsFollowSecondFallOfProvider(t *testing.T) {
+	t.Parallel()
+	runWithKnownBug(t, "shared-link-late-downshift", "time until the layers fit", func(t *testing.T) {
+		loaded, err := scenario.Load("../../../scenarios/situations/provider-declines-twice.yaml")
+		require.NoError(t, err)
+		for offset := range uint64(knownBugSeedCount) {
+			result := runPackets(t, simulator.Options{Scenario: loaded, Seed: *seed + offset}, t.TempDir())
+			requireCorrectDelivery(t, result)
+			require.Empty(t, result.Checks[checker.CheckLayerFit-1].Examples)
+		}
 	})
 }
