@@ -109,7 +109,7 @@ func newRestoreCommand() *cobra.Command {
 	flags.StringVar(&options.DataDirectory, "data-directory", "", "data directory of that global controller")
 	newGenerationFinder := addMinGenerationFlag(command)
 	skipsHistory := flags.Bool("skip-history", false, "restore only the store, and leave the history database as it is")
-	continuesHistory := flags.Bool("continue-history", false, "confirm that no other cluster will use the history in PostgreSQL, as the original one would after a rehearsal")
+	continuesHistory := flags.Bool("continue-history", false, "at other addresses than the backup's, confirm that no other cluster will use the history in PostgreSQL")
 	flags.BoolVar(&options.KeepsAPITokens, "keep-api-tokens", false, "keep earlier tokens valid; only the history database and running gateways know the revocations after the backup")
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	cobra.CheckErr(command.MarkFlagRequired("data-directory"))
@@ -121,7 +121,7 @@ func newRestoreCommand() *cobra.Command {
 		defer environment.Close()
 		options.BackupPath, options.FindMinGeneration = arguments[0], newGenerationFinder(environment.Config)
 		if !*continuesHistory {
-			options.CheckDatabase = func(ctx context.Context) error { return historybackup.RequireEmptyServer(ctx, environment.Config) }
+			options.CheckRelocation = func(ctx context.Context) error { return historybackup.RequireUnusedServer(ctx, environment.Config) }
 		}
 		options.FindEnds = func(ctx context.Context, lessons []events.RunningLesson) ([]events.LessonEnd, error) {
 			return historybackup.FindEnds(ctx, environment.Config, lessons)

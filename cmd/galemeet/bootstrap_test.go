@@ -116,7 +116,7 @@ func TestBootstrapOnEmptyHostRepeatsNoVersionAndRevokesEarlierTokens(t *testing.
 	}
 }
 
-func TestRestoreRefusesDatabaseOfStoppedCluster(t *testing.T) {
+func TestRestoreAtOtherAddressesRefusesDatabaseOfStoppedCluster(t *testing.T) {
 	original, rehearsal, server := nodetest.NewCluster(t, 3, "north"), nodetest.NewCluster(t, 3, "north"), databasetest.StartPostgreSQL(t)
 	runCommand := func(cluster *config.Cluster, arguments string) (string, error) {
 		cluster.History = server.GetCluster().History
@@ -142,19 +142,8 @@ func TestRestoreRefusesDatabaseOfStoppedCluster(t *testing.T) {
 		require.ErrorContains(t, err, "--continue-history")
 		require.NoDirExists(t, filepath.Join(directory, "member"))
 	}
-	_, err = runCommand(rehearsal, restoreArguments+directory+" --continue-history")
+	_, err = runCommand(original, restoreArguments+t.TempDir())
 	require.NoError(t, err)
-	// A copy of the hosts has the backup's addresses. Its data directory is empty in the first iteration, and has a store in the second.
-	directory = t.TempDir()
-	for range 2 {
-		_, err = runCommand(original, restoreArguments+directory)
-		require.ErrorContains(t, err, "--continue-history")
-		_, err = runCommand(original, restoreArguments+directory+" --continue-history")
-		require.NoError(t, err)
-	}
-	server.Kill()
-	_, err = runCommand(original, restoreArguments+directory+" --min-generation 9")
-	require.ErrorContains(t, err, "--continue-history")
-	_, err = runCommand(original, restoreArguments+directory+" --min-generation 9 --continue-history")
+	_, err = runCommand(rehearsal, restoreArguments+directory+" --continue-history")
 	require.NoError(t, err)
 }

@@ -90,10 +90,9 @@ func TestUpgradeFromFormat3AndRollback(t *testing.T) {
 		require.Contains(t, string(output), "store is unavailable")
 		require.Equal(t, expected, c.readHistoryOutput(t))
 
-		flagsByBinary := map[string][]string{binary: {"--continue-history"}}
 		for _, restoringBinary := range []string{binary, releaseBinary} {
 			c.binary = restoringBinary
-			c.restoreBackup(t, backupPath, flagsByBinary[restoringBinary]...)
+			c.restoreBackup(t, backupPath)
 			restartCluster(restoringBinary)
 			require.Equal(t, expected, c.readHistoryOutput(t))
 		}

@@ -89,7 +89,7 @@ func (c *historyCluster) restoreBackup(t *testing.T, backupPath string, whileSto
 	processes := append(c.SelectRole(pki.RoleGlobalController), c.SelectRole(pki.RoleGateway)...)
 	localcluster.KillAll(processes)
 	whileStopped()
-	c.runCommand(t, "restore", backupPath, "--name", processes[0].Name, "--data-directory", processes[0].DataDirectory, "--keep-api-tokens", "--continue-history")
+	c.runCommand(t, "restore", backupPath, "--name", processes[0].Name, "--data-directory", processes[0].DataDirectory, "--keep-api-tokens")
 	startProcesses(t, processes...)
 }
 

@@ -327,7 +327,7 @@ func (t *interfaceTimer) timeFleet() {
 	t.measure("galemeet restore", 1, func(int) string {
 		localcluster.KillAll(t.Processes)
 		target := t.SelectRole(pki.RoleGlobalController)[0]
-		output, err := exec.CommandContext(t.b.Context(), t.binary, "restore", backupPath, "--continue-history", "--name", target.Name, "--data-directory", target.DataDirectory,
+		output, err := exec.CommandContext(t.b.Context(), t.binary, "restore", backupPath, "--name", target.Name, "--data-directory", target.DataDirectory,
 			"--keep-api-tokens", "--config", unshardedPath).CombinedOutput()
 		require.NoError(t.b, err, "%s", output)
 		return ""

@@ -10,6 +10,6 @@
 
 **Rejected.** On paper: comparing the clusters' certificate authorities. The URL is among the secrets, so a second cluster usually gets it with a copy of them all.
 
-**Cost.** One flag after the loss of every disk and process. [`restore` needs it too](rehearsal-takes-stopped-database.md).
+**Cost.** One flag after the loss of every disk and process. `restore` cannot tell a rehearsal from a recovery, and still refuses only the database of a running store.
 
 **Test.** `TestBootstrapRefusesDatabaseOfStoppedCluster`.

@@ -6,10 +6,12 @@
 
 **Cause.** `restore` refused only a database with a heartbeat.
 
-**Fix.** Every restore of the global controllers needs `--continue-history` beside a PostgreSQL database that has events or cannot be read.
+**Fix.** It also refuses a used one if no global controller has an address of the backup's, and neither the data directory nor a zone controller has known a store. `--continue-history` confirms a real move, or a copy of the database.
 
-**Failed attempt.** Requiring the flag only on empty disks at other addresses than the backup's. A rehearsal on a copy of the hosts has the same addresses and disks, and took the database. With `--min-generation`, so did one that could not yet reach it.
+**Failed attempt.** Requiring the flag for every restore beside PostgreSQL. That refused the released `restore` command, and a flag that stands in every runbook is also in the rehearsal's, so it protected nothing. It was reverted.
 
-**Cost.** One flag for each restore beside PostgreSQL.
+**Open.** A restore at the backup's own addresses is the documented replacement of lost machines, and nothing tells a rehearsal from it.
 
-**Test.** `TestRestoreRefusesDatabaseOfStoppedCluster`.
+**Cost.** One flag for a restore at other addresses.
+
+**Test.** `TestRestoreAtOtherAddressesRefusesDatabaseOfStoppedCluster`.

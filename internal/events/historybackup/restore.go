@@ -34,30 +34,17 @@ func FindMinGeneration(ctx context.Context, cluster *config.Cluster, requested u
 	return max(requested, lastGeneration+1), runningErr
 }
 
-var errUsedServer = errors.New("the database in history.database_url_file has the history of an earlier store; give a new cluster or a rehearsal its own database, " +
-	"or pass --continue-history if this cluster replaces that store, or if the database is a copy")
-
-// RequireEmptyServer returns an error if cluster selects a PostgreSQL database that cannot be read or has events. They may be those of another,
-// stopped cluster: a copy of its hosts has the same addresses, secrets and disks.
-func RequireEmptyServer(ctx context.Context, cluster *config.Cluster) error {
+// RequireUnusedServer returns an error if cluster selects a PostgreSQL database with events, which may be those of another, stopped cluster.
+// It accepts one that cannot be read, because that of a new cluster may start later.
+func RequireUnusedServer(ctx context.Context, cluster *config.Cluster) error {
 	if cluster.History.DatabaseURLFile == "" {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	content, err := readContent(ctx, cluster)
-	if len(content.Positions) > 0 {
-		return errUsedServer
-	} else if err != nil {
-		return fmt.Errorf("the database in history.database_url_file cannot be read; pass --continue-history if no other cluster will use it: %w", err)
-	}
-	return nil
-}
-
-// RequireUnusedServer is RequireEmptyServer that accepts a database that cannot be read, because that of a new cluster may start later.
-func RequireUnusedServer(ctx context.Context, cluster *config.Cluster) error {
-	if err := RequireEmptyServer(ctx, cluster); errors.Is(err, errUsedServer) {
-		return err
+	if content, _ := readContent(ctx, cluster); len(content.Positions) > 0 {
+		return errors.New("the database in history.database_url_file has the history of an earlier store; give a new cluster or a rehearsal its own database, " +
+			"or pass --continue-history if this cluster has lost that store, or if the database is a copy")
 	}
 	return nil
 }

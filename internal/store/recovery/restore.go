@@ -52,8 +52,9 @@ type RestoreOptions struct {
 	// KeepsAPITokens leaves the API tokens valid that the backup does not list as revoked. By default all
 	// earlier ones are revoked, because nothing records which of them were revoked after the backup.
 	KeepsAPITokens bool
-	// CheckDatabase, which may be nil, can refuse the history database to the restored store. The restore of a shard does not call it.
-	CheckDatabase func(context.Context) error
+	// CheckRelocation, which may be nil, can refuse a restore that may be a copy of a cluster that still exists: no global controller
+	// has an address of the backup's, and neither the data directory nor a running zone controller has known a store.
+	CheckRelocation func(context.Context) error
 	// FindEnds, which may be nil, selects the lessons of the backup that the restore ends again.
 	FindEnds EndFinder
 	// RestoreHistory, which may be nil, is the last step that can refuse the restore. databaseID names the database that the backup has attached.
@@ -116,13 +117,10 @@ func Restore(ctx context.Context, environment *node.Environment, options Restore
 		}
 	}
 	minGeneration := max(requestedGeneration, previous.currentTerm>>generationTermShift+1)
+	var mayBeCopy bool
 	if shardNumber == sharding.GlobalGroup {
-		minGeneration = max(minGeneration, findVoterGeneration(ctx, environment)+1)
-	}
-	if shardNumber == sharding.GlobalGroup && options.CheckDatabase != nil {
-		if err := options.CheckDatabase(ctx); err != nil {
-			return 0, err
-		}
+		voterGeneration := findVoterGeneration(ctx, environment)
+		minGeneration, mayBeCopy = max(minGeneration, voterGeneration+1), voterGeneration == 0 && previous.currentTerm == 0
 	}
 	if err := advanceRevision(directory.getDatabasePath(stagingDirectory), time.Now()); err != nil {
 		return 0, err
@@ -132,6 +130,11 @@ func Restore(ctx context.Context, environment *node.Environment, options Restore
 		backupRevision = keys.Rev()
 		if err := restoreShardRecords(ctx, keys, cluster, shardNumber); err != nil {
 			return err
+		}
+		if mayBeCopy && options.CheckRelocation != nil && hasOnlyOtherControllers(ctx, keys, &cluster.Topology) {
+			if err := options.CheckRelocation(ctx); err != nil {
+				return err
+			}
 		}
 		if err := repeatEnds(ctx, environment.Logger, keys, options.FindEnds); err != nil {
 			return err
