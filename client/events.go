@@ -138,6 +138,8 @@ type PictureEvent struct {
 type AudioEvent struct {
 	SourceID signaling.SourceID
 	AudioFrame
+	// AfterGap means that the source's previous packet is not delivered. It was lost, or the source was not among the loudest.
+	AfterGap bool
 }
 
 // ClosedEvent is the last event of a session. Cause is nil after an acknowledged leave or Engine.Close.

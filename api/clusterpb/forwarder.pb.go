@@ -1563,6 +1563,7 @@ type Event struct {
 	//	*Event_LayoutState
 	//	*Event_FeedbackTimeout
 	//	*Event_ConsentFailure
+	//	*Event_UplinkOutage
 	Kind isEvent_Kind `protobuf_oneof:"kind"`
 	// With feedback_timeout: how long the media has been unanswered.
 	UnansweredMs  uint32 `protobuf:"varint,42,opt,name=unanswered_ms,json=unansweredMs,proto3" json:"unanswered_ms,omitempty"`
@@ -1720,6 +1721,15 @@ func (x *Event) GetConsentFailure() *TransportKey {
 	return nil
 }
 
+func (x *Event) GetUplinkOutage() *TransportKey {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_UplinkOutage); ok {
+			return x.UplinkOutage
+		}
+	}
+	return nil
+}
+
 func (x *Event) GetUnansweredMs() uint32 {
 	if x != nil {
 		return x.UnansweredMs
@@ -1777,6 +1787,12 @@ type Event_ConsentFailure struct {
 	ConsentFailure *TransportKey `protobuf:"bytes,43,opt,name=consent_failure,json=consentFailure,proto3,oneof"`
 }
 
+type Event_UplinkOutage struct {
+	// A teacher's uplink has lost 0.5 s of audio, or has been silent for 5 s with a microphone or a screen on.
+	// The event is repeated every second while the silence lasts.
+	UplinkOutage *TransportKey `protobuf:"bytes,44,opt,name=uplink_outage,json=uplinkOutage,proto3,oneof"`
+}
+
 func (*Event_Refusal) isEvent_Kind() {}
 
 func (*Event_MeetingSynced) isEvent_Kind() {}
@@ -1798,6 +1814,8 @@ func (*Event_LayoutState) isEvent_Kind() {}
 func (*Event_FeedbackTimeout) isEvent_Kind() {}
 
 func (*Event_ConsentFailure) isEvent_Kind() {}
+
+func (*Event_UplinkOutage) isEvent_Kind() {}
 
 type MeetingSynced struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2455,7 +2473,7 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x0eSourcePosition\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\rR\bsourceId\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"\x0e\n" +
-	"\fCloseMeeting\"\x80\a\n" +
+	"\fCloseMeeting\"\xca\a\n" +
 	"\x05Event\x12\x1d\n" +
 	"\n" +
 	"meeting_id\x18\x01 \x01(\tR\tmeetingId\x12\x1d\n" +
@@ -2473,7 +2491,8 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"handedOver\x12E\n" +
 	"\flayout_state\x18\x1e \x01(\v2 .galemeet.cluster.v1.LayoutStateH\x00R\vlayoutState\x12N\n" +
 	"\x10feedback_timeout\x18) \x01(\v2!.galemeet.cluster.v1.TransportKeyH\x00R\x0ffeedbackTimeout\x12L\n" +
-	"\x0fconsent_failure\x18+ \x01(\v2!.galemeet.cluster.v1.TransportKeyH\x00R\x0econsentFailure\x12#\n" +
+	"\x0fconsent_failure\x18+ \x01(\v2!.galemeet.cluster.v1.TransportKeyH\x00R\x0econsentFailure\x12H\n" +
+	"\ruplink_outage\x18, \x01(\v2!.galemeet.cluster.v1.TransportKeyH\x00R\fuplinkOutage\x12#\n" +
 	"\runanswered_ms\x18* \x01(\rR\funansweredMsB\x06\n" +
 	"\x04kindJ\x04\b\x11\x10\x12\"R\n" +
 	"\rMeetingSynced\x12A\n" +
@@ -2609,21 +2628,22 @@ var file_galemeet_cluster_v1_forwarder_proto_depIdxs = []int32{
 	24, // 39: galemeet.cluster.v1.Event.layout_state:type_name -> galemeet.cluster.v1.LayoutState
 	3,  // 40: galemeet.cluster.v1.Event.feedback_timeout:type_name -> galemeet.cluster.v1.TransportKey
 	3,  // 41: galemeet.cluster.v1.Event.consent_failure:type_name -> galemeet.cluster.v1.TransportKey
-	3,  // 42: galemeet.cluster.v1.MeetingSynced.transports:type_name -> galemeet.cluster.v1.TransportKey
-	21, // 43: galemeet.cluster.v1.Admitted.candidates:type_name -> galemeet.cluster.v1.Candidate
-	3,  // 44: galemeet.cluster.v1.TransportState.transport:type_name -> galemeet.cluster.v1.TransportKey
-	9,  // 45: galemeet.cluster.v1.TransportState.association:type_name -> galemeet.cluster.v1.Association
-	3,  // 46: galemeet.cluster.v1.ViewerStatus.transport:type_name -> galemeet.cluster.v1.TransportKey
-	12, // 47: galemeet.cluster.v1.ViewerStatus.tiles:type_name -> galemeet.cluster.v1.Tile
-	3,  // 48: galemeet.cluster.v1.LayoutState.transport:type_name -> galemeet.cluster.v1.TransportKey
-	3,  // 49: galemeet.cluster.v1.LayerDemand.transport:type_name -> galemeet.cluster.v1.TransportKey
-	0,  // 50: galemeet.cluster.v1.Forwarder.Control:input_type -> galemeet.cluster.v1.CommandBatch
-	1,  // 51: galemeet.cluster.v1.Forwarder.Control:output_type -> galemeet.cluster.v1.EventBatch
-	51, // [51:52] is the sub-list for method output_type
-	50, // [50:51] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	3,  // 42: galemeet.cluster.v1.Event.uplink_outage:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 43: galemeet.cluster.v1.MeetingSynced.transports:type_name -> galemeet.cluster.v1.TransportKey
+	21, // 44: galemeet.cluster.v1.Admitted.candidates:type_name -> galemeet.cluster.v1.Candidate
+	3,  // 45: galemeet.cluster.v1.TransportState.transport:type_name -> galemeet.cluster.v1.TransportKey
+	9,  // 46: galemeet.cluster.v1.TransportState.association:type_name -> galemeet.cluster.v1.Association
+	3,  // 47: galemeet.cluster.v1.ViewerStatus.transport:type_name -> galemeet.cluster.v1.TransportKey
+	12, // 48: galemeet.cluster.v1.ViewerStatus.tiles:type_name -> galemeet.cluster.v1.Tile
+	3,  // 49: galemeet.cluster.v1.LayoutState.transport:type_name -> galemeet.cluster.v1.TransportKey
+	3,  // 50: galemeet.cluster.v1.LayerDemand.transport:type_name -> galemeet.cluster.v1.TransportKey
+	0,  // 51: galemeet.cluster.v1.Forwarder.Control:input_type -> galemeet.cluster.v1.CommandBatch
+	1,  // 52: galemeet.cluster.v1.Forwarder.Control:output_type -> galemeet.cluster.v1.EventBatch
+	52, // [52:53] is the sub-list for method output_type
+	51, // [51:52] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_forwarder_proto_init() }
@@ -2654,6 +2674,7 @@ func file_galemeet_cluster_v1_forwarder_proto_init() {
 		(*Event_LayoutState)(nil),
 		(*Event_FeedbackTimeout)(nil),
 		(*Event_ConsentFailure)(nil),
+		(*Event_UplinkOutage)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -98,7 +98,7 @@ type NoticeProgress struct {
 	Confirmed []uint32 `json:"confirmed,omitempty"`
 }
 
-// PublisherFailover tells the recorder that members have lost their forwarder, and with it their latest speech or screen.
+// PublisherFailover tells the recorder that members have lost their forwarder or their path to it, and with it their latest speech or screen.
 type PublisherFailover struct {
 	MemberIndexes []uint32 `json:"member_indexes"`
 }

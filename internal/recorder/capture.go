@@ -24,6 +24,7 @@ const (
 type capture struct {
 	scope signaling.RecordingScope
 	selection
+	outageTracker
 	// header describes the next segment, without its end and content.
 	header recording.SegmentHeader
 	// participantIDs has everybody of whom media was captured.
@@ -43,7 +44,7 @@ type capture struct {
 
 func newCapture(scope signaling.RecordingScope, session uint64, startTime time.Time) *capture {
 	c := &capture{scope: scope, header: recording.SegmentHeader{Session: session, SessionStartUnixMs: startTime.UnixMilli()}, clocks: sourceClocks{bySource: map[signaling.SourceID]*sourceClock{}}}
-	c.permittedIDs, c.speechEndTimes = map[uint32]string{}, map[uint32]time.Duration{}
+	c.permittedIDs, c.speechEndTimes, c.outageTracker = map[uint32]string{}, map[uint32]time.Duration{}, newOutageTracker()
 	for _, name := range []recording.TrackName{recording.TrackScreen, recording.TrackFirstCamera, recording.TrackSecondCamera} {
 		c.videoTracks = append(c.videoTracks, &videoTrack{Track: recording.Track{Name: name}})
 	}
@@ -60,6 +61,7 @@ func (c *capture) acceptFrame(now time.Duration, source signaling.SourceID, time
 	c.addParticipant(participantID)
 	c.lastMediaMs = now.Milliseconds()
 	c.endSilence(now, source.GetMemberIndex())
+	c.endOutage(now, source.GetMemberIndex())
 	return c.clocks.computeTimeMs(now, source, timestamp), true
 }
 
@@ -83,8 +85,7 @@ func (c *capture) addPicture(now time.Duration, event *client.PictureEvent) (nee
 		return false
 	}
 	timeMs, isPermitted := c.acceptFrame(now, event.SourceID, event.Timestamp)
-	// A screen has no pictures while its content stays the same.
-	if event.Keyframe && track.Name != recording.TrackScreen && track.hasOpenSpan() && timeMs-track.lastPictureMs >= minFreezeMs {
+	if intervalMs := timeMs - track.lastPictureMs; track.isCameraRunning() && (event.Keyframe && intervalMs >= minFreezeMs || intervalMs >= cameraTimeout.Milliseconds()) {
 		c.freezes = append(c.freezes, recording.Span{StartMs: track.lastPictureMs, EndMs: timeMs})
 	}
 	return isPermitted && track.addPicture(now, timeMs, &event.Picture)
@@ -92,7 +93,10 @@ func (c *capture) addPicture(now time.Duration, event *client.PictureEvent) (nee
 
 func (c *capture) addAudio(now time.Duration, event *client.AudioEvent) {
 	timeMs, isPermitted := c.acceptFrame(now, event.SourceID, event.Timestamp)
-	if !isPermitted {
+	if isPermitted {
+		c.markLostAudio(timeMs, event)
+	}
+	if c.audioArrivalTimes[event.SourceID.GetMemberIndex()] = now; !isPermitted {
 		return
 	}
 	c.observeSpeech(now, event.SourceID.GetMemberIndex(), event.Level)
@@ -134,6 +138,7 @@ func (c *capture) takeDueSegment(mediaTime time.Duration) *recording.SegmentHead
 func (c *capture) takeLastSegment(endTime time.Duration, isFinal bool) *recording.SegmentHeader {
 	endMs := endTime.Milliseconds()
 	for _, track := range c.videoTracks {
+		c.markFrozenCamera(endTime, track)
 		if last := track.frames.discardLaterArrivals(endTime); last != nil {
 			endMs = max(endMs, last.TimeMs+1)
 		}

@@ -33,8 +33,9 @@ func (c *capture) endSilence(now time.Duration, memberIndex uint32) {
 }
 
 // discardConfirmedSilences relies on the owner, which reports each failover before it answers a later check.
+// A forwarder reports lost packets only when the next one arrives, which the recorder may get earlier by maxJitter.
 func (c *capture) discardConfirmedSilences(confirmedTime time.Duration) {
-	c.recentSilences = slices.DeleteFunc(c.recentSilences, func(silence memberSilence) bool { return silence.EndMs <= confirmedTime.Milliseconds() })
+	c.recentSilences = slices.DeleteFunc(c.recentSilences, func(silence memberSilence) bool { return silence.EndMs <= (confirmedTime - maxJitter).Milliseconds() })
 }
 
 // observePublisherFailovers marks the silences of each member within the scope. If the owner has failed too, the member's media may have returned before the report.
@@ -50,7 +51,7 @@ func (c *capture) observePublisherFailovers(now time.Duration, memberIndexes []u
 			}
 		}
 		if span := c.getCurrentSilence(now, index); len(c.freezes) == previousCount || span.EndMs-span.StartMs >= minFreezeMs {
-			c.freezes = append(c.freezes, span)
+			c.freezes, c.outageEndsMs[index] = append(c.freezes, span), span.EndMs
 		}
 	}
 }

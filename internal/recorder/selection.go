@@ -33,22 +33,24 @@ type selection struct {
 	hasNewSources bool
 }
 
-// selectSources follows a change of the roster or of the speaker. It keeps and reorders members.
+// selectSources follows a change of the roster or of the speaker. It modifies members.
 func (c *capture) selectSources(now time.Duration, members []signaling.Member, speaker signaling.Speaker) {
 	members = slices.DeleteFunc(members, func(member signaling.Member) bool {
 		return member.Room != signaling.MainRoom || !c.scope.IncludesRole(member.Role)
 	})
-	clear(c.permittedIDs)
+	previousIDs := c.permittedIDs
+	c.permittedIDs = make(map[uint32]string, len(members))
 	for _, member := range members {
 		c.permittedIDs[member.Index] = member.ID
 	}
-	members = slices.DeleteFunc(members, func(member signaling.Member) bool { return !member.Camera && !member.Screen })
+	videoMembers := slices.DeleteFunc(slices.Clone(members), func(member signaling.Member) bool { return !member.Camera && !member.Screen })
 	getRank := func(member signaling.Member) int {
 		return slices.Index([]bool{member.Spotlighted, member.Index == speaker.Current, member.Role == signaling.RoleTeacher, member.Index == speaker.Previous, true}, true)
 	}
-	slices.SortStableFunc(members, func(a, b signaling.Member) int { return cmp.Compare(getRank(a), getRank(b)) })
-	c.videoMembers, c.speaker = members, speaker
+	slices.SortStableFunc(videoMembers, func(a, b signaling.Member) int { return cmp.Compare(getRank(a), getRank(b)) })
+	c.videoMembers, c.speaker = videoMembers, speaker
 	c.assignVideoTracks(now)
+	c.observeMembers(now, previousIDs, members)
 }
 
 // observeNotices takes progress, whose field Pending is set if isComplete. A confirmation holds for the whole session.
@@ -104,8 +106,8 @@ func (c *capture) assignVideoTracks(now time.Duration) {
 			cameras = append(cameras, signaling.MakeSourceID(member.Index, signaling.SourceCamera))
 		}
 	}
-	assignSources(now, c.videoTracks[:1], screens)
-	assignSources(now, c.videoTracks[1:], cameras)
+	c.assignSources(now, c.videoTracks[:1], screens)
+	c.assignSources(now, c.videoTracks[1:], cameras)
 	c.hasNewSources = true
 }
 
@@ -124,9 +126,10 @@ func (c *capture) takeSubscriptions() (subscriptions []client.Subscription, mayD
 }
 
 // assignSources keeps each source on its track. sources is no longer than tracks.
-func assignSources(now time.Duration, tracks []*videoTrack, sources []signaling.SourceID) {
+func (c *capture) assignSources(now time.Duration, tracks []*videoTrack, sources []signaling.SourceID) {
 	for _, track := range tracks {
 		if !slices.Contains(sources, track.source) {
+			c.markFrozenCamera(now, track)
 			track.setSource(now.Milliseconds(), 0)
 		}
 	}

@@ -27,12 +27,18 @@ type videoTrack struct {
 	merger vp9.LayerMerger
 	// nextMs is the earliest time of the next picture, and lastPictureMs the time of the previous one.
 	nextMs, lastPictureMs int64
+	lastArrivalTime       time.Duration
 	// pictureCount counts from the last keyframe. It is zero while the track waits for one.
 	pictureCount int
 }
 
 func (t *videoTrack) hasOpenSpan() bool {
 	return len(t.Spans) > 0 && t.Spans[len(t.Spans)-1].EndMs == openEndMs
+}
+
+// isCameraRunning reports whether a next picture is due. A screen has no pictures while its content stays the same.
+func (t *videoTrack) isCameraRunning() bool {
+	return t.Name != recording.TrackScreen && t.hasOpenSpan()
 }
 
 // setSource takes zero for no source.
@@ -62,7 +68,7 @@ func (t *videoTrack) addPicture(now time.Duration, timeMs int64, picture *client
 	}
 	t.IncludeSize(size.Width, size.Height)
 	t.frames = append(t.frames, queuedFrame{webm.Frame{TimeMs: timeMs, IsKeyframe: picture.Keyframe, Data: superframe}, now})
-	t.nextMs, t.lastPictureMs = timeMs+1, timeMs
+	t.nextMs, t.lastPictureMs, t.lastArrivalTime = timeMs+1, timeMs, now
 	t.pictureCount++
 	return t.pictureCount >= keyframePictureCount
 }

@@ -200,10 +200,11 @@ func (x *Index) addSegment(segment *SegmentHeader) {
 
 // addFreeze merges the freezes that one failure has caused in several tracks.
 func (x *Index) addFreeze(startMs, endMs int64) {
-	if lastIndex := len(x.Gaps) - 1; lastIndex >= 0 {
-		if last := x.Gaps[lastIndex]; last.Cause == GapFreeze && startMs <= last.TimeMs+last.DurationMs {
-			startMs, endMs, x.Gaps = min(startMs, last.TimeMs), max(endMs, last.TimeMs+last.DurationMs), x.Gaps[:lastIndex]
+	for _, last := range slices.Backward(x.Gaps) {
+		if last.Cause != GapFreeze || startMs > last.TimeMs+last.DurationMs {
+			break
 		}
+		startMs, endMs, x.Gaps = min(startMs, last.TimeMs), max(endMs, last.TimeMs+last.DurationMs), x.Gaps[:len(x.Gaps)-1]
 	}
 	x.Gaps = append(x.Gaps, Gap{GapFreeze, startMs, endMs - startMs})
 }

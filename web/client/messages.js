@@ -396,7 +396,7 @@
  */
 
 /**
- * PublisherFailover tells the recorder that members have lost their forwarder, and with it their latest speech or screen.
+ * PublisherFailover tells the recorder that members have lost their forwarder or their path to it, and with it their latest speech or screen.
  * @typedef {object} PublisherFailover
  * @property {number[]} member_indexes
  */

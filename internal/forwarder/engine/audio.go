@@ -49,7 +49,9 @@ func (u *uplink) observeAudio(packet *packetlog.Packet) {
 			if pause := packet.ArrivalTime - a.lastArrivalTime - step; pause >= minAudioPause {
 				a.timestampOffset += log.ConvertToTicks(pause.Round(audioFrameDuration))
 			}
-			u.countAudioLoss(packet.Sequence - log.GetNextSequence())
+			gapLength := packet.Sequence - log.GetNextSequence()
+			u.countAudioLoss(gapLength)
+			u.observeAudioGap(gapLength)
 		}
 		a.lastArrivalTime, a.lastTimestamp = packet.ArrivalTime, packet.Timestamp
 	}

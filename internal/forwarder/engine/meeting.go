@@ -132,6 +132,7 @@ func (m *meeting) runMaintenance() {
 	isOwnerless := m.state.HasOwner != nil && !m.state.HasOwner()
 	for _, session := range m.listSessions() {
 		session.checkSilence()
+		session.checkUplinkOutage()
 		session.feedbackMonitor.checkFeedbackTimeout()
 		if session.slotStatus.setActive(isOwnerless); isOwnerless {
 			session.viewing.followSpeaker()

@@ -52,6 +52,8 @@ type publishing struct {
 	uplinkPointers [maxUplinkCount]*uplink
 	uplinkStorage  [maxUplinkCount]uplink
 	recorder       twcc.Recorder
+	// outageReportTime is that of the latest reportUplinkOutage.
+	outageReportTime time.Duration
 }
 
 // uplink is one source, or one of its simulcast encodings, as its publisher sends it.

@@ -52,6 +52,8 @@ type Effects struct {
 	Messages   []MemberMessage
 	// Speakers has the member index of each new dominant speaker.
 	Speakers []uint32
+	// UplinkOutages has the member index of each teacher whose media does not reach its forwarder.
+	UplinkOutages []uint32
 	// Extension is answered with HandleExtension.
 	Extension *clusterpb.ExtendAssignmentRequest
 	// Stopped has leaving forwarders that have closed the meeting, for ConfirmStopped.

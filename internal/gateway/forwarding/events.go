@@ -39,6 +39,11 @@ func (c *Coordinator) HandleEvent(now time.Duration, incarnation uint64, event *
 		if t := c.findTransport(f, kind.ConsentFailure); t != nil {
 			c.handleConsentFailure(t)
 		}
+	case *clusterpb.Event_UplinkOutage:
+		// A predecessor is silent because the client has left it.
+		if t := c.findTransport(f, kind.UplinkOutage); t != nil && !t.isSuperseded() {
+			c.effects.UplinkOutages = append(c.effects.UplinkOutages, t.member.Index)
+		}
 	case *clusterpb.Event_HandedOver:
 		if t := c.findTransport(f, kind.HandedOver.Transport); t != nil {
 			c.handleHandedOver(now, t, kind.HandedOver)

@@ -37,6 +37,7 @@ type mediaListener interface {
 	notifyMember(forwarding.MemberMessage)
 	closeTimedOutClients()
 	announceSpeaker(index uint32)
+	observeUplinkOutage(index uint32)
 }
 
 // HandleForwarderEvents implements forwarderlink.Handler. One task handles them, so that their effects share a message too.
@@ -113,6 +114,9 @@ func (d *forwarderDriver) performEffects(effects *forwarding.Effects) {
 	}
 	for _, index := range effects.Speakers {
 		d.listener.announceSpeaker(index)
+	}
+	for _, index := range effects.UplinkOutages {
+		d.listener.observeUplinkOutage(index)
 	}
 	if effects.Extension != nil {
 		request := effects.Extension

@@ -55,10 +55,23 @@ func (m *Meeting) sendLastSessionCheck() {
 
 // observePublisherMove follows a rehome or an adopt. The recorder cannot tell lost speech from silence, or a lost screen from an unchanged one.
 func (m *Meeting) observePublisherMove(client *Client, isPlanned bool) {
-	if isPlanned || m.roster.FindRecorder() == nil {
+	if !isPlanned {
+		m.queuePublisherFailover(client.origin.ParticipantID)
+	}
+}
+
+// observeUplinkOutage takes the index of a member, who may have no connection.
+func (m *Meeting) observeUplinkOutage(index uint32) {
+	if s := m.sessions.byIndex[index]; s != nil {
+		m.queuePublisherFailover(s.key.participantID)
+	}
+}
+
+func (m *Meeting) queuePublisherFailover(participantID string) {
+	if m.roster.FindRecorder() == nil {
 		return
 	}
-	member := m.roster.FindParticipant(client.origin.ParticipantID)
+	member := m.roster.FindParticipant(participantID)
 	if member.IsListed() && (member.Microphone || member.Screen) && !slices.Contains(m.recorder.failoverIndexes, member.Index) {
 		m.recorder.failoverIndexes = append(m.recorder.failoverIndexes, member.Index)
 	}

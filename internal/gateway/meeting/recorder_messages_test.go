@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
@@ -54,5 +55,20 @@ func TestRecorderLearnsOfPublisherFailoversAfterItResumes(t *testing.T) {
 		require.NotNil(t, failover)
 		require.Contains(t, failover.PublisherFailover.MemberIndexes, speaker.index)
 		require.NotContains(t, failover.PublisherFailover.MemberIndexes, speaker.index+1)
+	})
+}
+
+func TestRecorderLearnsOfTheUplinkOutageOfADisconnectedTeacher(t *testing.T) {
+	runScheduledLesson(t, func(t *testing.T, c *fakeCluster) {
+		c.scheduleRecordedLesson()
+		teacher := c.addMember("teacher", signaling.RoleTeacher, signaling.MemberState{Microphone: true})
+		recorder := c.addMember(signaling.RecorderID, signaling.RoleRecorder, signaling.MemberState{})
+		teacher.upstream.Detach()
+		key := &clusterpb.TransportKey{MemberIndex: teacher.index, TransportId: 1}
+		c.owner.forwarders.HandleForwarderEvents(1, &clusterpb.Event{Kind: &clusterpb.Event_UplinkOutage{UplinkOutage: key}})
+		c.advance(stepDuration)
+		failover := recorder.findLast(func(message *signaling.ServerMessage) bool { return message.PublisherFailover != nil })
+		require.NotNil(t, failover)
+		require.Equal(t, []uint32{teacher.index}, failover.PublisherFailover.MemberIndexes)
 	})
 }

@@ -1,0 +1,108 @@
+package recorder
+
+import (
+	"maps"
+	"time"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/client"
+	"github.com/galewood-learning/galemeet/internal/media/opus"
+	"github.com/galewood-learning/galemeet/internal/recording"
+)
+
+const (
+	// cameraTimeout is the least time without a camera's picture that is a gap although no keyframe ends it.
+	// It exceeds the interval of a reduced frame rate, and the delay of the roster after a camera is turned off.
+	cameraTimeout = time.Second
+	// A forwarder passes on 1 s of a speaker's silence, with a DTX packet every 400 ms. Audio that ends within minSilentTailMs of its last sound was interrupted.
+	minSilentTailMs = 300
+)
+
+// outageTracker has the state from which a capture infers the outages of publishers. Its maps are by member index, unless they say otherwise.
+type outageTracker struct {
+	// audioProgress has the members whose microphone has been on since their last audio frame.
+	audioProgress map[uint32]audioProgress
+	// audioArrivalTimes has the last audio frame of each member, also of one who is not stored or has muted since.
+	audioArrivalTimes map[uint32]time.Duration
+	// outageEndsMs has the end of a member's marked outage, until the member's next frame.
+	outageEndsMs map[uint32]int64
+	// removalTimesMs has, by participant ID, when the roster has removed a member during an outage.
+	removalTimesMs map[string]int64
+}
+
+type audioProgress struct {
+	endMs, soundEndMs int64
+}
+
+func newOutageTracker() outageTracker {
+	return outageTracker{map[uint32]audioProgress{}, map[uint32]time.Duration{}, map[uint32]int64{}, map[string]int64{}}
+}
+
+// markOutage takes a span that no frame of the member has ended yet.
+func (c *capture) markOutage(memberIndex uint32, span recording.Span) {
+	c.freezes, c.outageEndsMs[memberIndex] = append(c.freezes, span), span.EndMs
+}
+
+// markFrozenCamera precedes the end of the track's open span at endTime.
+func (c *capture) markFrozenCamera(endTime time.Duration, track *videoTrack) {
+	if track.isCameraRunning() && endTime-track.lastArrivalTime >= cameraTimeout {
+		c.markOutage(track.source.GetMemberIndex(), recording.Span{StartMs: track.lastPictureMs, EndMs: endTime.Milliseconds()})
+	}
+}
+
+// endOutage extends the member's marked outage up to now, unless a silence of over transportTimeout may have followed it.
+func (c *capture) endOutage(now time.Duration, memberIndex uint32) (isExtended bool) {
+	endMs, hasOutage := c.outageEndsMs[memberIndex]
+	delete(c.outageEndsMs, memberIndex)
+	if isExtended = hasOutage && now.Milliseconds()-endMs <= transportTimeout.Milliseconds(); isExtended {
+		c.freezes = append(c.freezes, recording.Span{StartMs: endMs, EndMs: now.Milliseconds()})
+	}
+	return isExtended
+}
+
+// observeMembers takes the previous permittedIDs and the current members within the scope. A teacher
+// whom the roster has removed during an outage, and who joins again, was missing for all that time.
+func (c *capture) observeMembers(now time.Duration, previousIDs map[uint32]string, members []signaling.Member) {
+	for index, participantID := range previousIDs {
+		if _, isPermitted := c.permittedIDs[index]; !isPermitted && c.endOutage(now, index) {
+			c.removalTimesMs[participantID] = now.Milliseconds()
+		}
+	}
+	hasMicrophone := map[uint32]bool{}
+	for _, member := range members {
+		if _, hasProgress := c.audioProgress[member.Index]; hasProgress {
+			hasMicrophone[member.Index] = member.Microphone
+		}
+		if removalMs, wasRemoved := c.removalTimesMs[member.ID]; wasRemoved && member.Role == signaling.RoleTeacher {
+			c.markOutage(member.Index, recording.Span{StartMs: removalMs, EndMs: now.Milliseconds()})
+		}
+		delete(c.removalTimesMs, member.ID)
+	}
+	maps.DeleteFunc(c.audioProgress, func(index uint32, _ audioProgress) bool { return !hasMicrophone[index] })
+}
+
+// markLostAudio marks the packets that were lost on any part of their path, if the loss has interrupted sound.
+// A forwarder also omits packets on purpose: after a silent tail, or while louder speakers have all slots.
+func (c *capture) markLostAudio(timeMs int64, event *client.AudioEvent) {
+	index := event.SourceID.GetMemberIndex()
+	progress, hasProgress := c.audioProgress[index]
+	if hasProgress && event.AfterGap && timeMs-progress.endMs >= minFreezeMs && progress.endMs-progress.soundEndMs < minSilentTailMs &&
+		c.countSpeakersSince(c.audioArrivalTimes[index]) < len(c.audioTracks) {
+		c.freezes = append(c.freezes, recording.Span{StartMs: progress.endMs, EndMs: timeMs})
+	}
+	progress.endMs = timeMs + opus.GetDurationMs(event.Data)
+	if event.Level < silenceLevel {
+		progress.soundEndMs = progress.endMs
+	}
+	c.audioProgress[index] = progress
+}
+
+// countSpeakersSince counts the microphones with a frame that has arrived after startTime.
+func (c *capture) countSpeakersSince(startTime time.Duration) (speakerCount int) {
+	for _, arrivalTime := range c.audioArrivalTimes {
+		if arrivalTime > startTime {
+			speakerCount++
+		}
+	}
+	return speakerCount
+}
