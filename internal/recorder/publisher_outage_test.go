@@ -7,10 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/media/opus"
 	"github.com/galewood-learning/galemeet/internal/recording"
 	"github.com/galewood-learning/galemeet/internal/recording/storage"
 )
+
+const soundLevel, quietLevel = 30, 127
 
 // outageTest drives a capture with one teacher.
 type outageTest struct {
@@ -45,7 +48,6 @@ func (o *outageTest) sendAudio(memberIndex uint32, level uint8, durationMs int, 
 }
 
 func TestOutagesOfAPublisherAreGapsAndItsPausesAreNot(t *testing.T) {
-	const soundLevel, quietLevel = 30, 127
 	pictures := loadTestPattern(t)
 	for name, test := range map[string]struct {
 		run           func(*outageTest)
@@ -142,4 +144,16 @@ func TestOutagesOfAPublisherAreGapsAndItsPausesAreNot(t *testing.T) {
 			require.Equal(t, test.expectedSpans, spans)
 		})
 	}
+}
+
+func TestRelayOutageThatBeginsInASilenceIsAGap(t *testing.T) {
+	knownbug.ExpectFailure(t, "publisher-outage-is-unmarked", "the lost speech has no gap", func(t *testing.T) {
+		o := &outageTest{capture: startCapture(signaling.ScopeTeachers, 1, signaling.Member{Role: signaling.RoleTeacher})}
+		o.sendAudio(1, soundLevel, 1000, false)
+		o.sendAudio(1, quietLevel, 600, false)
+		// The relay loses the rest of the silence and the start of the next speech.
+		o.now += 5 * time.Second
+		o.sendAudio(1, soundLevel, 1000, true)
+		require.NotEmpty(t, o.takeLastSegment(o.now, true).Freezes, "the lost speech has no gap")
+	})
 }
