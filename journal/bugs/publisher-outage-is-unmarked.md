@@ -18,7 +18,7 @@ If the roster removes a teacher during an outage, the gap lasts until that teach
 
 **Rejected.** Skipped positions alone are no evidence, because a forwarder omits a source after 1 s of silence. The event `feedback_timeout` needs a downlink with media, which a lecturing teacher may lack. Reports of students' uplinks would mark a gap for each open microphone on a bad link.
 
-**Limits.** Without a camera, three losses leave no evidence: one that begins in a silence and is behind the publisher's forwarder or on a student's uplink, a relay's outage that lasts until the end, and an uplink's outage within the last 5 s.
+**Still open.** Without a camera, three losses leave no evidence: one that begins in a silence and is behind the publisher's forwarder or on a student's uplink, a relay's outage that lasts until the end, and an uplink's outage within the last 5 s.
 
 **Cost.** A lossless stall of over 5 s is marked too. An older gateway ignores the event. The CPU time is not measured.
 
