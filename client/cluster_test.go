@@ -135,9 +135,6 @@ func requireErrorCode(t *testing.T, expected signaling.ErrorCode, err error) {
 	require.Equal(t, expected, refusal.Code)
 }
 
-// maxPictureInterval is three pictures of startPublishing, which covers pacing and the timers' jitter.
-const maxPictureInterval = 100 * time.Millisecond
-
 // testMember reads a client's events and checks every picture.
 type testMember struct {
 	*client.Client
@@ -154,9 +151,7 @@ type testMember struct {
 	lastPictureNumber        uint32
 	lastPictureTime          time.Time
 	// longestGap is the longest time between two pictures since waitForMedia last returned.
-	longestGap time.Duration
-	// stallDuration is the sum of all gaps' excess over maxPictureInterval.
-	stallDuration         time.Duration
+	longestGap            time.Duration
 	readError, mediaError error
 }
 
@@ -173,9 +168,9 @@ func (c testCluster) startClass(t *testing.T) (teacher, student *testMember) {
 	return teacher, student
 }
 
-// joinMeeting joins with the role as the participant's ID, unless sessionConfig has a token.
+// joinMeeting joins with the role as the participant's ID.
 func (c testCluster) joinMeeting(t *testing.T, meetingID string, role signaling.Role, sessionConfig client.Config) *testMember {
-	sessionConfig.GatewayURLs, sessionConfig.Token = c.GetGatewayURLs(""), cmp.Or(sessionConfig.Token, c.issueToken(t, meetingID, role, time.Hour))
+	sessionConfig.GatewayURLs, sessionConfig.Token = c.GetGatewayURLs(""), c.issueToken(t, meetingID, role, time.Hour)
 	session, err := client.Join(createStepContext(t), sessionConfig, cmp.Or(c.httpClient, newHTTPClient()))
 	require.NoError(t, err)
 	member := &testMember{Client: session, forwarderNames: map[uint64]string{}}
@@ -210,9 +205,7 @@ func (m *testMember) readEvents() {
 		case client.AudioEvent:
 			m.audioCount++
 		case client.PictureEvent:
-			gap := time.Since(cmp.Or(m.lastPictureTime, time.Now()))
-			m.longestGap, m.lastPictureTime = max(m.longestGap, gap), time.Now()
-			m.stallDuration += max(gap-maxPictureInterval, 0)
+			m.longestGap, m.lastPictureTime = max(m.longestGap, time.Since(cmp.Or(m.lastPictureTime, time.Now()))), time.Now()
 			m.mediaError = errors.Join(m.mediaError, m.checkPicture(event.Picture))
 		}
 		m.mutex.Unlock()

@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"fmt"
 	"net"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
@@ -15,7 +13,6 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/client"
-	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
 )
@@ -41,33 +38,6 @@ func (c *delayedConn) Write(content []byte) (int, error) {
 	return len(content), nil
 }
 
-// startControlViewer receives teacher's camera without a delay, through any TURN server but the one at excludedURL.
-// Its gaps measure the stalls of the test machine.
-func (c testCluster) startControlViewer(t *testing.T, teacher *testMember, participantID, excludedURL string) *testMember {
-	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: c.RootCAs}}
-	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		if strings.HasSuffix(strings.Split(excludedURL, "?")[0], ":"+address) {
-			return nil, fmt.Errorf("the control viewer does not use the TURN server at %s", address)
-		}
-		return new(net.Dialer).DialContext(ctx, network, address)
-	}
-	t.Cleanup(transport.CloseIdleConnections)
-	c.httpClient = &http.Client{Transport: transport}
-	token, err := c.keyring.IssueToken(auth.Claims{ParticipantID: participantID, MeetingID: "class", Role: signaling.RoleViewer, ExpiresAt: time.Now().Add(time.Hour)})
-	require.NoError(t, err)
-	control := c.joinMeeting(t, "class", signaling.RoleViewer, client.Config{Token: token, SlotLayers: []uint32{0}, AudioSlotCount: 1, RequireTURN: true})
-	require.NoError(t, control.Subscribe([]client.Subscription{{SourceID: signaling.MakeSourceID(teacher.GetMemberIndex(), signaling.SourceCamera)}}))
-	control.waitForMedia(t, 1)
-	control.waitForRelay(t, excludedURL)
-	return control
-}
-
-func (m *testMember) getStallDuration() time.Duration {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.stallDuration
-}
-
 func TestSilentTURNServerFreezesDistantViewerForUnderTwoSeconds(t *testing.T) {
 	// The detection takes 625 ms, so only one round trip may follow.
 	const roundTripTime = 800 * time.Millisecond
@@ -78,11 +48,6 @@ func TestSilentTURNServerFreezesDistantViewerForUnderTwoSeconds(t *testing.T) {
 	c.httpClient = &http.Client{Transport: directTransport}
 	teacher := c.joinMeeting(t, "class", signaling.RoleTeacher, client.Config{Senders: sources, State: sources})
 	teacher.startPublishing(t)
-	// The controls join first. The pause must follow the viewer's first pictures, while its estimate permits few packets in flight.
-	controlsByExcludedURL := map[string]*testMember{}
-	for index, url := range teacher.GetJoined().TURN.URLs {
-		controlsByExcludedURL[url] = c.startControlViewer(t, teacher, fmt.Sprint("control-", index), url)
-	}
 
 	delayedTransport := directTransport.Clone()
 	delayedTransport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -101,8 +66,6 @@ func TestSilentTURNServerFreezesDistantViewerForUnderTwoSeconds(t *testing.T) {
 
 	viewer.waitUntil(t, "both allocations are open", func() bool { return viewer.CountOpenAllocations() == 2 })
 	pausedURL := viewer.waitForRelay(t)
-	control := controlsByExcludedURL[pausedURL]
-	initialStallDuration := control.getStallDuration()
 	require.NoError(t, c.Select(func(process *localcluster.Process) bool { return process.PublicURL == pausedURL })[0].Pause())
 	viewer.waitForRelay(t, pausedURL)
 	switchTime := time.Now()
@@ -112,9 +75,6 @@ func TestSilentTURNServerFreezesDistantViewerForUnderTwoSeconds(t *testing.T) {
 		freezeDuration = viewer.longestGap
 		return viewer.lastPictureTime.After(switchTime.Add(3 * roundTripTime))
 	})
-	endTime := time.Now()
-	control.waitUntil(t, "the control has measured the same interval", func() bool { return control.lastPictureTime.After(endTime) })
-	stallDuration := control.getStallDuration() - initialStallDuration
-	t.Logf("the video froze for %v, and the machine stalled for %v", freezeDuration, stallDuration)
-	require.Less(t, freezeDuration-stallDuration, 2*time.Second)
+	t.Logf("the video froze for %v", freezeDuration)
+	require.Less(t, freezeDuration, 2*time.Second)
 }
