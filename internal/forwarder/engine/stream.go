@@ -190,10 +190,10 @@ func (s *stream) measureKeyframe(now time.Duration, entry *packetlog.Packet, ipB
 	}
 }
 
-// refreshKeyframeSizes requests a keyframe if the sizes are older than keyframe.MaxSizeAge. A tile that they keep
+// refreshKeyframeSizes requests a keyframe if the sizes are older than their GetMaxAge. A tile that they keep
 // from its next layer requests none itself, so nothing else would correct them.
 func (s *stream) refreshKeyframeSizes() {
-	if s.getLoop().now-s.keyframeTime >= keyframe.MaxSizeAge {
+	if s.getLoop().now-s.keyframeTime >= s.keyframeSizes.GetMaxAge() {
 		s.keyframeSizes.Expire()
 		s.requestKeyframe(keyframe.PriorityDeferred)
 	}
