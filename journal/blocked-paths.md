@@ -12,7 +12,7 @@ Real processes on four cores, with a round trip of 150 ms, no TURN server, and a
 | The client's port, to the forwarder | 4,933 | 5,729 | A new connection |
 | All UDP to the forwarder | 8,183 | 4,221 | TCP |
 
-These follow the documented timeouts, so nothing was changed, and the manual now has the figures.
+These follow the documented timeouts, so nothing was changed, and the manual now has the figures. The model tester `verify-transport` also found no promise that limits these times: the table of failures in the guarantees covers the cluster's nodes, not a client's firewall.
 
 - The 1 s after which clients add TURN concerns a path that has never answered. A path that stops has `PathFailureTimeout`, 5 s.
 - Chromium [keeps a silent path](turn.md#freezes) unless a newer one has at least its priority. A pair's priority follows the lower of its two candidates, and the page cannot raise that of its own TCP candidate.

@@ -17,7 +17,7 @@
 | After 40 ms, before the consent | 4,923, 5,154, 6,251 | 1,556, 1,590, 1,671 |
 | After 260 to 360 ms, six faults | 1,035 to 1,382, 3,270, 3,334 | 1,140 to 1,455 |
 
-An outage that starts before `adopt` arrives delays that message by TCP's backoff. Of three outages within 200 ms of the crash, one let the heartbeat timeout replace the WebSocket first, with a gap of 3.3 s. That is the cost of a reconnection, which this fix does not affect.
+An outage that starts before `adopt` arrives delays that message by TCP's backoff. Of three outages within 200 ms of the crash, one let the heartbeat timeout replace the WebSocket first, with a gap of 3.3 s. That is the cost of a reconnection, which this fix does not affect. The model tester `verify-transport` repeated it: outages from 50 or 100 ms after the crash froze Firefox for 3.1 to 3.2 s in 3 of 3 faults, and Chromium for 2.1 to 2.3 s. Seven other starts up to 400 ms took at most 2.1 s, and the outage alone 1.3 s. It is not listed as an open bug: the guarantees give 2.8 s for the crash alone, and 1 s of this freeze is the client's own outage.
 
 **Cost.** A member that forges a source address directs up to 50 STUN requests there instead of 10, at the same 10 per second. If only the earlier port works after an ICE restart, its media resumes up to 2 s later.
 

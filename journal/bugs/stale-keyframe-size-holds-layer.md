@@ -1,6 +1,6 @@
 # stale-keyframe-size-holds-layer
 
-**Found by** a model tester with real browsers.
+**Partly fixed. Found by** a model tester with real browsers.
 
 **How it showed.** A tile stayed at 180p behind a token bucket of 820 kbps, although 360p fit.
 
@@ -16,6 +16,18 @@ It did not repeat with Chromium's fake camera or with random rectangles, whose 3
 | Ignore old sizes in the allocation | Not built. It would apply to every upshift in a quiet meeting |
 | Request a keyframe every few seconds | Not built. Each one is large, and [can freeze the narrow viewers](downshift-discards-keyframe.md) |
 
-**Cost.** At most one keyframe per source in 30 s, while such a tile exists. Its effect on freezes was not measured beyond the simulator's tests, which pass unchanged. The tile waits up to 30 s, because only a keyframe shows the new size.
+**Regression.** The model tester `verify-transport` found that this fix froze every viewer each 30 s, for as long as the scene stayed detailed. Such a keyframe takes long to leave the publisher, and lost layers and repeated requests can add three more. Now the 30 s double, up to 8 minutes, with each refresh after which the sizes have not fallen by a third.
 
-**Test.** `TestTileRegainsLayersAfterKeyframeSizesExpire`.
+Real processes and Chromium, with a still pattern of 14-pixel squares at 720p, one viewer behind 900 kbps and one without a limit. One run of 2 minutes each, without the join:
+
+| Build | Refreshes | Keyframes | Narrow viewer frozen | Other viewer frozen |
+|---|---|---|---|---|
+| e29937d4, without the fix | 0 | 0 | 0 s | 0 s |
+| Every 30 s | 3 | 7 | 2.4 s | 3.6 s |
+| With the backoff | 2 | 6 | 3.4 s | 1.7 s |
+
+So two minutes show only the longer interval, and no less freezing. By the intervals, a lesson of 45 minutes has 8 refreshes instead of 90. Squares of 20 pixels caused one freeze in two refreshes, and squares of 40 pixels no refresh. With the backoff, a picture that turned plain after the first refresh reached 720p after 55 s. Real cameras were not measured.
+
+**Still open.** Only a keyframe shows the new size, so the tile waits for the next refresh, far beyond the 2 s of an upshift. Each refresh of a detailed scene still freezes its viewers, for 0.5 to 2.7 s in these runs.
+
+**Test.** `TestTileRegainsLayersAfterKeyframeSizesExpire` and `TestRefreshWaitsLongerAfterKeyframeThatStayedLarge`. `TestTileRegainsLayersSoonAfterDetailedScene` is expected to fail.

@@ -25,4 +25,4 @@ A prototype let the forwarder change the downlink by itself: after 0.5 s without
 
 **Test.** `TestSilentTURNServerFreezesDistantViewerForUnderTwoSeconds`, `path_selector_test.go` and `TestChangeToTURNServerAfterPathFailureRepeatsUnacknowledgedVideo`. `distant_turn.test.js` is expected to fail.
 
-The first test uses real time, so it subtracts the stalls that a control viewer on the surviving server measures. With the forwarder paused for 0.9 s, it passed 3 of 3 runs with freezes of 2.1 to 2.2 s. Without the forwarder's repetition it fails 4 of 4, at 2.3 s. A first version joined the control after the viewer, and that later pause passed without the repetition.
+The first test uses real time, so a stall of over 0.5 s fails it. A version that subtracted stalls was [withdrawn](../reviews/transport.md).
