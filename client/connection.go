@@ -137,10 +137,10 @@ func (c *gatewayConnection) recordGateways(announcedURLs, announcedZones []strin
 	c.backup.isUsed, c.unavailableCount = false, 0
 }
 
-// applyAnnouncement takes the list of a refusal only if it is longer than the known one. Otherwise each refusal
-// of an outage would restart the backoff and the pass over the gateways.
+// applyAnnouncement takes the list of a refusal only if it has more distinct URLs than the known one. Otherwise each refusal
+// of an outage would restart the backoff and the pass over the gateways. Gateways behind one load balancer share a URL.
 func (c *gatewayConnection) applyAnnouncement(announcement *signaling.GatewayAnnouncement, isRefusal bool) {
-	if !isRefusal || len(announcement.GatewayURLs) > len(c.gatewayURLs) {
+	if !isRefusal || len(slices.Compact(slices.Sorted(slices.Values(announcement.GatewayURLs)))) > len(c.gatewayURLs) {
 		c.recordGateways(announcement.GatewayURLs, announcement.GatewayZones)
 	}
 }

@@ -55,6 +55,14 @@ export class GatewayList {
     return rotateURLs(this.#urls, this.#urls.indexOf(this.#lastAnsweredURL ?? this.currentURL));
   }
 
+  /**
+   * Counts each origin once, because gateways behind one load balancer share it.
+   * @param {GatewayAnnouncement} announcement
+   */
+  isShorterThan({ gateway_urls: gatewayURLs = [] }) {
+    return this.count < new Set(gatewayURLs.map(normalizeURL)).size;
+  }
+
   recordAnswer() {
     this.#lastAnsweredURL = this.currentURL;
   }

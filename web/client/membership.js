@@ -477,7 +477,7 @@ export class Membership {
    * @param {boolean} isRefusal
    */
   #applyAnnouncement(announcement, isRefusal) {
-    if (isRefusal && (announcement.gateway_urls?.length ?? 0) <= this.#gateways.count) return;
+    if (isRefusal && !this.#gateways.isShorterThan(announcement)) return;
     if (isRefusal) [this.#connection.failureCount, this.#connection.unavailableCount] = [0, 0];
     this.#gateways.recordAnnouncement(announcement, this.#host.drawRandom());
   }
