@@ -223,7 +223,10 @@ func writeResponse(writer http.ResponseWriter, request *http.Request, result any
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cache-Control", "no-store")
 	body := io.Writer(writer)
-	if len(response.content) >= minCompressedBytes && strings.Contains(request.Header.Get("Accept-Encoding"), "gzip") {
+	if !request.ProtoAtLeast(1, 1) {
+		// Without chunks, only the length shows that a body was truncated. Some proxies use HTTP/1.0.
+		header.Set("Content-Length", strconv.Itoa(len(response.content)))
+	} else if len(response.content) >= minCompressedBytes && strings.Contains(request.Header.Get("Accept-Encoding"), "gzip") {
 		header.Set("Content-Encoding", "gzip")
 		compressor, _ := gzip.NewWriterLevel(writer, gzip.BestSpeed) // The level is valid.
 		defer compressor.Close()
