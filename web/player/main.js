@@ -15,6 +15,8 @@ import { Player } from './player.js';
 
 const GAP_TEXTS = defineMessages({ pause: 'The recording was paused', recorder: 'A part was not recorded', freeze: 'The connection was interrupted' });
 const GAP_NOTICE_DURATION_MS = 3000;
+/** The delay of a reload doubles between these bounds while failures follow each other. */
+const [MIN_RELOAD_DELAY_MS, MAX_RELOAD_DELAY_MS] = [1000, 16_000];
 const POSITION_STORAGE_KEY = 'galemeet.position';
 /** @type {Record<string, string>} By the response's Error-Code header. */
 const ERROR_TEXTS = defineMessages({
@@ -61,6 +63,32 @@ function describeFailure(response) {
 }
 
 /**
+ * Explains the failure of a media element, and reloads the element unless the gateway refuses the link.
+ * @param {Player} player
+ * @param {HTMLElement} container
+ * @param {string} baseURL
+ */
+function recoverFromFailures(player, container, baseURL) {
+  let [isRecovering, delayMs, reloadTime] = [false, 0, -Infinity];
+  const handleError = async () => {
+    if (isRecovering) return;
+    isRecovering = true;
+    delayMs = performance.now() - reloadTime > MAX_RELOAD_DELAY_MS ? MIN_RELOAD_DELAY_MS : Math.min(2 * delayMs, MAX_RELOAD_DELAY_MS);
+    // A media element does not reveal the response that made it fail.
+    const response = await fetchManifest(baseURL);
+    setText('#problem', describeFailure(response));
+    if (response?.status === 403 || response?.status === 404) return;
+    await new Promise((resolve) => setTimeout(resolve, delayMs));
+    [isRecovering, reloadTime] = [false, performance.now()];
+    player.reloadFailedElements();
+  };
+  container.addEventListener('error', handleError, { capture: true });
+  // The captions are not reloaded, so their failure stays visible.
+  const hasFailure = () => player.listFailedElements().length > 0 || container.querySelector('track')?.readyState === HTMLTrackElement.ERROR;
+  container.addEventListener('loadeddata', () => hasFailure() || setText('#problem', ''), { capture: true });
+}
+
+/**
  * Continues at the position before a reload.
  * @param {HTMLAudioElement} clock
  * @param {string} recordingKey
@@ -94,8 +122,7 @@ function startPlayer({ title, start_time: startTime, tracks, gaps }, baseURL) {
     setText('#state', player.isBuffering ? translate('Loading…') : gap ? describeGap(gap) : describeEmptyInterval(tracks, timeMs) || defaultState);
   });
   stage.addEventListener('click', () => (clock.paused ? clock.play().catch(() => {}) : clock.pause()));
-  // A media element does not reveal the response that made it fail.
-  container.addEventListener('error', async () => setText('#problem', describeFailure(await fetchManifest(baseURL))), { capture: true });
+  recoverFromFailures(player, container, baseURL);
   setVisible('#full-screen', document.fullscreenEnabled);
   findElement('#full-screen', HTMLElement).addEventListener('click', () => (document.fullscreenElement ? document.exitFullscreen() : container.requestFullscreen()));
   startCaptions(clock, `${baseURL}captions.vtt`);

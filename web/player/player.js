@@ -81,6 +81,8 @@ export class Player extends EventTarget {
   isBuffering = false;
   #clock;
   #followers;
+  /** The clock's state before its failure, because a reload resets it. */
+  #resumeState = { time: 0, isPaused: true };
 
   /**
    * @param {HTMLAudioElement} clock Its time is that of the recording. The user controls it directly.
@@ -101,9 +103,24 @@ export class Player extends EventTarget {
     setInterval(() => this.#synchronizeElements(false), UPDATE_INTERVAL_MS);
   }
 
+  listFailedElements() {
+    return [this.#clock, ...this.#followers.map(({ element }) => element)].filter(({ error }) => error);
+  }
+
+  /** A browser never repeats a request that has made an element fail. */
+  reloadFailedElements() {
+    for (const element of this.listFailedElements()) {
+      element.load();
+      if (element !== this.#clock) continue;
+      element.currentTime = this.#resumeState.time;
+      if (!this.#resumeState.isPaused) element.play().catch(() => {});
+    }
+  }
+
   /** @param {boolean} hasSeeked */
   #synchronizeElements(hasSeeked) {
     const clock = this.#clock;
+    if (!clock.error) this.#resumeState = { time: clock.currentTime, isPaused: clock.paused };
     // A browser may stop decoding video in a background tab, which must not stop the sound.
     const followers = this.#followers.filter(({ isVideo }) => !isVideo || !document.hidden);
     const areReady = followers.map((follower) => follower.prepareTime(clock.currentTime, hasSeeked)).every(Boolean);

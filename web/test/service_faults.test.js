@@ -42,7 +42,7 @@ function createSound() {
 test('the pages notice a failure and name its true cause', async (context) => {
   const [cluster, browser] = await Promise.all([startCluster(context, ['--turn-servers', '0']), launchChromium(context, [], 5)]);
 
-  // A recording of two overlapping voices, whose link works until isRevoked is set.
+  // A recording of two overlapping voices, whose link works until isRevoked or isUnavailable is set.
   const openPlayer = async (subtest, link = { isRevoked: false }) => {
     const createTrack = (name) => ({ name, offset_ms: 0, duration_ms: 1000 * DURATION_S, spans: [{ start_ms: 0, end_ms: 1000 * DURATION_S }] });
     const manifest = { title: 'Cells', start_time: '2030-09-02T08:00:00Z', gaps: [], tracks: ['audio-1', 'audio-2'].map(createTrack) };
@@ -51,6 +51,7 @@ test('the pages notice a failure and name its true cause', async (context) => {
       page.on('request', (request) => {
         if (!request.url().includes('/playback/')) return request.continue();
         if (link.isRevoked) return request.respond({ status: 403, headers: { 'Error-Code': 'invalid_token' } });
+        if (link.isUnavailable) return request.respond({ status: 503, headers: { 'Error-Code': 'unavailable' } });
         if (request.url().endsWith('.json')) return request.respond({ body: JSON.stringify(manifest) });
         return request.respond(request.url().endsWith('.vtt') ? { body: 'WEBVTT\n' } : { contentType: 'audio/wav', headers: { 'Accept-Ranges': 'bytes' }, body: createSound() });
       });
@@ -82,6 +83,25 @@ test('the pages notice a failure and name its true cause', async (context) => {
     await page.$eval('#clock', (clock) => (clock.src += '?uncached'));
     await page.waitForSelector('#problem:not(:empty)');
     assert.match(await getText(page, '#problem'), /no longer valid/);
+  });
+
+  await context.test('the player resumes every track at its position after an outage of the storage', async (subtest) => {
+    const link = { isUnavailable: false };
+    const page = await openPlayer(subtest, link);
+    link.isUnavailable = true;
+    await page.$$eval('audio', (elements) => {
+      for (const element of elements) {
+        element.src += '?uncached';
+        element.addEventListener('playing', () => (element.resumeTime ??= element.currentTime));
+      }
+      document.querySelector('#clock').currentTime = 20;
+      document.querySelector('#clock').play().catch(() => {});
+    });
+    await waitForText(page, '#problem', 'cannot be loaded now');
+    link.isUnavailable = false;
+    await page.waitForFunction(() => [...document.querySelectorAll('audio')].every(({ resumeTime }) => resumeTime !== undefined), { polling: 50 });
+    for (const time of await page.$$eval('audio', (elements) => elements.map(({ resumeTime }) => resumeTime))) assert.ok(time >= 19, `a track resumed at ${time} s`);
+    assert.equal(await getText(page, '#problem'), '');
   });
 
   await context.test('a hidden page polls its media path without its own timers', async (subtest) => {
