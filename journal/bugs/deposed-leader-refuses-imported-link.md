@@ -8,6 +8,6 @@
 
 **Fix.** It confirms that answer too, for joins and for the API's lookups. The same script then had no wrong answer for 839 links.
 
-**Cost.** One quorum round trip for a new session that names a lesson and gets the unscheduled one. Not measured. Resumes are exempt, because those of every unscheduled lesson would pay it in a failover. A resume of a lesson that only the successor knows could therefore be told that its session has expired; that was not seen.
+**Cost.** One quorum round trip for a new session that names a lesson and gets the unscheduled one. Not measured. Resumes are exempt, because those of every unscheduled lesson would pay it in a failover. [Their owner checks them](deposed-leader-expires-resume.md) instead.
 
 **Test.** `TestDeposedLeaderSubstitutesNoLessonForAnImportedOne`.

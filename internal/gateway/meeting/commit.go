@@ -182,7 +182,7 @@ func (m *Meeting) finishResumeCheck(client *Client, err *signaling.Error) {
 	case err != nil:
 		// The roster can still answer a repetition of the ended session's last request.
 		client.hasJoined = client.hasJoined || err.LastRequest != nil
-		m.refuseJoin(client, err)
+		m.refuseResume(client, err)
 	default:
 		m.startJoin(client)
 	}
