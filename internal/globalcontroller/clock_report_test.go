@@ -178,6 +178,29 @@ func TestRestartsWithFastClockAdvanceReportsOnlyByTheUptime(t *testing.T) {
 	}
 }
 
+// Each of the 256 sequences has four starts, each with or without a downtime and the one offset.
+func TestOneClockOffsetAtAnyStartsAdvancesReportsOnlyByTheUptime(t *testing.T) {
+	const startCount, uptime, downtime = 4, time.Minute, 3 * 24 * time.Hour
+	for _, offset := range []time.Duration{2 * time.Hour, 5 * 24 * time.Hour, 400 * 24 * time.Hour} {
+		for sequence := range 1 << (2 * startCount) {
+			controller := newSimulatedController()
+			for index := range startCount {
+				bits := time.Duration(sequence >> (2 * index))
+				delay := controller.runAfterDowntime(bits&1*downtime, uptime, bits>>1&1*offset)
+				require.LessOrEqual(t, -delay, time.Duration(index+1)*uptime, "offset %v, sequence %08b", offset, sequence)
+			}
+		}
+	}
+}
+
+func TestTwoForwardStepsAdvanceReportsOnlyByTheUptime(t *testing.T) {
+	const uptime = time.Minute
+	controller := newSimulatedController()
+	controller.runAfterDowntime(0, uptime, maxConcurrentLag)
+	delay := controller.runAfterDowntime(0, uptime, 400*24*time.Hour)
+	knownbug.ExpectExcess(t, "two-clock-steps-delete-early", -delay, 2*uptime, maxConcurrentLag+2*uptime)
+}
+
 func TestControllerThatStartsAfterTheOthersCountsNoDowntimeTwice(t *testing.T) {
 	reportedTime := time.Date(2030, 9, 2, 16, 0, 0, 0, time.UTC)
 	lag := store.ClockLag{ReportedTime: reportedTime, WallTime: reportedTime.AddDate(0, 0, 400)}

@@ -20,6 +20,6 @@ Two wrong steps would delete early by the smaller one, and [the script of the cl
 
 **Still open.** Downtimes of over 17 days each add up.
 
-**Cost.** One command, three reads per report of a controller, and one more write while its report lags. A clock that steps forward at two starts can delete data early by the smaller step, if that is at most 17 days.
+**Cost.** One command, three reads per report of a controller, and one more write while its report lags. A clock that steps forward at two starts can [delete data early](two-clock-steps-delete-early.md) by the smaller step, if that is at most 17 days.
 
 **Test.** `TestPruneAfterDowntimeFailsUntilTheTimeIsConfirmed`, `TestRunningControllerReportsTheTimeThatAnOperatorConfirms`, `TestRestoreKeepsReportedTimeOfReplacedStore`, `TestClusterThatRunsInSchoolHoursReportsEachDayOnTheNext`, `TestStartContinuesFromTheStoredLagAndStoresItsOwn`, `TestRestartsWithFastClockAdvanceReportsOnlyByTheUptime`. `TestClusterThatRunsOnceAMonthReportsEachMonthInTheNext` is an expected failure.

@@ -32,7 +32,7 @@ func findFinishedSessions(ctx context.Context, transaction *database.Transaction
 	return isFinished, err
 }
 
-// omitRepeatedLeaves returns batch without the leaves of finished sessions.
+// omitRepeatedLeaves returns batch without the leaves of finished sessions. A real leave replaces an end with EndReasonUnknown.
 func omitRepeatedLeaves(ctx context.Context, transaction *database.Transaction, batch []events.StoredEvent) ([]events.StoredEvent, error) {
 	var keys [][]any
 	isOpenedByBatch := map[sessionKey]bool{}
@@ -44,12 +44,22 @@ func omitRepeatedLeaves(ctx context.Context, transaction *database.Transaction, 
 		}
 	}
 	isFinished, err := findFinishedSessions(ctx, transaction, keys)
-	if len(isFinished) == 0 {
+	if err != nil || len(isFinished) == 0 {
 		return batch, err
+	}
+	var reopenedRows [][]any
+	for index := range batch {
+		if event := &batch[index]; isCommittedLeave(event) && event.Detail != EndReasonUnknown && isFinished[getSessionKey(event)] {
+			// The same transaction closes the row again, so its outbox ID is never read.
+			reopenedRows = append(reopenedRows, getSessionKey(event).listValues(int64(event.RosterVersion), ""))
+		}
+	}
+	if err = reopenSessions(ctx, transaction, reopenedRows); err == nil {
+		isFinished, err = findFinishedSessions(ctx, transaction, keys)
 	}
 	return slices.DeleteFunc(slices.Clone(batch), func(event events.StoredEvent) bool {
 		return isCommittedLeave(&event) && isFinished[getSessionKey(&event)]
-	}), nil
+	}), err
 }
 
 // isCommittedLeave excludes imported leaves, which reach the sessions and the webhook separately.

@@ -14,6 +14,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/events/eventstest"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
@@ -95,6 +96,30 @@ func TestRestoredCopyOfRunningStoreCannotUseItsDatabase(t *testing.T) {
 	stopWorker()
 	eventstest.StartWorker(t, rehearsal.Run)
 	rehearsal.requireHistory(2, "ada unknown")
+}
+
+func TestStoppedStoreKeepsItsHistoryAfterRehearsal(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "rehearsal-takes-stopped-database", "another store with generation 2 has continued the history database", func(t *testing.T) {
+		cluster := databasetest.StartPostgreSQL(t).GetCluster()
+		original, rehearsal := newFixture(t, cluster), newFixture(t, cluster)
+		stopWorker := eventstest.StartWorker(t, original.Run)
+		original.commitMember("ada")
+		original.requireHistory(1, "ada ")
+		stopWorker()
+		databaseID, cursor, err := original.readCursor(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, rehearsal.outbox.AttachDatabase(t.Context(), databaseID))
+		rehearsal.replaceGeneration(2, clientv3.OpPut("history/outbox-id", cursor.OutboxID))
+		stopWorker = eventstest.StartWorker(t, rehearsal.Run)
+		rehearsal.waitUntilCurrent()
+		stopWorker()
+
+		_, _, err = original.readCursor(t.Context())
+		require.NoError(t, err)
+		eventstest.StartWorker(t, original.Run)
+		original.requireHistory(1, "ada ")
+	})
 }
 
 // The migration of a backup of format 2 has no outbox ID.

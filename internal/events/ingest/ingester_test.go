@@ -225,6 +225,29 @@ func TestRestoreOfNewerBackupReopensSessionThatAnOlderOneEnded(t *testing.T) {
 	})
 }
 
+func TestLeaveBeforeReconciliationReplacesUnknownEnd(t *testing.T) {
+	t.Parallel()
+	databasetest.RunWithEachEngine(t, func(t *testing.T, cluster *config.Cluster) {
+		f := newFixture(t, cluster)
+		stopWorker := eventstest.StartWorker(t, f.Run)
+		leave := f.commitMember("ada")
+		leave.Kind, leave.UnixMs, leave.Detail = roster.EventLeft, leave.UnixMs+60_000, "left"
+		f.requireHistory(1, "ada ")
+		f.replaceGeneration(2, clientv3.OpDelete(store.GetRosterPrefix("ada"), clientv3.WithPrefix()), clientv3.OpDelete("h/ada/", clientv3.WithPrefix()))
+		f.requireHistory(2, "ada unknown")
+
+		// The member of the newer backup leaves while no ingester runs, so no reconciliation sees it in a roster.
+		stopWorker()
+		f.replaceGeneration(3)
+		eventstest.CommitEvents(t, f.client, "ada", leave)
+		eventstest.StartWorker(t, f.Run)
+		f.requireHistory(3, "ada left")
+		leave.Detail = "expired"
+		eventstest.CommitEvents(t, f.client, "ada", leave)
+		f.requireHistory(3, "ada left")
+	})
+}
+
 func TestErasedSessionReturnsNeitherAtRestoreNorAtItsEnd(t *testing.T) {
 	t.Parallel()
 	databasetest.RunWithEachEngine(t, func(t *testing.T, cluster *config.Cluster) {
