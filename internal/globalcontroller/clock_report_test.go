@@ -185,8 +185,8 @@ func TestOneClockOffsetAtAnyStartsAdvancesReportsOnlyByTheUptime(t *testing.T) {
 		for sequence := range 1 << (2 * startCount) {
 			controller := newSimulatedController()
 			for index := range startCount {
-				bits := time.Duration(sequence >> (2 * index))
-				delay := controller.runAfterDowntime(bits&1*downtime, uptime, bits>>1&1*offset)
+				bits := sequence >> (2 * index)
+				delay := controller.runAfterDowntime(time.Duration(bits&1)*downtime, uptime, time.Duration(bits>>1&1)*offset)
 				require.LessOrEqual(t, -delay, time.Duration(index+1)*uptime, "offset %v, sequence %08b", offset, sequence)
 			}
 		}

@@ -10,7 +10,7 @@
 
 **Failed attempt.** Requiring the flag for every restore beside PostgreSQL. That refused the released `restore` command, and a flag that stands in every runbook is also in the rehearsal's, so it protected nothing. It was reverted.
 
-**Open.** A restore at the backup's own addresses is the documented replacement of lost machines, and nothing tells a rehearsal from it. The model tester `verify-history` ran one on real processes. The original's present member ended as `unknown`, and the rehearsal's session reached the attendance and the webhook. When the original started again, it served lessons, but [was refused the database](returning-site-corrupts-history.md): history requests got status 503. After a backup and a restore, it inserted the events that its outbox had kept. The rehearsal's rows stayed.
+**Open.** A restore at the backup's own addresses is the documented replacement of lost machines, and nothing tells a rehearsal from it. The model tester `verify-history` ran one on real processes. The original's present member ended as `unknown`, and the rehearsal's session reached the attendance and the webhook. When the original started again, it served lessons, but [was refused the database](returning-site-corrupts-history.md): history requests got status 503. After a backup and a restore, it inserted the events that its outbox had kept. The real leave replaced the `unknown` end, and the rehearsal's own session stayed.
 
 **Cost.** One flag for a restore at other addresses.
 
