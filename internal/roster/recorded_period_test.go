@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 func (w *writer) listRecordedTexts() (texts []string) {
@@ -73,4 +74,40 @@ func TestRecordedPeriodHoldsAfterTakeoverBySlowClock(t *testing.T) {
 		w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "after the takeover", DurationMs: 1000}))
 		require.Equal(t, expected, w.listRecordedTexts(), "isPaused is %v", isPaused)
 	}
+}
+
+func TestPausedSpeechWithoutVersionsIsNotRecordedAfterTakeoverBySlowClock(t *testing.T) {
+	knownbug.ExpectFailure(t, "versionless-caption-enters-recording", `Should be empty, but was \[in the pause\]`, func(t *testing.T) {
+		w := startRecordedLesson(t)
+		w.wallTime = w.wallTime.Add(time.Minute)
+		w.moderate(signaling.ActionPauseRecording, "")
+		// The speech begins 1 s into the pause, and the load follows 4 s later. The successor's clock is 4 s behind.
+		w.wallTime = w.wallTime.Add(time.Second)
+		w.takeOver()
+		require.Nil(t, w.BeginCommit(w.wallTime))
+		startUnixMs := w.wallTime.Add(-4 * time.Second).UnixMilli()
+		w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "in the pause", StartUnixMs: startUnixMs, DurationMs: 1000}))
+		require.Empty(t, w.listRecordedTexts())
+	})
+}
+
+// sendCaptionAfterResumes returns the recorded texts after a caption that follows its recorded speech by resumeCount resumes.
+func sendCaptionAfterResumes(t *testing.T, resumeCount int) []string {
+	w := startRecordedLesson(t)
+	caption := signaling.Caption{Text: "late", StartUnixMs: w.wallTime.UnixMilli(), DurationMs: 1000, RosterVersion: w.GetVersion()}
+	for range resumeCount {
+		w.wallTime = w.wallTime.Add(time.Second)
+		w.moderate(signaling.ActionPauseRecording, "")
+		w.moderate(signaling.ActionStartRecording, "")
+		w.requireCode("", w.makeRecorderJoin())
+	}
+	w.requireCode("", w.makeCaption("teacher", caption))
+	return w.listRecordedTexts()
+}
+
+func TestCaptionIsRecordedAfterEightResumes(t *testing.T) {
+	require.Equal(t, []string{"late"}, sendCaptionAfterResumes(t, 7))
+	knownbug.ExpectFailure(t, "many-resumes-drop-caption", `does not contain "late"`, func(t *testing.T) {
+		require.Contains(t, sendCaptionAfterResumes(t, 8), "late")
+	})
 }

@@ -1,6 +1,6 @@
 # typed-caption-precedes-notice
 
-**Found by** the model tester `clients-9`, as a lead. A test of the owner gateway shows it; it was not run on real processes.
+**Found by** the model tester `clients-9`, as a lead. A test of the owner gateway shows it.
 
 **How it shows.** A student's client has not confirmed the recording's notice. A teacher or the API types a caption with that student as its speaker, and the recording stores it.
 
@@ -10,7 +10,7 @@
 
 **Rejected.** Requiring the current recorder's notice would drop captions after each replacement of the recorder or the owner, until the speaker has confirmed again.
 
-**Limit.** Confirmations are only in the owner's memory, so a new owner takes a period of its predecessor as confirmed.
+**Limit.** Confirmations are only in the owner's memory, so a new owner [takes a period of its predecessor as confirmed](takeover-assumes-notice.md).
 
 **Cost.** None in the formats. Speed was not measured.
 

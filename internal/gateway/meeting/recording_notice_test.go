@@ -8,6 +8,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 func (c *fakeCluster) scheduleRecordedLesson() {
@@ -98,5 +99,21 @@ func TestTypedCaptionIsRecordedOnlyAfterItsSpeakerHasTheNotice(t *testing.T) {
 		recorder.resume()
 		typeCaption("after the takeover", "a")
 		require.Contains(t, recorder.listCaptionTexts(), "after the takeover")
+	})
+}
+
+func TestTypedCaptionIsNotRecordedWithoutNoticeAfterTakeover(t *testing.T) {
+	knownbug.ExpectFailure(t, "takeover-assumes-notice", `Should be empty, but was \[unconfirmed\]`, func(t *testing.T) {
+		runScheduledLesson(t, func(t *testing.T, c *fakeCluster) {
+			c.scheduleRecordedLesson()
+			teacher := c.addTeacher()
+			c.addConfirmingStudent("a")
+			recorder := c.addMember(signaling.RecorderID, signaling.RoleRecorder, signaling.MemberState{})
+			c.replaceOwner()
+			teacher.resume()
+			recorder.resume()
+			teacher.requireCode("", signaling.ClientMessage{Caption: &signaling.Caption{Text: "unconfirmed", SpeakerID: "a"}})
+			require.Empty(t, recorder.listCaptionTexts())
+		})
 	})
 }
