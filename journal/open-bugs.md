@@ -5,8 +5,8 @@
 ## Seen, not diagnosed
 
 - A saturated machine with 23,000 waiting joiners stopped committing (store-overload.md).
-- roster-loads-exceed-timeout: loading 2,000 rosters at once failed twice under load, with 16.5 s against 15 s. Two later runs passed, the last on four cores without a refused join.
-- joins-exceed-5s-untraced: simulated joins of over 5 s in `breakout-rooms.yaml` (seed 7001) and `school-day-hundredth.yaml` were never traced. Both runs now have none.
+- [roster-loads-exceed-timeout](bugs/roster-loads-exceed-timeout.md): loading 2,000 rosters at once failed twice under load, with 16.5 s against 15 s. Two later runs passed, the last on four cores without a refused join.
+- [joins-exceed-5s-untraced](bugs/joins-exceed-5s-untraced.md): simulated joins of over 5 s in `breakout-rooms.yaml` (seed 7001) and `school-day-hundredth.yaml` were never traced. Both runs now have none.
 - `random-overload` 991199 and 4100642 have freezes. Seeds repeat only on one binary.
 - Behind the kernel's tbf at 400 kbps, the estimate was 5 to 30 times too high (bugs/screen-keyframe-loop.md). That was not measured again after the fix of bugs/token-bucket-oscillates.md.
 - In the simulator, repeated changes of a route leave an enhancement ratio of 0.91, against 0.95 on 334e8e1.
