@@ -21,4 +21,4 @@ Chromium and Firefox, at a round trip of 150 ms and without ICE-TCP. The faults 
 
 Such a page also restarts ICE in an outage of 0.7 s, and then needs a new connection. Firefox froze for 1.8 s in it, and for 5.7 s in an outage of 3 s.
 
-The refresh of keyframe sizes passes through the same rate limits as other requests, but [froze all viewers of a detailed scene](../bugs/stale-keyframe-size-holds-layer.md).
+The refresh of keyframe sizes passed through the same rate limits as other requests, but [froze all viewers of a detailed scene](../bugs/stale-keyframe-size-holds-layer.md), and is reverted.

@@ -155,11 +155,6 @@ func (b *bandwidth) allocateLayers() {
 		} else if layer > 0 && !s.config.IsRecorder { // A recorder has no deadline, so it gets a late keyframe whole.
 			slot.cursor.SetLinkKbps(max(controller.EstimateKbps()-result.AllocatedKbps, 0) + int(tiles[index].Rates.CumulativeKbps[layer]))
 		}
-		if tiles[index].IsKeyframeLimited {
-			if stream := slot.source.findActiveStream(); stream != nil {
-				stream.refreshKeyframeSizes()
-			}
-		}
 		// A downshift to the tile's limit comes from the viewer or from load shedding, and never pauses.
 		isLinkLimited := tiles[index].Layer < min(tiles[index].MaxLayer, tiles[index].Rates.TopLayer)
 		backlog := slot.cursor.MeasureLinkBacklog(now)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/knownbug"
-	"github.com/galewood-learning/galemeet/internal/media/keyframe"
 )
 
 func TestKeyframeRequestWaitsForTheTransferOfThePreviousKeyframe(t *testing.T) {
@@ -61,63 +60,25 @@ func TestUplinkInterruptionInsideKeyframeDoesNotDelayNewViewer(t *testing.T) {
 	}
 }
 
-// startTileWithStaleKeyframeSizes returns a tile at layer 0. A detailed scene has given the enhancement layers
-// keyframes that fit no link, and ended 3 s ago.
-func startTileWithStaleKeyframeSizes(t *testing.T) (*wireMeeting, *wireSource, *slot) {
-	m := newWireMeeting(t, 1)
-	camera := m.addPublisher(signaling.SourceCamera, 1)
-	m.addViewer(0, 0, camera)
-	m.advanceTime(3 * time.Second)
-	viewer := m.addViewer(0, 2, camera)
-	slot := viewer.getSession().viewing.tileSlots[0]
-	recordOversizedKeyframe(&slot.source.findActiveStream().keyframeSizes)
-	slot.source.refreshRates()
-	slot.cursor.SetTargetLayer(0)
-	m.advanceTime(3 * time.Second)
-	return m, camera, slot
-}
-
-func recordOversizedKeyframe(sizes *keyframe.Sizes) {
-	sizes.StartKeyframe()
-	sizes.AddPacket(1, 100_000_000)
-	sizes.FinishKeyframe(false)
-}
-
+// A detailed scene has given the enhancement layers keyframes that fit no link, and has ended since.
 func TestTileRegainsLayersSoonAfterDetailedScene(t *testing.T) {
-	knownbug.ExpectFailure(t, "stale-keyframe-size-holds-layer", "the layer 3 s after the scene", func(t *testing.T) {
-		_, _, slot := startTileWithStaleKeyframeSizes(t)
-		require.Equal(t, 2, slot.cursor.GetLayer(), "the layer 3 s after the scene")
+	knownbug.ExpectFailure(t, "stale-keyframe-size-holds-layer", "the layer 1 minute after the scene", func(t *testing.T) {
+		m := newWireMeeting(t, 1)
+		camera := m.addPublisher(signaling.SourceCamera, 1)
+		m.addViewer(0, 0, camera)
+		m.advanceTime(3 * time.Second)
+		slot := m.addViewer(0, 2, camera).getSession().viewing.tileSlots[0]
+		sizes := &slot.source.findActiveStream().keyframeSizes
+		sizes.StartKeyframe()
+		sizes.AddPacket(1, 100_000_000)
+		sizes.FinishKeyframe(false)
+		slot.source.refreshRates()
+		slot.cursor.SetTargetLayer(0)
+
+		m.advanceTime(3 * time.Second)
+		earlyLayer := slot.cursor.GetLayer()
+		m.advanceTime(57 * time.Second)
+		require.Equal(t, 2, slot.cursor.GetLayer(), "the layer 1 minute after the scene")
+		require.Equal(t, 2, earlyLayer, "the layer 3 s after the scene")
 	})
-}
-
-func TestRefreshWaitsLongerAfterKeyframeThatStayedLarge(t *testing.T) {
-	m, camera, slot := startTileWithStaleKeyframeSizes(t)
-	sizes := &slot.source.findActiveStream().keyframeSizes
-	for _, expectedSeconds := range []float64{60, 120, 240, 480, 480} {
-		sizes.Expire()
-		recordOversizedKeyframe(sizes)
-		require.Equal(t, expectedSeconds, sizes.GetMaxAge().Seconds())
-	}
-	camera.keyframeRequestCount = 0
-	m.advanceTime(2 * keyframe.MaxSizeAge)
-	require.Zero(t, camera.keyframeRequestCount, "requests before GetMaxAge")
-
-	slot.source.findActiveStream().keyframeTime -= sizes.GetMaxAge()
-	m.advanceTime(5 * time.Second)
-	require.Equal(t, 2, slot.cursor.GetLayer())
-	require.Equal(t, keyframe.MaxSizeAge, sizes.GetMaxAge(), "GetMaxAge after a smaller keyframe")
-}
-
-func TestTileRegainsLayersAfterKeyframeSizesExpire(t *testing.T) {
-	m, camera, slot := startTileWithStaleKeyframeSizes(t)
-	camera.keyframeRequestCount = 0
-	m.advanceTime(keyframe.MaxSizeAge - 4*time.Second)
-	require.Zero(t, slot.cursor.GetLayer())
-	require.Zero(t, camera.keyframeRequestCount, "requests before keyframe.MaxSizeAge")
-	m.advanceTime(8 * time.Second)
-	require.Equal(t, 2, slot.cursor.GetLayer())
-
-	camera.keyframeRequestCount = 0
-	m.advanceTime(2 * keyframe.MaxSizeAge)
-	require.Zero(t, camera.keyframeRequestCount, "requests while every tile has its layers")
 }

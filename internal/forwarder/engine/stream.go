@@ -31,9 +31,7 @@ type stream struct {
 	keyframes     keyframe.Coalescer
 	keyframeSizes keyframe.Sizes
 	keyframeTimer keyframe.TransferTimer
-	// keyframeTime is when the newest keyframe began.
-	keyframeTime time.Duration
-	clockMapping rtcppacket.ClockMapping
+	clockMapping  rtcppacket.ClockMapping
 
 	// uplink is nil unless the publisher's transport is on this loop.
 	uplink       *uplink
@@ -145,7 +143,7 @@ func (s *stream) observeVideo(entry *packetlog.Packet) {
 		s.keyframes.ObserveKeyframe(now)
 		s.source.refreshRates()
 		s.source.limitFanOut()
-		s.isReceivingKeyframe, s.keyframeTime = true, now
+		s.isReceivingKeyframe = true
 		s.keyframeSizes.StartKeyframe()
 		s.keyframeTimer.StartKeyframe(entry.ArrivalTime)
 		s.meter.ObserveKeyframe()
@@ -187,15 +185,6 @@ func (s *stream) measureKeyframe(now time.Duration, entry *packetlog.Packet, ipB
 		s.keyframeSizes.FinishKeyframe(s.log.IsIndependent())
 		s.log.SetKeyframeKbps(s.keyframeSizes.GetKbps())
 		s.log.SetMaxKeyframeBytes(s.keyframeSizes.GetMaxBytes())
-	}
-}
-
-// refreshKeyframeSizes requests a keyframe if the sizes are older than their GetMaxAge. A tile that they keep
-// from its next layer requests none itself, so nothing else would correct them.
-func (s *stream) refreshKeyframeSizes() {
-	if s.getLoop().now-s.keyframeTime >= s.keyframeSizes.GetMaxAge() {
-		s.keyframeSizes.Expire()
-		s.requestKeyframe(keyframe.PriorityDeferred)
 	}
 }
 

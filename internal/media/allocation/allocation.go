@@ -45,8 +45,6 @@ type Tile struct {
 	Layer int8
 	// IsReduced means that the tile gets layer 0 at a reduced frame rate, in place of a suspension. Like Layer, it is input and output.
 	IsReduced bool
-	// IsKeyframeLimited is set on output if the next layer fits the link, but its keyframe does not.
-	IsKeyframeLimited bool
 }
 
 // Limits bounds the total rate of a viewer, audio included.
@@ -175,7 +173,7 @@ func (r *Result) allocateStep(tile *Tile, layer int8, limits *Limits, isFirst, i
 		case layer > tile.Layer && keyframeKbps > max(limits.KeepKbps, r.AllocatedKbps+stepKbps):
 			// The demand includes the keyframe, so that the controller probes for it.
 			r.DemandKbps += keyframeKbps - r.AllocatedKbps - stepKbps
-			r.NextKbps, tile.IsKeyframeLimited = keyframeKbps, limits.fitsLink(r.AllocatedKbps+stepKbps, false)
+			r.NextKbps = keyframeKbps
 		case limits.fitsLink(r.AllocatedKbps+stepKbps, isHeld) && (isFirst || limits.fitsFairShare(r.AllocatedKbps, stepKbps, layer, isHeld)):
 			r.AllocatedKbps += stepKbps
 			isGranted = true

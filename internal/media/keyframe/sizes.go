@@ -2,7 +2,6 @@ package keyframe
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -20,28 +19,13 @@ const (
 	maxDeviationCount = 4
 	// initialVariation is the coefficient of variation that is assumed after the first keyframe.
 	initialVariation = 0.5
-	// MaxSizeAge is the time without a keyframe after which the sizes may first describe another scene.
-	MaxSizeAge = 30 * time.Second
-	// maxBackoffCount limits how often GetMaxAge doubles.
-	maxBackoffCount = 4
 )
 
 // Sizes measures the keyframes of one source. The zero value is ready for use.
 type Sizes struct {
 	layers [signaling.LayerCount]struct{ newestBytes, meanBytes, meanSquare, meanCount float32 }
 	kbps   [signaling.LayerCount]uint16
-	// isExpired makes the next keyframe replace the means.
-	isExpired bool
-	// backoffCount is the number of consecutive expiries after which the sizes did not fall.
-	backoffCount uint8
 }
-
-// GetMaxAge returns MaxSizeAge, doubled for each expiry that found no smaller keyframe. A large keyframe delays
-// the pictures of every viewer, so a scene that stays detailed is measured ever more rarely.
-func (s *Sizes) GetMaxAge() time.Duration { return MaxSizeAge << s.backoffCount }
-
-// Expire discards the earlier keyframes' sizes once the next one is complete.
-func (s *Sizes) Expire() { s.isExpired = true }
 
 // StartKeyframe precedes the first packet of a keyframe.
 func (s *Sizes) StartKeyframe() {
@@ -60,13 +44,9 @@ func (s *Sizes) AddPacket(layer, ipBytes int) {
 // FinishKeyframe follows the last packet. isIndependent means that a viewer receives only one of the layers.
 func (s *Sizes) FinishKeyframe(isIndependent bool) {
 	var totalBytes float32
-	previousKbps := slices.Max(s.kbps[:])
 	for index := range s.layers {
 		layer := &s.layers[index]
 		if layer.newestBytes > 0 {
-			if s.isExpired {
-				layer.meanCount = 0
-			}
 			layer.meanCount = min(layer.meanCount+1, maxMeanCount)
 			layer.meanBytes += (layer.newestBytes - layer.meanBytes) / layer.meanCount
 			layer.meanSquare += (layer.newestBytes*layer.newestBytes - layer.meanSquare) / layer.meanCount
@@ -76,12 +56,6 @@ func (s *Sizes) FinishKeyframe(isIndependent bool) {
 		}
 		s.kbps[index] = uint16(min(totalBytes*largeSizeRatio*8/float32(MaxTransferTime.Milliseconds()), math.MaxUint16))
 	}
-	if float32(slices.Max(s.kbps[:]))*largeSizeRatio < float32(previousKbps) {
-		s.backoffCount = 0
-	} else if s.isExpired {
-		s.backoffCount = min(s.backoffCount+1, maxBackoffCount)
-	}
-	s.isExpired = false
 }
 
 // GetKbps returns for each layer the IP rate that delivers a large keyframe within MaxTransferTime.
