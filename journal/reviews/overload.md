@@ -48,6 +48,7 @@ Real processes on four shared vCPUs, one run each. They found [shared-url-disabl
 | Run | Result |
 |---|---|
 | 2,000 Go newcomers at a gateway that runs for 60 of every 500 ms | All entered, each with one attendance row and an answer within 5 s. They opened 4,740 connections, against 4,517 with the client of e29937d4. The run does not tell the backups of overdue joins from the others |
+| 6,000 waiting Go clients of e29937d4, which ignore `retry_join_after_ms` | All entered and none was evicted. The last entered 80 s after the capacity, so the fix needs the new client |
 | A Chromium newcomer behind a proxy, during an outage. The gateways' own URLs never answer it | It now tries those URLs, as members always did. It joined 11.4 s after the outage, against 1.7 s on e29937d4, and got video |
 
 By reading, `/check-token` names the gateways also for an invalid token, and so does a gateway that is not serving. These are the public URLs that every participant learns.
