@@ -68,3 +68,20 @@ These tests had not been seen to fail. Each did with its mutation:
 | `TestInProcessClientReadsNoFlippedValue` | The client has no guard |
 | `TestOnlyAnEntryThatMayBecomeReadableRepeatsTheSearch` | A corrupt entry repeats the search; it hides another error |
 | `TestMigrationDetectsCorruptKeyBesideDivergedLog` | The other log's diverged entries are not dropped |
+
+## Changes after e29937d4
+
+The model tester `verify-history` read these.
+
+| File | Change | Verdict |
+|---|---|---|
+| `cmd/galemeet/bootstrap_test.go` | It required `--continue-history` at the backup's own addresses | Wrong: the earlier test held the released command. Restored with the [revert](../bugs/rehearsal-takes-stopped-database.md) |
+| `internal/gateway/history_test.go`, `format3_release_test.go`, `interfaces_benchmark_test.go` | Their restores got that flag | Looser: it hid the refusal of the released command. Restored |
+| `internal/globalcontroller/clock_report_test.go` | The confirmation has its own key. The test of school hours must pass | Stricter: a slow controller's write follows the confirmation, and every day is checked, with two uptimes. The open case has its own expected failure |
+| `internal/gateway/admin/confirmed_time_test.go` | It reads the new key | As strict: the same value, and the command must still wait for the reports |
+| `internal/events/historybackup/historybackup_test.go` | The gap's event has a version | Right: without one, the different gaps of two databases had one key, which the comparison with the backup takes for corruption. The assertions are unchanged |
+| `internal/recorder/playback_corruption_test.go` | One more assertion | Stricter |
+
+The 21 new or tightened tests that were run on a build with the fixes disabled all failed. `TestDiscardOfEventThatIsNotRejectedKeepsItInTheBacklog` and two tests of the clock's safe cases were not among them.
+
+That tester also moved a closure of `internal/events/ingest/ingester_test.go` into the function `copyDatabase`, and changed no assertion.

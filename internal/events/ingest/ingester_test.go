@@ -26,6 +26,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/events/eventstest"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/roster/rosterstore"
 	"github.com/galewood-learning/galemeet/internal/store"
@@ -128,27 +129,29 @@ func TestOutageOfDatabaseOnlyDelaysEvents(t *testing.T) {
 	require.Zero(t, testutil.ToFloat64(f.gapCount))
 }
 
+// copyDatabase replaces the directory target with a copy of source, while server is stopped.
+func copyDatabase(t *testing.T, server *databasetest.Server, source, target string) {
+	server.Kill()
+	require.NoError(t, os.RemoveAll(target))
+	require.NoError(t, exec.Command("cp", "-pR", source, target).Run())
+	server.Start()
+}
+
 func TestDatabaseThatWentBackInTimeIsRefilledOrReportsGap(t *testing.T) {
 	t.Parallel()
 	server := databasetest.StartPostgreSQL(t)
 	f, backupDirectory := newFixture(t, server.GetCluster()), server.GetDataDirectory()+".backup"
-	copyDatabase := func(source, target string) {
-		server.Kill()
-		require.NoError(t, os.RemoveAll(target))
-		require.NoError(t, exec.Command("cp", "-pR", source, target).Run())
-		server.Start()
-	}
 	stopWorker := eventstest.StartWorker(t, f.Run)
 	session := eventstest.NewSession(1, "ada", time.Now(), time.Hour)
 	f.requireHistory(0)
 	eventstest.CommitEvents(t, f.client, "math", session[0])
 	f.requireHistory(1, "ada ")
-	copyDatabase(server.GetDataDirectory(), backupDirectory)
+	copyDatabase(t, server, server.GetDataDirectory(), backupDirectory)
 	eventstest.CommitEvents(t, f.client, "math", session[1])
 	f.requireHistory(2, "ada left")
 
 	f.compactStore()
-	copyDatabase(backupDirectory, server.GetDataDirectory())
+	copyDatabase(t, server, backupDirectory, server.GetDataDirectory())
 	f.requireHistory(2, "ada left")
 	require.Zero(t, testutil.ToFloat64(f.gapCount))
 
@@ -158,7 +161,7 @@ func TestDatabaseThatWentBackInTimeIsRefilledOrReportsGap(t *testing.T) {
 	require.Eventually(t, f.isOutboxEmpty, testTimeout, testInterval)
 	stopWorker()
 	f.commitSession("bo")
-	copyDatabase(backupDirectory, server.GetDataDirectory())
+	copyDatabase(t, server, backupDirectory, server.GetDataDirectory())
 	// A command's ingester finds the gap.
 	stopWorker = eventstest.StartWorker(t, New(f.client, f.tables, f.logger, nil).Run)
 	f.requireHistory(3, "ada unknown", "bo left")
@@ -170,6 +173,25 @@ func TestDatabaseThatWentBackInTimeIsRefilledOrReportsGap(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, audit, 1)
 	require.Regexp(t, `^history_gap:20\S+Z/20\S+Z$`, audit[0].Detail)
+}
+
+func TestFailoverToStandbyFromBeforeRestoreReportsGap(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "failover-after-restore-has-no-gap", "the lost session has no gap", func(t *testing.T) {
+		server := databasetest.StartPostgreSQL(t)
+		f, standbyDirectory := newFixture(t, server.GetCluster()), server.GetDataDirectory()+".standby"
+		eventstest.StartWorker(t, f.Run)
+		f.requireHistory(0)
+		copyDatabase(t, server, server.GetDataDirectory(), standbyDirectory)
+		f.commitSession("ada")
+		f.requireHistory(2, "ada left")
+		// The backup precedes the session.
+		f.replaceGeneration(2, clientv3.OpDelete("h/math/", clientv3.WithPrefix()))
+		f.requireHistory(2, "ada left")
+		copyDatabase(t, server, standbyDirectory, server.GetDataDirectory())
+		f.requireHistory(0)
+		require.Positive(t, testutil.ToFloat64(f.gapCount), "the lost session has no gap")
+	})
 }
 
 func TestRestoreOfStoreDoublesNoEventAndCorrectsOpenSessions(t *testing.T) {
