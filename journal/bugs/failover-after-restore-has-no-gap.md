@@ -6,7 +6,7 @@
 
 **Cause.** After a restore, only the database has the events since the backup. The outbox cannot refill them, and it reports a gap only for the records that it has deleted itself.
 
-**No fix is possible** for the loss: once the primary is gone, no copy of those events exists. The missing report can be fixed.
+Once the primary is gone, no copy of those events exists, so only the missing report could be fixed then.
 
 **Not tried.** The reconciliation could add the cursor's earlier generations to the outbox's deleted position. The store does not keep the revision of its backup, so that would also report a gap for records that the outbox still has. `backup` also compares that position with the SQLite file.
 
