@@ -23,6 +23,7 @@
 
 ## By reading
 
+- A deposed global leader may misroute a resume that names no lesson (bugs/deposed-leader-expires-resume.md).
 - With four or more home zones, the replacements of a fallback may never return to the only zone that its member reaches.
 - A restarted zone controller may flag its zone as cut off while its lease grows.
 - A bucket's previous rate never expires, and also applies to plain links. In the simulator, upshifts within 2 s fell by about 5 points.

@@ -10,6 +10,8 @@
 
 **Rejected.** A confirmation by the leader: it rarely knows an unscheduled lesson's ID, so every resume of one would wait for a quorum during a failover.
 
+**Suspected, by reading.** A resume that names no lesson, in its token or its join, gives the owner no assignment to read, so a deposed leader may still misroute it. Both SDKs send `lesson_id`. No run has shown this, so it has no test.
+
 **Cost.** One read of the store for a refused resume that names another lesson than the running unscheduled one. Not measured.
 
 **Tests.** `TestMisroutedResumeExpiresOnlyIfItsLessonHasNoAssignment` and `TestExpiredResumeOfUnscheduledLessonReadsNoAssignment`.

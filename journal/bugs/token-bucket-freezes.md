@@ -22,7 +22,7 @@
 
 **Later traces.** At an excess of up to 3%, one keyframe's short delay starts the check's clock, and no packet is delayed again for seconds. Lower limits for adding a tile after a rebound gave 3 late of 540, against 1, and were not kept.
 
-In seed 9200002 of `random-links-kills.yaml`, a bucket of 398 kbps had a ceiling and also passed for a varying path. `GetLimits` then adds base layers up to the mean capacity, which includes tokens and ignores the ceiling. Four thumbnails returned repeatedly for 3 s, and the main tile froze for 0.6 s. Seed 9300024 on `1744f93` has the same cause, with a freeze of 0.3 s. Skipping that raise under a ceiling passed this seed, but no other seed was run with it, so it was not kept. `TestTokenBucketCeilingLimitsBaseLayersOnVaryingPath`, which sets both states directly, is expected to fail.
+In seed 9200002 of `random-links-kills.yaml`, a bucket of 398 kbps had a ceiling and also passed for a varying path. `GetLimits` then adds base layers up to the mean capacity, which includes tokens and ignores the ceiling. Four thumbnails returned repeatedly for 3 s, and the main tile froze for 0.6 s. Seed 9300024 on `1744f93` has the same cause, with a freeze of 0.3 s. Skipping that raise under a ceiling passed this seed, but no other seed was run with it, so it was not kept. Its expected failure, which set both states directly, was deleted with the ceiling in 6215bb73.
 
 **Test.** `TestKeyframesDoNotFreezeNarrowLinks/policed-downlink` and `policed-uplink`. `TestLayersFitDifficultLinksInTime/small-excess-behind-token-bucket` is expected to fail. `TestViolationsOnDifficultLinksAreRare/bucket-excess` fails without the second fix. It allows 6 violations in 8 seeds where about none occur, so it detects only a large regression.
 
