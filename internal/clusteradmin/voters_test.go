@@ -5,20 +5,24 @@ package clusteradmin
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/localcluster"
+	"github.com/galewood-learning/galemeet/internal/node"
+	"github.com/galewood-learning/galemeet/internal/pki"
 )
 
-func TestSecondApplyWaitsForTheMembersOfTheFirst(t *testing.T) {
-	c := startTestCluster(t, 0, localcluster.Zone{Name: "north", ForwarderCount: 1})
-	extended, path := *c.Config, c.Config.ResolvePath("extended.yaml")
+// addAbsentControllers returns a copy of the cluster file with two further global controllers.
+func (c *testCluster) addAbsentControllers() *config.Cluster {
+	extended := *c.Config
 	extended.Topology = *c.Config.Clone()
 	// No process listens on these addresses.
 	for _, absent := range c.Config.GlobalControllers[:2] {
@@ -28,6 +32,33 @@ func TestSecondApplyWaitsForTheMembersOfTheFirst(t *testing.T) {
 		}
 		extended.GlobalControllers = append(extended.GlobalControllers, absent)
 	}
+	return &extended
+}
+
+// A caller repeats its request after a timeout, when the leader may still be committing the first attempt.
+func TestConcurrentSubmissionsOfOnePlanSucceed(t *testing.T) {
+	c := startTestCluster(t, 0, localcluster.Zone{Name: "north", ForwarderCount: 1})
+	operator, err := node.NewEnvironment(node.Identity{Role: pki.RoleOperator}, c.addAbsentControllers(), nil, slog.Default())
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, operator.Close()) })
+	plan, err := ComputePlan(t.Context(), operator, nil)
+	require.NoError(t, err)
+	var submissions errgroup.Group
+	for range 16 {
+		submissions.Go(func() error { return plan.Submit(t.Context()) })
+	}
+	require.NoError(t, submissions.Wait())
+	stored, _, err := ReadTopology(t.Context(), operator)
+	require.NoError(t, err)
+	require.Equal(t, plan.target.Version+1, stored.Version)
+
+	plan.target.Lease.ZoneDuration *= 2
+	require.ErrorContains(t, plan.Submit(t.Context()), "the topology has changed")
+}
+
+func TestSecondApplyWaitsForTheMembersOfTheFirst(t *testing.T) {
+	c := startTestCluster(t, 0, localcluster.Zone{Name: "north", ForwarderCount: 1})
+	extended, path := c.addAbsentControllers(), c.Config.ResolvePath("extended.yaml")
 	for range 2 {
 		extended.Lease.ZoneDuration *= 2
 		require.NoError(t, extended.Write(path))

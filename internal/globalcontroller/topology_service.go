@@ -65,13 +65,19 @@ func (s topologyService) SetTargetTopology(ctx context.Context, request *cluster
 	if err := s.replica.environment.CheckStopped(probeContext, next.LostControllers); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
-	isRepetition := reflect.DeepEqual(next.Target, stored.Target) && slices.Equal(next.LostControllers, stored.LostControllers) &&
-		slices.Equal(next.ListChangingGroups(), stored.ListChangingGroups())
-	if !isRepetition && (requested.Version != stored.Version || !current.topology.commitTopology(*next)) {
+	isAccepted := hasEqualChange(next, stored) || requested.Version == stored.Version && current.topology.commitTopology(*next)
+	// An earlier attempt of this request, which has timed out at the caller, may have committed since stored was read.
+	if !isAccepted && !hasEqualChange(next, s.replica.environment.GetTopology()) {
 		if current.ctx.Err() != nil {
 			return nil, errNotLeader
 		}
 		return nil, status.Error(codes.Aborted, "the topology has changed since the plan was shown; run the command again")
 	}
 	return s.GetTopologyProgress(ctx, nil)
+}
+
+// hasEqualChange reports whether stored already has the target, lost controllers and changing groups of next.
+func hasEqualChange(next, stored *config.StoredTopology) bool {
+	return reflect.DeepEqual(next.Target, stored.Target) && slices.Equal(next.LostControllers, stored.LostControllers) &&
+		slices.Equal(next.ListChangingGroups(), stored.ListChangingGroups())
 }
