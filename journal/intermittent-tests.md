@@ -15,3 +15,9 @@
 | `TestReplacedDataIsKeptUntilItsReplacementServes`: 13 of 15 keys, once on a loaded machine | Inferred, not reproduced: it restores an offline backup of one member, which it had killed before that had received the last writes | It first reads all keys through that member |
 | The expected failure `TestReleaseExitsOnCurrentStoreFormat` passes, once on loaded cores | Unknown, because its log was not kept. The first controller may have exited. A skipped body gave the same message | The test requires the exit of every controller, and a skipped body skips it |
 | `TestSlowReadersOfLargeListsBlockNoOtherList`: 503, once on a loaded machine | The error says that the history lacked the test's own setup | The test first waits until the history has it |
+| `TestSecondApplyWaitsForTheMembersOfTheFirst`: "the topology has changed", once at a load average of 250 | [A bug of the leader](bugs/slow-apply-reports-a-conflict.md) | It is fixed, and the test's steps are unchanged |
+| `TestAcceptAnyCaseOfBearer` and `TestCallerWithoutSlotCausesNoReadOfNestedSchools`: 503, in the same run | Inferred: the schema migration and the ingester's start counted toward the first request's timeout. The check of the store's generation adds reads to a request, but no wait | `startTestServer` waits until the history is current |
+| Three tests of `finisher`: the migration times out, in the same run | It ran within the timeout of `prepareStorage`, which is that of one small transaction | The fixture migrates first |
+| `TestTokenCheckDescribesTheRosterOfTheTokensLesson`: `record_unknown`, in the same run | Starvation: each schedule's write took about 4 s, and the check has 2 s. The whole test otherwise takes 6 to 7 s | None |
+| `TestStoreRestartsAfterDeletingLogSegmentsAndCompacting`: a timeout, in the same run | Starvation: it used up the harness's 2 minutes during its writes. It takes 23 s on 4 cores at a load average of 100 | None |
+| `TestAdditionFailsIfItsMembersAnswerButCannotCopy`, once on starved cores in a build with fixes disabled | Unknown, and not reproduced in 10 runs on 4 busy cores. By reading, two members that are silent for 3 s end the addition with another reason than the expected one. `TestAdditionFailsIfItsMembersAnswerWithoutProgress` passed as often, and needs delays of 2 s to fail | None |

@@ -59,7 +59,10 @@ func startTestServerOn(t testing.TB, cluster *config.Cluster) testServer {
 	follower.Go(func() { _ = revocations.Follow(t.Context(), client) })
 	require.Eventually(t, func() bool { return revocations.CheckToken(&auth.Caller{}) == nil }, time.Minute, time.Millisecond)
 	environment := &node.Environment{Config: cluster}
-	stopIngester := eventstest.StartWorker(t, ingest.New(client, eventdb.New(databasetest.Open(t, environment.Config)), slog.Default(), nil).Run)
+	ingester := ingest.New(client, eventdb.New(databasetest.Open(t, environment.Config)), slog.Default(), nil)
+	stopIngester := eventstest.StartWorker(t, ingester.Run)
+	// The schema migration and the ingester's start would otherwise count toward the timeout of the first request.
+	require.Eventually(t, func() bool { return ingester.WaitUntilCurrent(t.Context()) == nil }, time.Minute, 10*time.Millisecond)
 	adminClient := admin.NewClient(environment, client)
 	t.Cleanup(adminClient.Close)
 	return testServer{NewHandler(Services{

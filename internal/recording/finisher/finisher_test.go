@@ -42,6 +42,9 @@ type fixture struct {
 func runWithFixture(t *testing.T, run func(*testing.T, *fixture)) {
 	databasetest.RunWithEachEngine(t, func(t *testing.T, cluster *config.Cluster) {
 		f := &fixture{t: t, database: databasetest.Open(t, cluster), directory: filepath.Join(t.TempDir(), "recordings"), isUploading: map[string]bool{}}
+		// The first query migrates the schema, which would otherwise count toward the timeout of prepareStorage.
+		_, err := f.database.ReadUnixMs(t.Context())
+		require.NoError(t, err)
 		objects, err := storage.Open(&config.Cluster{Recording: config.Recording{Directory: f.directory}})
 		require.NoError(t, err)
 		f.Finisher = &Finisher{
