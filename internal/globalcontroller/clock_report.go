@@ -9,20 +9,6 @@ import (
 	"github.com/galewood-learning/galemeet/internal/store"
 )
 
-// maxConcurrentLag bounds the effect of two wrong steps of a clock on computeResumeTime. It covers two weeks with three weekends.
-const maxConcurrentLag = 17 * 24 * time.Hour
-
-// computeResumeTime returns the time from which the reports of a controller continue, if its previous run ended with lag.
-// One wrong step of its clock explains either that lag or the interval until startTime, so the shorter of the two has passed.
-// Consecutive downtimes thus delay the reports by the longest one, instead of their sum.
-func computeResumeTime(storedTime time.Time, lag store.ClockLag, startTime time.Time) time.Time {
-	elapsed := min(lag.WallTime.Sub(lag.ReportedTime), startTime.Sub(lag.WallTime))
-	if resumeTime := lag.ReportedTime.Add(elapsed); elapsed <= maxConcurrentLag && resumeTime.After(storedTime) {
-		return resumeTime
-	}
-	return storedTime
-}
-
 // reportLimiter keeps a clock that is wrong from the start from deleting anything at once. Nothing on one host tells
 // that from a long downtime, so a report gains only one further second per second on the latest earlier one.
 type reportLimiter struct {
@@ -66,16 +52,12 @@ func (r *replica) exchangeClocks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	lag, err := client.ReadClockLag(ctx, r.environment.Name)
-	if err != nil {
-		return err
-	}
 	// An earlier confirmation may be the future time of a command that failed.
 	_, appliedVersion, err := client.ReadTimeConfirmation(ctx)
 	if err != nil {
 		return err
 	}
-	if storedTime = computeResumeTime(storedTime, lag, startTime); !storedTime.IsZero() && time.Since(storedTime) > time.Hour {
+	if !storedTime.IsZero() && time.Since(storedTime) > time.Hour {
 		r.environment.Logger.Warn("the wall clock is far ahead of the store's last time; if it is right, events, recordings and schedules expire late "+
 			"until the cluster has run for as long, or until galemeet history confirm-time", "stored_time", storedTime)
 	}
@@ -106,11 +88,6 @@ func (r *replica) exchangeClocks(ctx context.Context) error {
 				return err
 			}
 			recordedPeakTime = limiter.peakTime
-		}
-		if reportedTime.Before(wallTime) {
-			if err := client.RecordClockLag(ctx, r.environment.Name, store.ClockLag{ReportedTime: reportedTime, WallTime: wallTime}); err != nil {
-				return err
-			}
 		}
 		if err := client.ReportClock(ctx, r.environment.Name, reportedTime); err != nil {
 			return err

@@ -120,25 +120,9 @@ func TestControllerIgnoresConfirmationFromBeforeItsStart(t *testing.T) {
 	require.Equal(t, startTime.UnixMilli(), pastTime.UnixMilli())
 }
 
-func TestStartContinuesFromTheStoredLagAndStoresItsOwn(t *testing.T) {
-	t.Parallel()
-	startTime := time.Now()
-	stopTime := startTime.Add(-16 * time.Hour).Truncate(time.Millisecond)
-	storedTime := stopTime.Add(-8 * time.Hour)
-	client := startClockReports(t, storedTime, clientv3.OpPut("clock-lags/global-1", fmt.Sprint(storedTime.UnixMilli(), stopTime.UnixMilli())))
-	reportedTime := waitForReportAfter(t, client, storedTime)
-	lag, err := client.ReadClockLag(t.Context(), "global-1")
-	require.NoError(t, err)
-	tolerance := 2*time.Since(startTime) + time.Second
-	require.WithinDuration(t, stopTime, reportedTime, tolerance)
-	require.WithinDuration(t, stopTime, lag.ReportedTime, tolerance)
-	require.WithinDuration(t, startTime, lag.WallTime, tolerance)
-}
-
 // simulatedController has the state of exchangeClocks that survives a restart.
 type simulatedController struct {
 	realTime, reportedTime time.Time
-	lag                    store.ClockLag
 }
 
 func newSimulatedController() *simulatedController {
@@ -148,22 +132,10 @@ func newSimulatedController() *simulatedController {
 
 // runAfterDowntime returns by how much the last report precedes the real time. The wall clock is fast by clockOffset.
 func (c *simulatedController) runAfterDowntime(downtime, uptime, clockOffset time.Duration) time.Duration {
-	limiter := reportLimiter{peakTime: computeResumeTime(c.reportedTime, c.lag, c.realTime.Add(downtime+clockOffset))}
+	limiter := reportLimiter{peakTime: c.reportedTime}
 	c.realTime = c.realTime.Add(downtime + uptime)
-	wallTime := c.realTime.Add(clockOffset)
-	if c.reportedTime = limiter.limitReport(wallTime, uptime); c.reportedTime.Before(wallTime) {
-		c.lag = store.ClockLag{ReportedTime: c.reportedTime, WallTime: wallTime}
-	}
+	c.reportedTime = limiter.limitReport(c.realTime.Add(clockOffset), uptime)
 	return c.realTime.Sub(c.reportedTime)
-}
-
-func TestClusterThatRunsInSchoolHoursReportsEachDayOnTheNext(t *testing.T) {
-	for _, uptime := range []time.Duration{8 * time.Hour, time.Hour} {
-		controller := newSimulatedController()
-		for range 30 {
-			require.LessOrEqual(t, controller.runAfterDowntime(24*time.Hour-uptime, uptime, 0), 24*time.Hour, uptime)
-		}
-	}
 }
 
 func TestRestartsWithFastClockAdvanceReportsOnlyByTheUptime(t *testing.T) {
@@ -196,27 +168,19 @@ func TestOneClockOffsetAtAnyStartsAdvancesReportsOnlyByTheUptime(t *testing.T) {
 func TestTwoForwardStepsAdvanceReportsOnlyByTheUptime(t *testing.T) {
 	const uptime = time.Minute
 	controller := newSimulatedController()
-	controller.runAfterDowntime(0, uptime, maxConcurrentLag)
-	delay := controller.runAfterDowntime(0, uptime, 400*24*time.Hour)
-	knownbug.ExpectExcess(t, "two-clock-steps-delete-early", -delay, 2*uptime, maxConcurrentLag+2*uptime)
+	controller.runAfterDowntime(0, uptime, 5*24*time.Hour)
+	delay := controller.runAfterDowntime(0, uptime, 10*24*time.Hour)
+	require.LessOrEqual(t, -delay, 2*uptime)
 }
 
-func TestControllerThatStartsAfterTheOthersCountsNoDowntimeTwice(t *testing.T) {
-	reportedTime := time.Date(2030, 9, 2, 16, 0, 0, 0, time.UTC)
-	lag := store.ClockLag{ReportedTime: reportedTime, WallTime: reportedTime.AddDate(0, 0, 400)}
-	startTime := lag.WallTime.Add(16 * time.Hour)
-	resumeTime := computeResumeTime(reportedTime, lag, startTime)
-	require.Equal(t, reportedTime.Add(16*time.Hour), resumeTime)
-	require.Equal(t, resumeTime, computeResumeTime(resumeTime, lag, startTime))
-	require.Zero(t, computeResumeTime(time.Time{}, store.ClockLag{}, startTime))
-}
-
-func TestClusterThatRunsOnceAMonthReportsEachMonthInTheNext(t *testing.T) {
-	const monthCount, downtime, uptime = 12, 30 * 24 * time.Hour, 8 * time.Hour
-	controller := newSimulatedController()
-	var delay time.Duration
-	for range monthCount {
-		delay = controller.runAfterDowntime(downtime, uptime, 0)
+func TestClusterThatRunsInSchoolHoursReportsEachDayOnTheNext(t *testing.T) {
+	const dayCount, uptime = 30, 8 * time.Hour
+	stopTime := time.Date(2030, 9, 2, 16, 0, 0, 0, time.UTC)
+	reportedTime := stopTime
+	for range dayCount {
+		stopTime = stopTime.AddDate(0, 0, 1)
+		limiter := reportLimiter{peakTime: reportedTime}
+		reportedTime = limiter.limitReport(stopTime, uptime)
 	}
-	knownbug.ExpectExcess(t, "downtime-delays-expiry", delay, downtime, monthCount*(downtime-uptime))
+	knownbug.ExpectExcess(t, "downtime-delays-expiry", stopTime.Sub(reportedTime), 24*time.Hour, dayCount*(24*time.Hour-2*uptime))
 }

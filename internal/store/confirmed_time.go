@@ -24,33 +24,6 @@ const PeakTimeKey = "clock-peak"
 // timeConfirmationKey holds the last argument of RecordTimeConfirmation in the same form.
 const timeConfirmationKey = "clock-confirmation"
 
-// clockLagPrefix holds each global controller's last ClockLag, as two decimal numbers of Unix milliseconds.
-const clockLagPrefix = "clock-lags/"
-
-// ClockLag is a global controller's report that preceded its wall time.
-type ClockLag struct{ ReportedTime, WallTime time.Time }
-
-// RecordClockLag keeps lag for the controller's next start. It retries until ctx ends.
-func (c *Client) RecordClockLag(ctx context.Context, controllerName string, lag ClockLag) error {
-	return c.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {
-		_, err := member.Put(ctx, clockLagPrefix+controllerName, fmt.Sprint(lag.ReportedTime.UnixMilli(), lag.WallTime.UnixMilli()))
-		return err
-	})
-}
-
-// ReadClockLag returns the last argument of RecordClockLag, or the zero value.
-func (c *Client) ReadClockLag(ctx context.Context, controllerName string) (ClockLag, error) {
-	entry, err := c.ReadEntry(ctx, clockLagPrefix+controllerName)
-	if err != nil || entry.Key == "" {
-		return ClockLag{}, err
-	}
-	var reportedUnixMs, wallUnixMs int64
-	if _, err := fmt.Sscan(string(entry.Value), &reportedUnixMs, &wallUnixMs); err != nil {
-		return ClockLag{}, fmt.Errorf("store key %q: %w", entry.Key, err)
-	}
-	return ClockLag{ReportedTime: time.UnixMilli(reportedUnixMs), WallTime: time.UnixMilli(wallUnixMs)}, nil
-}
-
 // RecordTimeConfirmation tells the running global controllers that pastTime has passed. It retries until ctx ends.
 func (c *Client) RecordTimeConfirmation(ctx context.Context, pastTime time.Time) error {
 	return c.putTime(ctx, timeConfirmationKey, pastTime)
