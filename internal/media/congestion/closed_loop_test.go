@@ -62,6 +62,11 @@ func (l *closedLoop) setRate(rateKbps float64) {
 }
 
 func (l *closedLoop) advance(t *testing.T, duration time.Duration) {
+	l.advanceWithSender(t, duration, loopPictureInterval, l.sendPicture)
+}
+
+// advanceWithSender calls sendPicture at each multiple of pictureInterval.
+func (l *closedLoop) advanceWithSender(t *testing.T, duration, pictureInterval time.Duration, sendPicture func()) {
 	for end := l.now + duration; l.now < end; l.now += time.Millisecond {
 		for ; len(l.arrivals) > 0 && max(l.arrivals[0].arrivalTime, l.stallEnd) <= l.now; l.arrivals = l.arrivals[1:] {
 			l.recorder.RecordPacket(max(l.arrivals[0].arrivalTime, l.stallEnd), l.arrivals[0].sequence)
@@ -72,8 +77,8 @@ func (l *closedLoop) advance(t *testing.T, duration time.Duration) {
 		for ; len(l.feedback) > 0 && l.feedback[0].arrivalTime <= l.now; l.feedback = l.feedback[1:] {
 			require.NoError(t, l.controller.HandleFeedback(l.now, l.feedback[0].bytes))
 		}
-		if l.now%loopPictureInterval == 0 {
-			l.sendPicture()
+		if l.now%pictureInterval == 0 {
+			sendPicture()
 		}
 	}
 }
