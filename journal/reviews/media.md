@@ -78,3 +78,22 @@ A third model read these. None loosens a scenario, the checker or an assertion.
 | `tbf` at 900 and 1,000 kbps, 35 s | 39 → 2 keyframes |
 | 14 upshifts from 360p on an unlimited downlink, while the uplink stalls for 400 ms of each second | 2 → 3 pass through 180p |
 | `tbf` at 820 kbps, soon after the camera's start | Both can stay at 180p for the whole 15 to 25 s, although the 360p stream has about 420 kbps. Two traces had the right estimate. The probable cause is the mean size of the first keyframes, which only another keyframe updates |
+
+## The estimator and group fixes since e29937d4
+
+The model tester `verify-captions` read 53192279, 7f089327 and cb2c05c6. It wrote none of them.
+
+| File | Change | Verdict |
+|---|---|---|
+| `internal/loadtest/scenario/parse_test.go` | Also parses `scenarios/situations` | Accepted. It only adds inputs |
+
+Chromium behind `tbf` or an nftables policer, on a busy host, with canvas cameras that sent 5 or 6 pictures per second. The samples are too small to show a difference of a few percent.
+
+| Case | e29937d4 | With the fixes |
+|---|---|---|
+| A tile and speech, 5,000 to 330 kbps, a queue of 60 ms: lost packets in each of 5 falls | 2, 0, 0, 144, 17 | 2, 4, 1, 2, 1 |
+| The same behind a policer | 50, 126, 38, 27, 25 | 33, 51, 59, 33, 29 |
+| Five viewers share a line that falls to 1,400 kbps: median of lost packets in 7 falls | 19 | 30 |
+| The same: falls after which a sixth tile plays within 6 s | 5 | 1 |
+
+Four tiles without audio showed [aggregated-pictures-hide-fall](../bugs/aggregated-pictures-hide-fall.md) in both builds. On a line of 700 kbps, too narrow for one tile per viewer, both lost 340 to 590 packets in 10 s and concealed 0.8 to 1.5 s of speech per viewer, in 4 falls each.
