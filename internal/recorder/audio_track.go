@@ -33,6 +33,7 @@ type audioTrack struct {
 	name   recording.TrackName
 	source signaling.SourceID
 	frames frameQueue
+	burst  audioBurst
 	// endMs is the end of the last added frame, and writtenMs that of the last one in a segment.
 	endMs, writtenMs int64
 	// peakLevel is the source's recent loudest level in -dBov, and quietMs the duration of its last consecutive quiet frames.
@@ -120,7 +121,8 @@ func (t *audioTrack) addFrame(now time.Duration, timeMs int64, packet []byte) {
 	case holeMs > maxAudioErrorMs:
 		startMs += (holeMs + opus.FrameMs/2) / opus.FrameMs * opus.FrameMs
 	}
-	t.frames, t.endMs = append(t.frames, queuedFrame{webm.Frame{TimeMs: startMs, IsKeyframe: true, Data: packet}, now}), startMs+durationMs
+	t.frames, t.endMs = append(t.frames, queuedFrame{webm.Frame{TimeMs: startMs, IsKeyframe: true, Data: packet}, now, t.burst.lastTimestamp}), startMs+durationMs
+	t.burst.frameCount++
 }
 
 // takePart removes and returns the frames of the segment with span.

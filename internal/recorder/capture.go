@@ -45,6 +45,7 @@ type capture struct {
 func newCapture(scope signaling.RecordingScope, session uint64, startTime time.Time) *capture {
 	c := &capture{scope: scope, header: recording.SegmentHeader{Session: session, SessionStartUnixMs: startTime.UnixMilli()}, clocks: sourceClocks{bySource: map[signaling.SourceID]*sourceClock{}}}
 	c.permittedIDs, c.speechEndTimes, c.outageTracker = map[uint32]string{}, map[uint32]time.Duration{}, newOutageTracker()
+	c.consentTimes = map[uint32]time.Duration{}
 	for _, name := range []recording.TrackName{recording.TrackScreen, recording.TrackFirstCamera, recording.TrackSecondCamera} {
 		c.videoTracks = append(c.videoTracks, &videoTrack{Track: recording.Track{Name: name}})
 	}
@@ -100,7 +101,12 @@ func (c *capture) addAudio(now time.Duration, event *client.AudioEvent) {
 		return
 	}
 	c.observeSpeech(now, event.SourceID.GetMemberIndex(), event.Level)
-	if hasLostSpeech := selectAudioTrack(c.audioTracks, event.SourceID, timeMs).addPacket(now, event.SourceID, timeMs, &event.AudioFrame); !hasLostSpeech {
+	track := selectAudioTrack(c.audioTracks, event.SourceID, timeMs)
+	track.observeBurst(now, event)
+	if consentTime, isKnown := c.consentTimes[event.SourceID.GetMemberIndex()]; isKnown {
+		track.discardEarlierSpeech(consentTime)
+	}
+	if hasLostSpeech := track.addPacket(now, event.SourceID, timeMs, &event.AudioFrame); !hasLostSpeech {
 		return
 	}
 	if last := len(c.freezes) - 1; last >= 0 && timeMs < c.freezes[last].EndMs+minFreezeMs {

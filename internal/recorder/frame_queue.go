@@ -10,6 +10,8 @@ import (
 type queuedFrame struct {
 	webm.Frame
 	arrivalTime time.Duration
+	// timestamp is the RTP timestamp of the frame's packet.
+	timestamp uint32
 }
 
 // frameQueue has the frames of a track that no segment has yet, in the order of both TimeMs and arrivalTime.

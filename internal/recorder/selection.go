@@ -24,6 +24,8 @@ type selection struct {
 	permittedIDs map[uint32]string
 	// uninformedIndexes has the members who have not confirmed the notice. It is nil until the first signaling.NoticeProgress.
 	uninformedIndexes map[uint32]bool
+	// consentTimes has the time since which a member is known to be informed and within the scope. Earlier speech is not stored.
+	consentTimes map[uint32]time.Duration
 	// speechEndTimes has the time until which a member counts as speaking.
 	speechEndTimes map[uint32]time.Duration
 	// videoMembers has the members within the scope with a camera or a screen, in the order of their priority.
@@ -42,6 +44,9 @@ func (c *capture) selectSources(now time.Duration, members []signaling.Member, s
 	c.permittedIDs = make(map[uint32]string, len(members))
 	for _, member := range members {
 		c.permittedIDs[member.Index] = member.ID
+		if _, wasPermitted := previousIDs[member.Index]; !wasPermitted && c.uninformedIndexes != nil {
+			c.consentTimes[member.Index] = now
+		}
 	}
 	videoMembers := slices.DeleteFunc(slices.Clone(members), func(member signaling.Member) bool { return !member.Camera && !member.Screen })
 	getRank := func(member signaling.Member) int {
@@ -55,6 +60,7 @@ func (c *capture) selectSources(now time.Duration, members []signaling.Member, s
 
 // observeNotices takes progress, whose field Pending is set if isComplete. A confirmation holds for the whole session.
 func (c *capture) observeNotices(now time.Duration, progress *signaling.NoticeProgress, isComplete bool) {
+	wasUninformed := maps.Clone(c.uninformedIndexes)
 	if isComplete {
 		pendingIndexes := map[uint32]bool{}
 		for _, index := range progress.Pending {
@@ -65,6 +71,11 @@ func (c *capture) observeNotices(now time.Duration, progress *signaling.NoticePr
 	}
 	for _, index := range progress.Confirmed {
 		delete(c.uninformedIndexes, index)
+	}
+	for index := range c.permittedIDs {
+		if wasUninformed == nil || wasUninformed[index] {
+			c.consentTimes[index] = now
+		}
 	}
 	c.assignVideoTracks(now)
 }

@@ -67,7 +67,7 @@ func (t *videoTrack) addPicture(now time.Duration, timeMs int64, picture *client
 		t.Spans = append(t.Spans, recording.Span{StartMs: timeMs, EndMs: openEndMs})
 	}
 	t.IncludeSize(size.Width, size.Height)
-	t.frames = append(t.frames, queuedFrame{webm.Frame{TimeMs: timeMs, IsKeyframe: picture.Keyframe, Data: superframe}, now})
+	t.frames = append(t.frames, queuedFrame{webm.Frame{TimeMs: timeMs, IsKeyframe: picture.Keyframe, Data: superframe}, now, picture.Timestamp})
 	t.nextMs, t.lastPictureMs, t.lastArrivalTime = timeMs+1, timeMs, now
 	t.pictureCount++
 	return t.pictureCount >= keyframePictureCount

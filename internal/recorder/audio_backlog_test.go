@@ -1,0 +1,89 @@
+package recorder
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
+	"github.com/galewood-learning/galemeet/internal/media/opus"
+	"github.com/galewood-learning/galemeet/internal/recording"
+)
+
+// uplinkStall describes speech from speechStartMs until 20 s, whose frames wait from stallStartMs until stallEndMs and then arrive every drainIntervalMs.
+type uplinkStall struct {
+	speechStartMs, stallStartMs, stallEndMs, drainIntervalMs int64
+}
+
+// countStoredFrames returns the numbers of stored frames that were spoken before and since consentMs.
+func (s uplinkStall) countStoredFrames(c *capture, consentMs int64) (earlierCount, laterCount int) {
+	countFrames := func(segment *recording.SegmentHeader) {
+		for _, part := range segment.Tracks {
+			for _, frame := range part.Frames {
+				switch string(frame.Data) {
+				case string(speechPacket) + "earlier":
+					earlierCount++
+				case string(speechPacket) + "later":
+					laterCount++
+				}
+			}
+		}
+	}
+	for speechMs := s.speechStartMs; speechMs < 20_000; speechMs += opus.FrameMs {
+		arrivalMs, timestampMs, label := speechMs, speechMs, "later"
+		if speechMs >= s.stallStartMs {
+			// The forwarder adds the stall to the timestamps.
+			arrivalMs = max(arrivalMs, s.stallEndMs+(speechMs-s.stallStartMs)/opus.FrameMs*s.drainIntervalMs)
+			timestampMs += s.stallEndMs - s.stallStartMs
+		}
+		if speechMs < consentMs {
+			label = "earlier"
+		}
+		now, audio := time.Duration(arrivalMs)*time.Millisecond, makeAudio(uint32(48*timestampMs))
+		audio.Data = []byte(string(speechPacket) + label)
+		c.addAudio(now, audio)
+		if segment := c.takeDueSegment(c.getMediaTime(now)); segment != nil {
+			countFrames(segment)
+		}
+	}
+	countFrames(c.takeLastSegment(20*time.Second, true))
+	return earlierCount, laterCount
+}
+
+func startInformedCapture(pendingIndexes ...uint32) *capture {
+	c := startCapture(signaling.ScopeTeachers, 1, signaling.Member{Role: signaling.RoleTeacher})
+	c.observeNotices(0, &signaling.NoticeProgress{Pending: pendingIndexes}, true)
+	return c
+}
+
+func TestBacklogStoresOnlyTheSpeechSinceTheConsent(t *testing.T) {
+	confirmed, returned := startInformedCapture(1), startInformedCapture()
+	confirmed.observeNotices(time.Second, &signaling.NoticeProgress{Confirmed: []uint32{1}}, false)
+	returned.selectSources(0, nil, signaling.Speaker{})
+	returned.selectSources(time.Second, []signaling.Member{{ID: "member", Index: 1, Role: signaling.RoleTeacher}}, signaling.Speaker{})
+	for name, test := range map[string]struct {
+		capture   *capture
+		consentMs int64
+		stall     uplinkStall
+	}{
+		"stall across a resume":                 {startInformedCapture(), 0, uplinkStall{-2000, -2000, 700, 1}},
+		"stall across a confirmation":           {confirmed, 1000, uplinkStall{-1000, -1000, 2000, 1}},
+		"stall across a return from a room":     {returned, 1000, uplinkStall{-1000, -1000, 2000, 1}},
+		"stall that begins right after a start": {startInformedCapture(), 0, uplinkStall{0, 500, 2500, 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			earlierCount, laterCount := test.stall.countStoredFrames(test.capture, test.consentMs)
+			require.Zero(t, earlierCount)
+			require.EqualValues(t, (20_000-test.consentMs)/opus.FrameMs, laterCount)
+		})
+	}
+}
+
+func TestSlowBacklogStoresNoSpeechFromAPause(t *testing.T) {
+	knownbug.ExpectFailure(t, "backlog-stores-paused-speech", "speech from the pause is stored", func(t *testing.T) {
+		earlierCount, _ := uplinkStall{-3000, -3000, 700, 15}.countStoredFrames(startInformedCapture(), 0)
+		require.Zero(t, earlierCount, "speech from the pause is stored")
+	})
+}
