@@ -143,6 +143,7 @@ func (c *capture) takeDueSegment(mediaTime time.Duration) *recording.SegmentHead
 // takeLastSegment returns the remaining frames that have arrived by endTime, including audio that lags beyond it.
 func (c *capture) takeLastSegment(endTime time.Duration, isFinal bool) *recording.SegmentHeader {
 	endMs := endTime.Milliseconds()
+	c.markInterruptedVoices(endTime)
 	for _, track := range c.videoTracks {
 		c.markFrozenCamera(endTime, track)
 		if last := track.frames.discardLaterArrivals(endTime); last != nil {

@@ -16,12 +16,16 @@ const (
 	cameraTimeout = time.Second
 	// A forwarder passes on 1 s of a speaker's silence, with a DTX packet every 400 ms. Audio that ends within minSilentTailMs of its last sound was interrupted.
 	minSilentTailMs = 300
+	// voiceTimeout exceeds the interval of DTX packets, and the delay of the roster after a mute.
+	voiceTimeout = time.Second
 )
 
 // outageTracker has the state from which a capture infers the outages of publishers. Its maps are by member index, unless they say otherwise.
 type outageTracker struct {
 	// audioProgress has the members whose microphone has been on since their last audio frame.
 	audioProgress map[uint32]audioProgress
+	// hasMicrophone is the roster's state of each member within the scope. A frame can arrive after the mute that follows it.
+	hasMicrophone map[uint32]bool
 	// audioArrivalTimes has the last audio frame of each member, also of one who is not stored or has muted since.
 	audioArrivalTimes map[uint32]time.Duration
 	// outageEndsMs has the end of a member's marked outage, until the member's next frame.
@@ -35,7 +39,7 @@ type audioProgress struct {
 }
 
 func newOutageTracker() outageTracker {
-	return outageTracker{map[uint32]audioProgress{}, map[uint32]time.Duration{}, map[uint32]int64{}, map[string]int64{}}
+	return outageTracker{map[uint32]audioProgress{}, map[uint32]bool{}, map[uint32]time.Duration{}, map[uint32]int64{}, map[string]int64{}}
 }
 
 // markOutage takes a span that no frame of the member has ended yet.
@@ -68,26 +72,32 @@ func (c *capture) observeMembers(now time.Duration, previousIDs map[uint32]strin
 			c.removalTimesMs[participantID] = now.Milliseconds()
 		}
 	}
-	hasMicrophone := map[uint32]bool{}
+	clear(c.hasMicrophone)
 	for _, member := range members {
-		if _, hasProgress := c.audioProgress[member.Index]; hasProgress {
-			hasMicrophone[member.Index] = member.Microphone
-		}
+		c.hasMicrophone[member.Index] = member.Microphone
 		if removalMs, wasRemoved := c.removalTimesMs[member.ID]; wasRemoved && member.Role == signaling.RoleTeacher {
 			c.markOutage(member.Index, recording.Span{StartMs: removalMs, EndMs: now.Milliseconds()})
 		}
 		delete(c.removalTimesMs, member.ID)
 	}
-	maps.DeleteFunc(c.audioProgress, func(index uint32, _ audioProgress) bool { return !hasMicrophone[index] })
+	maps.DeleteFunc(c.audioProgress, func(index uint32, _ audioProgress) bool { return !c.hasMicrophone[index] })
+}
+
+// isSoundInterrupted reports whether the member's last audio frame lacks a successor that the forwarder should have sent.
+// A forwarder also omits packets on purpose: after a silent tail, or while louder speakers have all slots.
+func (c *capture) isSoundInterrupted(memberIndex uint32) bool {
+	progress, hasProgress := c.audioProgress[memberIndex]
+	return hasProgress && progress.endMs-progress.soundEndMs < minSilentTailMs && c.countSpeakersSince(c.audioArrivalTimes[memberIndex]) < len(c.audioTracks)
 }
 
 // markLostAudio marks the packets that were lost on any part of their path, if the loss has interrupted sound.
-// A forwarder also omits packets on purpose: after a silent tail, or while louder speakers have all slots.
 func (c *capture) markLostAudio(timeMs int64, event *client.AudioEvent) {
 	index := event.SourceID.GetMemberIndex()
-	progress, hasProgress := c.audioProgress[index]
-	if hasProgress && event.AfterGap && timeMs-progress.endMs >= minFreezeMs && progress.endMs-progress.soundEndMs < minSilentTailMs &&
-		c.countSpeakersSince(c.audioArrivalTimes[index]) < len(c.audioTracks) {
+	if !c.hasMicrophone[index] {
+		return
+	}
+	progress := c.audioProgress[index]
+	if event.AfterGap && timeMs-progress.endMs >= minFreezeMs && c.isSoundInterrupted(index) {
 		c.freezes = append(c.freezes, recording.Span{StartMs: progress.endMs, EndMs: timeMs})
 	}
 	progress.endMs = timeMs + opus.GetDurationMs(event.Data)
@@ -95,6 +105,17 @@ func (c *capture) markLostAudio(timeMs int64, event *client.AudioEvent) {
 		progress.soundEndMs = progress.endMs
 	}
 	c.audioProgress[index] = progress
+}
+
+// markInterruptedVoices marks the losses that last until the session's endTime, so that no packet reveals them.
+func (c *capture) markInterruptedVoices(endTime time.Duration) {
+	for index, progress := range c.audioProgress {
+		// A delayed frame ends before its arrival.
+		missingMs := endTime.Milliseconds() - max(progress.endMs, c.audioArrivalTimes[index].Milliseconds())
+		if progress.soundEndMs > 0 && missingMs >= voiceTimeout.Milliseconds() && c.isSoundInterrupted(index) {
+			c.freezes = append(c.freezes, recording.Span{StartMs: progress.endMs, EndMs: endTime.Milliseconds()})
+		}
+	}
 }
 
 // countSpeakersSince counts the microphones with a frame that has arrived after startTime.

@@ -86,6 +86,25 @@ func TestOutagesOfAPublisherAreGapsAndItsPausesAreNot(t *testing.T) {
 			o.now += 2 * time.Second
 			o.sendAudio(1, soundLevel, 1000, true)
 		}, []recording.Span{{StartMs: 1000, EndMs: 3000}}},
+		"voice outage at the end": {func(o *outageTest) {
+			o.sendAudio(1, soundLevel, 1000, false)
+			o.now += 4 * time.Second
+		}, []recording.Span{{StartMs: 1000, EndMs: 5000}}},
+		"silence at the end": {run: func(o *outageTest) {
+			o.sendAudio(1, soundLevel, 1000, false)
+			o.sendAudio(1, quietLevel, 600, false)
+			o.now += 4 * time.Second
+		}},
+		"mute that overtakes the last frame": {run: func(o *outageTest) {
+			o.sendAudio(1, soundLevel, 1000, false)
+			muted := o.teacher
+			muted.Microphone = false
+			o.setRoster(muted)
+			o.sendAudio(1, soundLevel, 20, false)
+			o.now += 5 * time.Second
+			o.setRoster(o.teacher)
+			o.sendAudio(1, soundLevel, 1000, true)
+		}},
 		"silence": {run: func(o *outageTest) {
 			o.sendAudio(1, soundLevel, 1000, false)
 			o.sendAudio(1, quietLevel, 600, false)
@@ -156,4 +175,20 @@ func TestRelayOutageThatBeginsInASilenceIsAGap(t *testing.T) {
 		o.sendAudio(1, soundLevel, 1000, true)
 		require.NotEmpty(t, o.takeLastSegment(o.now, true).Freezes, "the lost speech has no gap")
 	})
+}
+
+func TestUnreportedVoiceOutageThatNoPacketEndsIsAGap(t *testing.T) {
+	for name, run := range map[string]func(*outageTest){
+		"from a silence until the end":   func(o *outageTest) { o.sendAudio(1, quietLevel, 600, false); o.now += 4 * time.Second },
+		"until the expiry of the member": func(o *outageTest) { o.now += 30 * time.Second; o.setRoster() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.ExpectFailure(t, "publisher-outage-is-unmarked", "the lost speech has no gap", func(t *testing.T) {
+				o := &outageTest{capture: startCapture(signaling.ScopeEveryone, 1, signaling.Member{Role: signaling.RoleStudent})}
+				o.sendAudio(1, soundLevel, 1000, false)
+				run(o)
+				require.NotEmpty(t, o.takeLastSegment(o.now, true).Freezes, "the lost speech has no gap")
+			})
+		})
+	}
 }

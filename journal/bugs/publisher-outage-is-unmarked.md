@@ -6,20 +6,21 @@
 
 **Cause.** The recorder inferred a publisher's outage only from a later keyframe of the same camera. The stall's speech was lost by [uplink-backlog-loses-speech](uplink-backlog-loses-speech.md), and nothing marked lost audio.
 
-**Fix.** There are three further kinds of evidence:
+**Fix.** There are four further kinds of evidence:
 
 | Evidence | Covers |
 |---|---|
 | A running camera has no picture for 1 s, up to any picture, the end of its span or the end of the session | Every part of a camera's path |
 | The source positions of audio skip 500 ms right after sound, without a mute or three other speakers | Every part of a voice's path, including relays |
+| A voice ends right after sound, at least 1 s before the session does, without a mute or three other speakers | An outage of any part that lasts until a pause or stop |
 | The forwarder's event `uplink_outage`: a teacher's uplink has skipped 25 audio packets, or has been silent for 5 s with a microphone or a screen on | An outage that begins in a silence, or never ends |
 
 If the roster removes a teacher during an outage, the gap lasts until that teacher's return.
 
 **Rejected.** Skipped positions alone are no evidence, because a forwarder omits a source after 1 s of silence. The event `feedback_timeout` needs a downlink with media, which a lecturing teacher may lack. Reports of students' uplinks would mark a gap for each open microphone on a bad link.
 
-**Still open.** Without a camera, three losses leave no evidence: one that begins in a silence and is behind the publisher's forwarder or on a student's uplink, a relay's outage that lasts until the end, and an uplink's outage within the last 5 s.
+**Still open.** Without a camera and without `uplink_outage`, two losses leave no evidence: one that begins in a silence, and one that lasts until the member expires. That event is missing for a student's uplink, for a loss behind the publisher's forwarder, and in the first 5 s of a teacher's outage.
 
-**Cost.** A lossless stall of over 5 s is marked too. An older gateway ignores the event. The CPU time is not measured.
+**Cost.** A lossless stall of over 5 s is marked too, and so is a custom client that stops sending in mid-sound without a mute, until the end. An older gateway ignores the event. The CPU time is not measured.
 
 **Test.** `TestOutagesOfAPublisherAreGapsAndItsPausesAreNot`, `TestOnlyTheOutagesOfATeachersUplinkAreReported`, `TestRecorderLearnsOfTheUplinkOutageOfADisconnectedTeacher`.

@@ -44,3 +44,13 @@ The other changes follow signatures or add assertions.
 ## An intermittent setup
 
 `TestFailoverOfOnlyThePublishersForwarderIsAGap` hung in a full run, and its second viewer was refused in 3 of 8 repetitions. Its forwarders had 8 Mbps and a viewer reserves 4, so one could refuse a viewer while placement did not count it as full, and the class got no second one. With 60 Mbps, 15 viewers fill it, and 12 of 12 repetitions pass. The assertions are unchanged. The refusal beside idle forwarders [is fixed](../bugs/class-refused-beside-idle-forwarders.md).
+
+## Outages, backlogs and the player's reload
+
+The model tester `verify-recording` read the changed tests.
+
+| File | Change | Verdict |
+|---|---|---|
+| `web/test/service_faults.test.js` | Its mock can answer 503, for a new case | Accepted. The earlier cases never set that mode, and keep their assertions |
+| `internal/recorder/playback_corruption_test.go` | One more assertion | Accepted |
+| `internal/forwarder/engine/recorder_test.go`, `internal/media/packetlog/audio_test.go`, `internal/gateway/meeting/recorder_messages_test.go`, `internal/recorder/corrupt_index_test.go` | New tests only | Accepted |
