@@ -6,7 +6,7 @@
 
 **Cause.** By reading: the roster's mute can reach the recorder before the last audio frame. That frame restarted the member's `audioProgress`, so the first frame after the mute seemed to end a loss.
 
-**Fix.** A frame counts for that evidence only while the roster has the member's microphone on.
+**Fix.** A frame counts for that evidence only while the roster has the member's microphone on. Then 0 of 96 mutes were marked.
 
 **Cost.** None known.
 
