@@ -1,14 +1,18 @@
 # aggregated-pictures-hide-fall
 
-**Found by** the model tester `verify-captions`, with Chromium on real processes. e29937d4 has it too.
+**Found by** the model tester `verify-captions`, with Chromium on real processes. e29937d4 has it too, and 7f089327 has made it about three times as frequent for a viewer without audio.
 
-**How it shows.** A viewer gets four base layers of 150 kbps, with about 6 pictures per second each. Its `tbf`, with a burst of 4,000 bytes and a queue of 200 ms, falls from 5,000 to 450 kbps. In about a third of the falls the link is still overloaded after 6 s, and has dropped 70 to 140 packets. One overload lasted for 28 s, through a second fall.
+**How it shows.** A viewer gets four base layers of 150 kbps, with about 6 pictures per second each. Its `tbf`, with a burst of 4,000 bytes and a queue of 200 ms, falls from 5,000 to 450 kbps. In about a third of the falls the link stays overloaded for seconds, often beyond the 6 s that were observed, and drops 40 to 170 packets. One overload lasted for 28 s, through a second fall.
 
-| Build and burst | Falls with over 60 lost packets |
+| Build | Falls with at least 40 lost packets |
 |---|---|
-| 4,000 bytes | 5 of 12 |
-| e29937d4, 4,000 bytes | 4 of 12 |
-| 1,600 bytes, so that `tbf` segments each GSO packet | 0 of 13 |
+| e29937d4 | 5 of 48 |
+| With 53192279, 7f089327 and cb2c05c6 | 16 of 48 |
+| The same without 53192279 | 5 of 23 |
+| The same without 7f089327 | 1 of 23 |
+| With all three and a burst of 1,600 bytes, so that `tbf` segments each GSO packet | 0 of 13 |
+
+The falls of one run share a transport, so they are not independent. 7f089327 stays, because it prevents suspended tiles on ordinary links. Its part was not traced: probably the speech reserve had suspended tiles at the first low estimate.
 
 **Cause**, traced in a model of that link. Every picture fits the bucket and [arrives at once](token-bucket-oscillates.md#chromium-measured-again), so the capacity estimate is at its maximum before the fall. At that rate `extendAggregate` rejects each packet, because its serialization is shorter than a burst's gap and than the jitter. The own queue then passes for a download's, and half of the maximum limits nothing.
 

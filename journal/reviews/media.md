@@ -96,4 +96,4 @@ Chromium behind `tbf` or an nftables policer, on a busy host, with canvas camera
 | Five viewers share a line that falls to 1,400 kbps: median of lost packets in 7 falls | 19 | 30 |
 | The same: falls after which a sixth tile plays within 6 s | 5 | 1 |
 
-Four tiles without audio showed [aggregated-pictures-hide-fall](../bugs/aggregated-pictures-hide-fall.md) in both builds. On a line of 700 kbps, too narrow for one tile per viewer, both lost 340 to 590 packets in 10 s and concealed 0.8 to 1.5 s of speech per viewer, in 4 falls each.
+Four tiles without audio showed [aggregated-pictures-hide-fall](../bugs/aggregated-pictures-hide-fall.md) in both builds, and more often with 7f089327. On a line of 700 kbps, too narrow for one tile per viewer, both lost 340 to 590 packets in 10 s and concealed 0.8 to 1.5 s of speech per viewer, in 4 falls each.
