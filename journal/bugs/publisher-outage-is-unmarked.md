@@ -21,6 +21,6 @@ If the roster removes a teacher during an outage, the gap lasts until that teach
 
 **Still open.** Without a camera and without `uplink_outage`, two losses leave no evidence: one that begins in a silence, and one that lasts until the member expires. That event is missing for a student's uplink, for a loss behind the publisher's forwarder, and in the first 5 s of a teacher's outage.
 
-**Cost.** A lossless stall of over 5 s is marked too, and so is a custom client that stops sending in mid-sound without a mute, until the end. An older gateway ignores the event. The CPU time is not measured.
+**Cost.** A lossless stall of over 5 s is marked too, and so is a custom client that stops sending in mid-sound without a mute, until the end. A camera below 1 fps has gaps: 5 in 15 s at 0.8 fps, and none at 3 fps. An older gateway ignores the event. The CPU time is not measured.
 
 **Test.** `TestOutagesOfAPublisherAreGapsAndItsPausesAreNot`, `TestOnlyTheOutagesOfATeachersUplinkAreReported`, `TestRecorderLearnsOfTheUplinkOutageOfADisconnectedTeacher`.
