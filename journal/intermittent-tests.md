@@ -20,4 +20,5 @@
 | Three tests of `finisher`: the migration times out, in the same run | It ran within the timeout of `prepareStorage`, which is that of one small transaction | The fixture migrates first |
 | `TestTokenCheckDescribesTheRosterOfTheTokensLesson`: `record_unknown`, in the same run | Starvation: each schedule's write took about 4 s, and the check has 2 s. The whole test otherwise takes 6 to 7 s | None |
 | `TestStoreRestartsAfterDeletingLogSegmentsAndCompacting`: a timeout, in the same run | Starvation: it used up the harness's 2 minutes during its writes. It takes 23 s on 4 cores at a load average of 100 | None |
-| `TestAdditionFailsIfItsMembersAnswerButCannotCopy`, once on starved cores in a build with fixes disabled | Unknown, and not reproduced in 10 runs on 4 busy cores. By reading, two members that are silent for 3 s end the addition with another reason than the expected one. `TestAdditionFailsIfItsMembersAnswerWithoutProgress` passed as often, and needs delays of 2 s to fail | None |
+| `TestAdditionFailsIfItsMembersAnswerButCannotCopy`, once on starved cores in a build with fixes disabled | Unknown, and not reproduced in 40 runs on 4 shared cores. By reading, two members that are silent for 3 s end the addition with another reason than the expected one. `TestAdditionFailsIfItsMembersAnswerWithoutProgress` passed as often, and needs delays of 2 s to fail | None |
+| `teaching.test.js`: the student's microphone stays on after the teacher's button, once on a loaded machine | The teacher pressed it while the microphone was still starting. It then reads "End the turn", and the student, who may speak without a turn, publishes afterwards. Delaying `getUserMedia` by 1.5 s reproduces it | The test waits until the microphone is on in the roster before each of the teacher's two mutes. It then passes with that delay |

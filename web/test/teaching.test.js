@@ -96,6 +96,7 @@ test('a teacher presents to a class of 30', async (context) => {
   });
 
   await context.test('"Mute all" takes one press, and a student who is called on is told and can answer', async () => {
+    await student.waitForFunction(() => session.self?.microphone);
     await pressButton(teacher, '#mute-all');
     await student.waitForSelector('#microphone[aria-pressed="false"]:enabled');
     await pressButton(student, '#hand');
@@ -103,6 +104,8 @@ test('a teacher presents to a class of 30', async (context) => {
     await student.waitForSelector('#speaking-request', { visible: true });
     await checkAccessibility(student);
     await pressButton(student, '#accept-speaking');
+    // Until the microphone has started, the teacher's button only ends the turn.
+    await teacher.waitForSelector('[data-member-id="student"] .mute-member:not(.silent)');
     await pressButton(teacher, '[data-member-id="student"] .mute-member');
     await student.waitForSelector('#microphone[aria-pressed="false"]:enabled');
   });
