@@ -4,6 +4,9 @@
 
 ## Seen, not diagnosed
 
+- One load run lost 9 sessions and 2 leaves from the history when a restore came seconds after an upgrade. The likely cause is that ingestion starts about 3.5 s after readiness. The run passed with waits added.
+- Once each, in one run of random faults on starved cores: a tile was missing for 25 s after a change of the leases and a kill of the leader, and a member lacked a caption after a kill of its shard and owner. That caption's `roster_version` was 58 behind its commit, so the checker may be outdated.
+- In a drain on an overloaded machine, a tester's script saw 2 packets out of order. It passed on a later run.
 - A saturated machine with 23,000 waiting joiners stopped committing (store-overload.md).
 - [roster-loads-exceed-timeout](bugs/roster-loads-exceed-timeout.md): loading 2,000 rosters at once failed twice under load, with 16.5 s against 15 s. Two later runs passed, the last on four cores without a refused join.
 - [joins-exceed-5s-untraced](bugs/joins-exceed-5s-untraced.md): simulated joins of over 5 s in `breakout-rooms.yaml` (seed 7001) and `school-day-hundredth.yaml` were never traced. Both runs now have none.
@@ -23,6 +26,8 @@
 
 ## By reading
 
+- A `prune` followed by two restores may make a good SQLite file look corrupt.
+- Too low a `--min-generation` after a `bootstrap` may get the database refused until another restore.
 - A deposed global leader may misroute a resume that names no lesson (bugs/deposed-leader-expires-resume.md).
 - With four or more home zones, the replacements of a fallback may never return to the only zone that its member reaches.
 - A restarted zone controller may flag its zone as cut off while its lease grows.
