@@ -87,3 +87,32 @@ func TestSlowBacklogStoresNoSpeechFromAPause(t *testing.T) {
 		require.Zero(t, earlierCount, "speech from the pause is stored")
 	})
 }
+
+// countFramesOfBurst returns how many of 100 frames are stored that arrive together, 2 s after the consent.
+// Their timestamps skip 1 s after the 40th frame, which has levelBeforeSkip.
+func countFramesOfBurst(levelBeforeSkip uint8) (frameCount int) {
+	c := startInformedCapture()
+	for index := range 100 {
+		audio := makeAudio(uint32(48 * index * opus.FrameMs))
+		if audio.Level = soundLevel; index == 39 {
+			audio.Level = levelBeforeSkip
+		} else if index > 39 {
+			audio.Timestamp += audioClockRate
+		}
+		c.addAudio(2*time.Second, audio)
+	}
+	for _, track := range c.audioTracks {
+		frameCount += len(track.frames)
+	}
+	return frameCount
+}
+
+// The skipped second is a silence of the speaker, so the first 40 frames precede the consent.
+func TestBacklogWithSilenceStoresNoSpeechFromAPause(t *testing.T) {
+	require.Equal(t, 60, countFramesOfBurst(quietLevel))
+}
+
+// The skipped second is an uplink's stall that the forwarder has added, so all frames follow the consent.
+func TestStalledRecorderKeepsSpeechFromBeforeAnUplinkStall(t *testing.T) {
+	knownbug.ExpectExcess(t, "stalled-recorder-drops-consented-speech", 100-countFramesOfBurst(soundLevel), 0, 40)
+}
