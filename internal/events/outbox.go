@@ -27,6 +27,8 @@ const (
 	movedKey = statePrefix + "database-moved"
 	// deletedKey holds, as JSON, the Watermark of the newest deleted records.
 	deletedKey = statePrefix + "deleted"
+	// discardedKey holds, as JSON, the Watermark of the newest records that the database had and a restored backup lacked.
+	discardedKey = statePrefix + "discarded"
 
 	// pageRecordCount bounds the time for which a read or a deletion occupies the store.
 	pageRecordCount = 500
@@ -162,21 +164,21 @@ func (o *Outbox) FollowRecords(ctx context.Context, generationID string, version
 
 // ReadDeleted returns the least Watermark that contains all deleted records.
 func (o *Outbox) ReadDeleted(ctx context.Context) (Watermark, error) {
-	deleted, _, err := o.readDeleted(ctx)
+	deleted, _, err := o.readWatermark(ctx, deletedKey)
 	return deleted, err
 }
 
-func (o *Outbox) readDeleted(ctx context.Context) (deleted Watermark, revision int64, err error) {
-	value, revision, err := o.readValue(ctx, deletedKey)
+func (o *Outbox) readWatermark(ctx context.Context, key string) (watermark Watermark, revision int64, err error) {
+	value, revision, err := o.readValue(ctx, key)
 	if value != "" {
-		err = json.Unmarshal([]byte(value), &deleted)
+		err = json.Unmarshal([]byte(value), &watermark)
 	}
-	return deleted, revision, err
+	return watermark, revision, err
 }
 
 // DeleteRecords deletes records, which the database with databaseID has had since unixMs.
 func (o *Outbox) DeleteRecords(ctx context.Context, databaseID string, records []Record, unixMs int64) error {
-	deleted, revision, err := o.readDeleted(ctx)
+	deleted, revision, err := o.readWatermark(ctx, deletedKey)
 	if err != nil {
 		return err
 	}

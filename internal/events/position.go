@@ -44,6 +44,14 @@ func (p Position) ExtendTo(version uint64) Position {
 	return extended
 }
 
+// ComputeUnion returns the least Position that contains p and other. It changes neither.
+func (p Position) ComputeUnion(other Position) Position {
+	for generation, revision := range other {
+		p = p.ExtendTo(store.NewVersion(generation, revision))
+	}
+	return p
+}
+
 // Watermark is a Position with the time at which the database reached it.
 type Watermark struct {
 	Position Position `json:"position"`

@@ -58,7 +58,9 @@ func (c *copier) copyRecords(ctx context.Context) error {
 			return err
 		}
 		if c.cursor.ReconciledGeneration != generation {
-			err = c.reconcileSessions(ctx)
+			if err = c.outbox.RecordDiscarded(ctx, generation, c.cursor.Inserted); err == nil {
+				err = c.reconcileSessions(ctx)
+			}
 		} else if !hasChanges || c.cursor.Scan != nil {
 			err = c.scanUntil(ctx, version)
 		}
@@ -87,24 +89,21 @@ func (c *copier) adoptGeneration(ctx context.Context, version uint64) error {
 	return c.tables.ForgetGenerations(ctx, &c.cursor, c.generation.Number)
 }
 
-// reportGap starts a scan up to version if the outbox has deleted records that the database lacks.
+// reportGap starts a scan up to version if the outbox has deleted records that the database lacks, or a restore has discarded them.
 func (c *copier) reportGap(ctx context.Context, version uint64) error {
-	deleted, err := c.outbox.ReadDeleted(ctx)
-	if err != nil || c.cursor.Inserted.Position.ContainsAll(deleted.Position) || c.cursor.Scan != nil && c.cursor.Scan.Lost.ContainsAll(deleted.Position) {
+	lost, err := c.outbox.ReadLost(ctx, c.cursor.Inserted.Position)
+	if err != nil || len(lost.Position) == 0 || c.cursor.Scan != nil && c.cursor.Scan.Lost.ContainsAll(lost.Position) {
 		return err
 	}
-	startTime, endTime := formatTime(cmp.Or(c.cursor.CompleteUnixMs, c.cursor.Inserted.UnixMs)), formatTime(deleted.UnixMs)
+	startTime, endTime := formatTime(cmp.Or(c.cursor.CompleteUnixMs, c.cursor.Inserted.UnixMs)), formatTime(lost.UnixMs)
 	c.cursor.UncountedGapCount++
 	c.logger.Error("the history database has gone back in time, and lacks events that the store has deleted", "start_time", startTime, "end_time", endTime)
 	gap := roster.Event{Kind: events.KindChanged, UnixMs: time.Now().UnixMilli(), ActorID: "policy/history", Detail: fmt.Sprintf("%s:%s/%s", eventdb.ActionGap, startTime, endTime)}
 	if err := c.outbox.AddChanges(ctx, []events.StoredEvent{{RosterKey: events.FleetID, Event: gap}}); err != nil {
 		return err
 	}
-	target := c.cursor.Inserted.Position.ExtendTo(version)
-	for generation, revision := range deleted.Position {
-		target = target.ExtendTo(store.NewVersion(generation, revision))
-	}
-	c.cursor.Scan, c.cursor.ReconciledGeneration = &eventdb.Scan{Target: target, Lost: deleted.Position}, 0
+	target := c.cursor.Inserted.Position.ExtendTo(version).ComputeUnion(lost.Position)
+	c.cursor.Scan, c.cursor.ReconciledGeneration = &eventdb.Scan{Target: target, Lost: lost.Position}, 0
 	return c.insertEvents(ctx, nil)
 }
 

@@ -175,20 +175,57 @@ func TestDatabaseThatWentBackInTimeIsRefilledOrReportsGap(t *testing.T) {
 	require.Regexp(t, `^history_gap:20\S+Z/20\S+Z$`, audit[0].Detail)
 }
 
+// restoreBesideStandby inserts a session that the standby lacks, and then writes a restore with restoreOperations. No worker runs afterwards.
+func restoreBesideStandby(t *testing.T, restoreOperations ...clientv3.Op) (_ fixture, promoteStandby func()) {
+	server := databasetest.StartPostgreSQL(t)
+	f, standbyDirectory := newFixture(t, server.GetCluster()), server.GetDataDirectory()+".standby"
+	stopWorker := eventstest.StartWorker(t, f.Run)
+	f.requireHistory(0)
+	copyDatabase(t, server, server.GetDataDirectory(), standbyDirectory)
+	f.commitSession("ada")
+	f.requireHistory(2, "ada left")
+	stopWorker()
+	f.replaceGeneration(2, restoreOperations...)
+	return f, func() { copyDatabase(t, server, standbyDirectory, server.GetDataDirectory()) }
+}
+
+// discardRecords makes the backup precede every record of the outbox.
+var discardRecords = clientv3.OpDelete("h/", clientv3.WithPrefix())
+
 func TestFailoverToStandbyFromBeforeRestoreReportsGap(t *testing.T) {
 	t.Parallel()
+	startTime := time.Now().Truncate(time.Second)
+	f, promoteStandby := restoreBesideStandby(t, discardRecords)
+	eventstest.StartWorker(t, f.Run)
+	f.requireHistory(2, "ada left")
+	require.Zero(t, testutil.ToFloat64(f.gapCount))
+	promoteStandby()
+	f.requireHistory(0)
+	require.Positive(t, testutil.ToFloat64(f.gapCount), "the lost session has no gap")
+	actions, err := f.tables.ListFleetActions(t.Context(), eventdb.ActionGap)
+	require.NoError(t, err)
+	require.NotEmpty(t, actions)
+	_, endTime, err := eventdb.ParseGap(actions[0])
+	require.NoError(t, err)
+	require.WithinRange(t, endTime, startTime, time.Now())
+}
+
+func TestFailoverAfterRestoreOfCompleteBackupIsRefilledWithoutGap(t *testing.T) {
+	t.Parallel()
+	f, promoteStandby := restoreBesideStandby(t)
+	eventstest.StartWorker(t, f.Run)
+	f.requireHistory(2, "ada left")
+	promoteStandby()
+	f.requireHistory(2, "ada left")
+	require.Zero(t, testutil.ToFloat64(f.gapCount))
+}
+
+func TestFailoverBeforeRestoredStoreReachesPrimaryReportsGap(t *testing.T) {
+	t.Parallel()
 	knownbug.ExpectFailure(t, "failover-after-restore-has-no-gap", "the lost session has no gap", func(t *testing.T) {
-		server := databasetest.StartPostgreSQL(t)
-		f, standbyDirectory := newFixture(t, server.GetCluster()), server.GetDataDirectory()+".standby"
+		f, promoteStandby := restoreBesideStandby(t, discardRecords)
+		promoteStandby()
 		eventstest.StartWorker(t, f.Run)
-		f.requireHistory(0)
-		copyDatabase(t, server, server.GetDataDirectory(), standbyDirectory)
-		f.commitSession("ada")
-		f.requireHistory(2, "ada left")
-		// The backup precedes the session.
-		f.replaceGeneration(2, clientv3.OpDelete("h/math/", clientv3.WithPrefix()))
-		f.requireHistory(2, "ada left")
-		copyDatabase(t, server, standbyDirectory, server.GetDataDirectory())
 		f.requireHistory(0)
 		require.Positive(t, testutil.ToFloat64(f.gapCount), "the lost session has no gap")
 	})
