@@ -54,7 +54,32 @@ These include the [two](repairs-lower-estimate.md) [fixes](speech-reserve-suspen
 
 The long suspensions were reproduced with 100 viewers with thumbnails, and [are fixed](shared-link-late-downshift.md#base-layers-after-a-fall): 0 instead of 7 of 50 seeds fail. An earlier scenario of this situation, with 16 of 40 failures, was not kept, and so was not run again.
 
-**Open.** In `provider-declines-twice.yaml`, the second fall goes from 2,500 to 950 kbps in 3 s. 90 of 100 seeds have late downshifts, against 92 before the last fixes, and 18% of all downshifts are late. The listed ones start 1.2 to 1.5 s into that fall and take up to 2.6 s. This is untraced, and counted as [shared-link-late-downshift](shared-link-late-downshift.md), whose attempts concern such steep falls. `TestDownshiftsFollowSecondFallOfProvider` is expected to fail.
+**Open.** In `provider-declines-twice.yaml`, the second fall goes from 2,500 to 950 kbps in 3 s. 90 of 100 seeds have late downshifts, against 92 before the last fixes, and 18% of all downshifts are late. The listed ones start 1.2 to 1.5 s into that fall and take up to 2.6 s. This is counted as [shared-link-late-downshift](shared-link-late-downshift.md), whose attempts concern such steep falls. `TestDownshiftsFollowSecondFallOfProvider` is expected to fail.
+
+**Cause.** The group cuts to a capacity that has already passed, and then has to cut again. Seeds 9750001 to 9750003 show the same sequence. These times are from the first:
+
+| Time | Capacity per member | Event |
+|---|---|---|
+| 24.3 s | 1,830 kbps | The first downshifts become due. There is no queue yet |
+| 25.35 s | 1,290 | First measurement: packets take 1.17 times as long to arrive as to leave. The queue of 35 to 40 ms is below `exceededQueueDelay`, so nothing is cut |
+| 25.55 s | 1,180 | The loops measure 1,140 to 1,425 kbps, and cut the share to 1,004 to 1,250 |
+| 25.75 to 25.95 s | 1,080 to 980 | Further cuts, each with its keyframes. The queue grows from 110 to 165 ms, but `isSwitching` prevents the cut for overload. `trend` has not seen two falls, and projects nothing |
+| 26.15 s | 950 | The queue overflows with 14 to 18% of loss, and the cut for overload follows |
+| 26.9 s | 950 | The selected layers fit, after 2.6 s |
+
+**Attempt: cut ahead of the fall.** In `applyMeasurement`, let r be the lower of the queue's growth and the allocated rate over the capacity. If r exceeds 1/`targetLoad` after the first measurement, the loop cuts at once, and divides the cut's load by r². On 8 tuning seeds with 333 late downshifts, an earlier cut alone left 327, a load divided by the growth alone 60, both 33, and both with the square 0.
+
+| Paired unused seeds from 9770001: failed runs, late downshifts | Before | Every measurement | Not during a ramp or `isSwitching` |
+|---|---|---|---|
+| 50 of `provider-declines-twice.yaml` | 46, 1,743 | 4, 102 | 16, 149 |
+| 100 of `far-below-base-layers` | 63, 2,304 | 45, 1,102 | 54, 1,898 |
+| Its main tiles' frozen time | 0.083% | 0.060% | **0.153%** |
+| 100 of `near-base-layers` | 3, 0 | 3, 0 | Not run |
+| 30 of `line-falls-back.yaml` | 0, 0 | 0, 0 | 0, 0 |
+| 30 of `separateLinksScenario` | 30, 248 | 30, 244 | 30, 243 |
+| Throughput variation of `TestProviderGroupFillsSharedLinkSteadily/collapse`, seed 1, limit 0.05 | 0.044 | **0.104** | 0.044 |
+
+Neither form is kept. The first fails that one test of the simulator's suite, and has one violation of check 9 on the provider's seeds. Excluding only ramps gave a variation of 0.085, so a new share's keyframes probably pass for a fall on a constant link. The second form nearly doubles the frozen time of `far-below-base-layers`, which is untraced. It is the most promising one, and needs that trace and the remaining shared-link cases.
 
 ## A household's link halves beside a download
 
