@@ -8,6 +8,12 @@
 
 **Failed attempt.** Without that assumption, a caption is lost whenever its speaker had confirmed, but has not yet resumed at the new owner. That failed `TestTypedCaptionIsRecordedOnlyAfterItsSpeakerHasTheNotice`.
 
-**Not tried.** Storing the confirmations in the roster, which costs a write per member at each start and resume.
+**Second failed attempt.** The owner committed each confirmation to the member's session record, and a new owner used that value. This passed the test below and the other tests of the roster and the owner, but had three defects:
+
+- A caption is lost if the owner stops between the speaker's confirmation and its commit, and the speaker has not yet resumed. A test of the owner showed this, and passed without the change.
+- Records of earlier builds have no confirmation, so an upgrade would lose such captions too, by reading.
+- Every confirmation writes a record and shares the queue with a teacher's pause. In that test harness, 30 confirmations added 9 roster versions, and 9 messages to the teacher.
+
+**Not tried.** Deciding such a caption after its speaker has resumed. The caption's commit stores the decision, so this needs a second event in the history.
 
 **Test.** `TestTypedCaptionIsNotRecordedWithoutNoticeAfterTakeover`, an expected failure.
