@@ -6,6 +6,7 @@ The model tester `verify-late` read these changes since e29937d4. It wrote none 
 |---|---|---|
 | `internal/globalcontroller/clock_report_test.go` (3a4c2c50) | The test of school hours is an expected failure again. The tests of the stored lag and of monthly starts are removed, and that of two forward steps must pass | Accepted. It requires less, because [the fix was undone](../bugs/downtime-delays-expiry.md), and the README lists the bug. The expected failure is that of e29937d4, unchanged, and has the cause of the monthly one. The removed tests of the lag called removed code |
 | `internal/events/ingest/ingester_test.go` (de9ee947) | A closure became `copyDatabase` | As strict: the same steps and assertions |
+| The same file (4f96ad63) | An expected failure became a test | Stricter. It keeps the assertions, and adds the gap's period and a case without a loss. Its mock restore now removes every record, and its worker restarts there. The open case has its own expected failure |
 | `internal/clusteradmin/voters_test.go` (2dc402f7) | Its setup became `addAbsentControllers` | As strict: the same steps and assertions |
 | `internal/gateway/httpapi/handler_test.go`, `internal/recording/finisher/finisher_test.go` (c79cce25) | The setup waits for the schema's migration | Accepted. No assertion or timeout changed. Their first calls no longer meet a migration, which none of them asserted |
 | `internal/media/congestion/closed_loop_test.go` (46fdf450) | `advance` passes its interval and sender to `advanceWithSender` | As strict: both values are the earlier ones |
@@ -27,3 +28,5 @@ The new Go tests of b37ea160, 8739bd2e, e9ce8a2f and 3bb46718 fail without their
 | 3a4c2c50 | Starts 5 and 10 days ahead | The lesson stays. The build before deletes it |
 | 3a4c2c50 | `history confirm-time` after a downtime of 12 hours, with one controller stopped | `prune` fails before it, and succeeds after it and after a restart |
 | 22a8047a | Stalls of the uplink and of the recorder, right after a start | Each alone loses at most 0.1 s. [Both together lose speech](../bugs/stalled-recorder-drops-consented-speech.md) |
+| a943ceb3 | Chromium recordings with mutes, pauses and a leave | No false gap |
+| 4f96ad63 | Under load: two restores with SQLite; a restore and a later failover with PostgreSQL | No false gap, and the history matches the clients' record |
