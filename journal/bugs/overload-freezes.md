@@ -111,3 +111,43 @@ The same type of VM, with a temporary log of each allocation below 2,400 kbps. I
 | 9700013: 58 freezes (check 9) and two late downshifts. In the two printed freezes, one source of a lecture gave no picture for 6 s from 74.5 s, on two forwarders at 79 and 84% | **Open and untraced.** The source sent 180 pictures, the tiles were not suspended, and there was no new transport or epoch. It resembles 9610011. A guess is a late change of speaker. No test reproduces it |
 
 The simulator did not show the last row in four school hours at scale 0.5, which have no overload.
+
+## Acceptance series
+
+The same type of VM, with unchanged builds and `galemeet bench scenarios/school-hour.yaml --scale S --seed N`. All 20 runs are valid, and none was repeated. **The series misses its target** of ten passes at 4.5 and no safety violation above.
+
+| Build | Scale | Seed | Viewers per core | Refused, % | Result or violations | Wait, s |
+|---|---|---|---|---|---|---|
+| 8bff71d9 | 13 | 9800001 | 486 | 68 | Check 3: a roster was outdated for 21.2 s from 17.5 s. Check 10: 2,807 to 790 kbps took 2.13 s | 262 |
+| | | 9800003 | 563 | 62 | No violation | 2 |
+| | | 9800005 | 565 | 62 | No violation | 3 |
+| | | 9800007 | 596 | 60 | No violation | 2 |
+| | | 9800009 | 588 | 60 | No violation | 3 |
+| | 6.5 | 9800002 | 548 | 28 | No violation | 6 |
+| | | 9800004 | 581 | 24 | No violation | 1 |
+| | | 9800006 | 540 | 28 | No violation | 1 |
+| | | 9800008 | 561 | 30 | No violation | 2 |
+| | | 9800010 | 589 | 23 | No violation | 1 |
+| 1f37c540 | 4.5 | 9800011 | 511 | 0 | Passes | 1 |
+| | | 9800012 | 532 | 0 | Passes | 1 |
+| | | 9800013 | 539 | 0 | Check 10: 7,033 to 1,096 kbps took 2.10 s | 1 |
+| | | 9800014 | 538 | 0 | Passes | 1 |
+| | | 9800015 | 538 | 0 | Check 10: 73,660 to 1,027 kbps took 2.36 s | 2 |
+| | | 9800016 | 519 | 0 | Passes | 1 |
+| | | 9800017 | 522 | 0 | Check 12: layers of 567 kbps on 555 kbps, like [sent-layers-exceed-link](sent-layers-exceed-link.md) | 1 |
+| | | 9800018 | 546 | 0 | Passes | 1 |
+| | | 9800019 | 531 | 0 | Passes | 1 |
+| | | 9800020 | 538 | 0 | Check 9: a tile on 781 kbps was suspended for 0.6 s, on a forwarder at 58% | 1 |
+
+No violation is traced. At 6.5 and 13, every run also misses the limits of smoothness and of the first frame, which count refused members. At 6.5, more members are refused than by e13e65a5 (16%) on another VM. No paired run tells the build from the host.
+
+**The blank source of 9700013 did not recur**, neither here nor in the simulator. That search ran 126 seeds from 9810001 with `--packets --cpu-factor F`, where F is 20 + 8 × (seed mod 4). Its school hour had 8 classes, 8 tutorials and 3 lectures of `size: [40, 60, 100]`, `declared_size: 70` and `publisher_share: 0.04`. The speaker changed every 8 s, with 0.5 camera toggles per member and minute.
+
+Check 9 fails in 9 seeds on 8bff71d9, and in 5 on e29937d4. Freezes of over 1 s occur in 5 and 2. These counts are too small to show or exclude a regression. The five are open, and have no test:
+
+| Seed | Observation |
+|---|---|
+| 9810042, 9810061 | Several viewers of one source freeze for 5 and 8 s, most of those inspected although every picture arrives. The latter starts at a change of speaker |
+| 9810059 | A forwarder at 88% suspends two thumbnails for 3 s, with estimates above 30 Mbps |
+| 9810071 | Two tiles on wide links are suspended for 2.4 and 7.6 s, on a forwarder at 84% |
+| 9810098 | A tile on 551 kbps freezes for 1.1 s, on a forwarder at 88% |
