@@ -65,8 +65,8 @@
 //   - ICE-TCP connections: 4 per transport, of 8,000 per forwarder. The oldest unused one is closed.
 //   - ICE-TCP connections without valid credentials: 1,000 per IP address, for 5 s each. Refused.
 //
-// Each rate allows a burst of 1 s. rejected_datagrams_total and tcp_rejections_total count the dropped packets and
-// refused connections.
+// Each rate allows a burst of 1 s, and a microphone's up to 4 s for the backlog of a stall.
+// rejected_datagrams_total and tcp_rejections_total count the dropped packets and refused connections.
 //
 // # Planned moves
 //
