@@ -351,3 +351,18 @@ Simulated again at full size, on unused seeds from 9610001, before the fixes of 
 | `school-day-hundredth` | 1 | 89.4% stay in their origin zone, against 90% | `TestFirstPeriodOfSchoolDayStaysInOriginZones` |
 
 In the school day's first period, only 60 to 73% stay. Its assembly of about 2,400 needs more than the 2,080 Mbps of one zone.
+
+## The repeat after the bug fixes
+
+Real processes on one 32-vCPU machine. Models that wrote none of the fixes wrote the first two checks.
+
+| Check | Build | Result |
+|---|---|---|
+| A record of clients' requests with shards, PostgreSQL, an S3 mock, erasure, recordings and media, ending with a restore. Its checker reported 67 of 67 injected violations on e29937d4. It omits overload, bandwidth, browsers and TURN | 233e64f8 | Seed 9900001, with 15 faults and 1,708 sessions, has no violation |
+| The upgrade, rollback, second upgrade and restore from cbde377, 476af7e, 1bae2d4, b5090c41, 4cab3940 and e29937d4, with each database | 233e64f8 | All answers are equal |
+| The 12 scripts of the control plane's bugs | 233e64f8 | Pass |
+| The 122 scripts of earlier releases' bugs, at load averages of 80 to 380 | 446d656b | 119 pass. The other three pass on later builds with less load |
+
+Seed 9104 of that record failed twice, on two builds shortly before these. A tile was missing for 25 s once, on starved cores, and was not traced. Both runs lacked one caption after a takeover. The traced member had left a breakout room after the caption's `roster_version`, so the omission is right: the checker uses the commit's version.
+
+`web/test/network/lossy_link.test.js` failed once, at a load average above 60, with 12% of freezes against 10%. Six runs on idle cores had at most 4%.

@@ -8,6 +8,8 @@
 
 **No result.** The model tester `verify-overload` ran it twice on b5090c41 and twice with the later overload fixes, on four vCPUs that other programs also used, at load averages of 138 to 378. One run of each build had its stores on a tmpfs. In all four, a sender's connection closed during the setup, which offers 12,000 chat messages per second, so the gateway was never killed. The closures were not traced, and the script's clients do not resume.
 
+**On four cores of its own.** The script passes on 233e64f8, with 44 of 44 joins and no refusal.
+
 **Cause and fix.** No fix is known. A saturated machine is the likely cause, but that is unproven. No run has failed since, so there is nothing that could be an expected failure. `TestTakeoverBoundsTheBytesInFlight` bounds the work of these loads, but not their time.
 
-**Next step.** Run the script on both builds on idle cores, and then with a limited CPU share from the kill on.
+**Next step.** Run the script with a limited CPU share from the kill on.
