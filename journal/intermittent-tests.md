@@ -22,3 +22,7 @@
 | `TestStoreRestartsAfterDeletingLogSegmentsAndCompacting`: a timeout, in the same run | Starvation: it used up the harness's 2 minutes during its writes. It takes 23 s on 4 cores at a load average of 100 | None |
 | `TestAdditionFailsIfItsMembersAnswerButCannotCopy`, once on starved cores in a build with fixes disabled | Unknown, and not reproduced in 40 runs on 4 shared cores. By reading, two members that are silent for 3 s end the addition with another reason than the expected one. `TestAdditionFailsIfItsMembersAnswerWithoutProgress` passed as often, and needs delays of 2 s to fail | None |
 | `teaching.test.js`: the student's microphone stays on after the teacher's button, once on a loaded machine | The teacher pressed it while the microphone was still starting. It then reads "End the turn", and the student, who may speak without a turn, publishes afterwards. Delaying `getUserMedia` by 1.5 s reproduces it | The test waits until the microphone is on in the roster before each of the teacher's two mutes. It then passes with that delay |
+
+## A click on a row that is not yet rendered
+
+`page_integrity.test.js` timed out once on an idle machine, waiting for the notice of a discarded click. In 1 of 46 repetitions, the click reached the moved row itself instead of its button, and did nothing. The likely cause is `content-visibility`, which skips a reinserted row until the next frame. The test now clicks after that frame. The click's timestamp and the assertions are unchanged. A missing microphone or camera, the first guess, changed nothing.

@@ -21,6 +21,8 @@ async function clickDuringChange(page, selector, changePage) {
     addEventListener('click', (event) => Object.defineProperty(event, 'timeStamp', { value }), { capture: true, once: true });
   });
   await changePage();
+  // content-visibility skips a reinserted row until the next frame, and a click then reaches none of its buttons.
+  await page.evaluate(() => new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve))));
   await page.mouse.down();
   await page.mouse.up();
 }
