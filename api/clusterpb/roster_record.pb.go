@@ -381,13 +381,14 @@ func (x *RosterHeadRecord) GetHasUnenforcedRestriction() bool {
 }
 
 type RecordedPeriodRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartVersion  uint64                 `protobuf:"varint,1,opt,name=start_version,json=startVersion,proto3" json:"start_version,omitempty"`
-	StartUnixMs   int64                  `protobuf:"varint,2,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
-	EndUnixMs     int64                  `protobuf:"varint,3,opt,name=end_unix_ms,json=endUnixMs,proto3" json:"end_unix_ms,omitempty"`
-	EndVersion    uint64                 `protobuf:"varint,4,opt,name=end_version,json=endVersion,proto3" json:"end_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	StartVersion     uint64                 `protobuf:"varint,1,opt,name=start_version,json=startVersion,proto3" json:"start_version,omitempty"`
+	StartUnixMs      int64                  `protobuf:"varint,2,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
+	EndUnixMs        int64                  `protobuf:"varint,3,opt,name=end_unix_ms,json=endUnixMs,proto3" json:"end_unix_ms,omitempty"`
+	EndVersion       uint64                 `protobuf:"varint,4,opt,name=end_version,json=endVersion,proto3" json:"end_version,omitempty"`
+	HasStoredNotices bool                   `protobuf:"varint,5,opt,name=has_stored_notices,json=hasStoredNotices,proto3" json:"has_stored_notices,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RecordedPeriodRecord) Reset() {
@@ -448,6 +449,74 @@ func (x *RecordedPeriodRecord) GetEndVersion() uint64 {
 	return 0
 }
 
+func (x *RecordedPeriodRecord) GetHasStoredNotices() bool {
+	if x != nil {
+		return x.HasStoredNotices
+	}
+	return false
+}
+
+// A record has either periods or notices.
+type RecordingLogRecord struct {
+	state          protoimpl.MessageState       `protogen:"open.v1"`
+	TeacherPeriods []*RecordedPeriodRecord      `protobuf:"bytes,1,rep,name=teacher_periods,json=teacherPeriods,proto3" json:"teacher_periods,omitempty"`
+	StudentPeriods []*RecordedPeriodRecord      `protobuf:"bytes,2,rep,name=student_periods,json=studentPeriods,proto3" json:"student_periods,omitempty"`
+	Notices        []*RecordingLogRecord_Notice `protobuf:"bytes,3,rep,name=notices,proto3" json:"notices,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RecordingLogRecord) Reset() {
+	*x = RecordingLogRecord{}
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordingLogRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordingLogRecord) ProtoMessage() {}
+
+func (x *RecordingLogRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordingLogRecord.ProtoReflect.Descriptor instead.
+func (*RecordingLogRecord) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RecordingLogRecord) GetTeacherPeriods() []*RecordedPeriodRecord {
+	if x != nil {
+		return x.TeacherPeriods
+	}
+	return nil
+}
+
+func (x *RecordingLogRecord) GetStudentPeriods() []*RecordedPeriodRecord {
+	if x != nil {
+		return x.StudentPeriods
+	}
+	return nil
+}
+
+func (x *RecordingLogRecord) GetNotices() []*RecordingLogRecord_Notice {
+	if x != nil {
+		return x.Notices
+	}
+	return nil
+}
+
 type StopVersionsRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Microphone    uint64                 `protobuf:"varint,1,opt,name=microphone,proto3" json:"microphone,omitempty"`
@@ -461,7 +530,7 @@ type StopVersionsRecord struct {
 
 func (x *StopVersionsRecord) Reset() {
 	*x = StopVersionsRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +542,7 @@ func (x *StopVersionsRecord) String() string {
 func (*StopVersionsRecord) ProtoMessage() {}
 
 func (x *StopVersionsRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +555,7 @@ func (x *StopVersionsRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVersionsRecord.ProtoReflect.Descriptor instead.
 func (*StopVersionsRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{2}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StopVersionsRecord) GetMicrophone() uint64 {
@@ -536,7 +605,7 @@ type ChatRecord struct {
 
 func (x *ChatRecord) Reset() {
 	*x = ChatRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +617,7 @@ func (x *ChatRecord) String() string {
 func (*ChatRecord) ProtoMessage() {}
 
 func (x *ChatRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +630,7 @@ func (x *ChatRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChatRecord.ProtoReflect.Descriptor instead.
 func (*ChatRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{3}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChatRecord) GetMessages() []*ChatRecord_Message {
@@ -595,7 +664,7 @@ type CaptionsRecord struct {
 
 func (x *CaptionsRecord) Reset() {
 	*x = CaptionsRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +676,7 @@ func (x *CaptionsRecord) String() string {
 func (*CaptionsRecord) ProtoMessage() {}
 
 func (x *CaptionsRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +689,7 @@ func (x *CaptionsRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptionsRecord.ProtoReflect.Descriptor instead.
 func (*CaptionsRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{4}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CaptionsRecord) GetCaptions() []*CaptionsRecord_Caption {
@@ -644,7 +713,7 @@ type PollRecord struct {
 
 func (x *PollRecord) Reset() {
 	*x = PollRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +725,7 @@ func (x *PollRecord) String() string {
 func (*PollRecord) ProtoMessage() {}
 
 func (x *PollRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +738,7 @@ func (x *PollRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRecord.ProtoReflect.Descriptor instead.
 func (*PollRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{5}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PollRecord) GetId() int64 {
@@ -724,7 +793,7 @@ type BallotsRecord struct {
 
 func (x *BallotsRecord) Reset() {
 	*x = BallotsRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +805,7 @@ func (x *BallotsRecord) String() string {
 func (*BallotsRecord) ProtoMessage() {}
 
 func (x *BallotsRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +818,7 @@ func (x *BallotsRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BallotsRecord.ProtoReflect.Descriptor instead.
 func (*BallotsRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{6}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BallotsRecord) GetBallots() []*BallotsRecord_Ballot {
@@ -794,7 +863,7 @@ type ParticipantRecord struct {
 
 func (x *ParticipantRecord) Reset() {
 	*x = ParticipantRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +875,7 @@ func (x *ParticipantRecord) String() string {
 func (*ParticipantRecord) ProtoMessage() {}
 
 func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +888,7 @@ func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{7}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ParticipantRecord) GetIndex() uint32 {
@@ -1004,6 +1073,58 @@ func (x *ParticipantRecord) GetScreenAudioOnly() bool {
 	return false
 }
 
+type RecordingLogRecord_Notice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	MemberIndexes []uint32               `protobuf:"varint,2,rep,packed,name=member_indexes,json=memberIndexes,proto3" json:"member_indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordingLogRecord_Notice) Reset() {
+	*x = RecordingLogRecord_Notice{}
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordingLogRecord_Notice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordingLogRecord_Notice) ProtoMessage() {}
+
+func (x *RecordingLogRecord_Notice) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordingLogRecord_Notice.ProtoReflect.Descriptor instead.
+func (*RecordingLogRecord_Notice) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *RecordingLogRecord_Notice) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RecordingLogRecord_Notice) GetMemberIndexes() []uint32 {
+	if x != nil {
+		return x.MemberIndexes
+	}
+	return nil
+}
+
 type ChatRecord_Message struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1021,7 +1142,7 @@ type ChatRecord_Message struct {
 
 func (x *ChatRecord_Message) Reset() {
 	*x = ChatRecord_Message{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[8]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1154,7 @@ func (x *ChatRecord_Message) String() string {
 func (*ChatRecord_Message) ProtoMessage() {}
 
 func (x *ChatRecord_Message) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[8]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1167,7 @@ func (x *ChatRecord_Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChatRecord_Message.ProtoReflect.Descriptor instead.
 func (*ChatRecord_Message) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{3, 0}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *ChatRecord_Message) GetId() string {
@@ -1135,7 +1256,7 @@ type CaptionsRecord_Caption struct {
 
 func (x *CaptionsRecord_Caption) Reset() {
 	*x = CaptionsRecord_Caption{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[9]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1268,7 @@ func (x *CaptionsRecord_Caption) String() string {
 func (*CaptionsRecord_Caption) ProtoMessage() {}
 
 func (x *CaptionsRecord_Caption) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[9]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1281,7 @@ func (x *CaptionsRecord_Caption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptionsRecord_Caption.ProtoReflect.Descriptor instead.
 func (*CaptionsRecord_Caption) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{4, 0}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *CaptionsRecord_Caption) GetId() string {
@@ -1274,7 +1395,7 @@ type BallotsRecord_Ballot struct {
 
 func (x *BallotsRecord_Ballot) Reset() {
 	*x = BallotsRecord_Ballot{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[10]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1407,7 @@ func (x *BallotsRecord_Ballot) String() string {
 func (*BallotsRecord_Ballot) ProtoMessage() {}
 
 func (x *BallotsRecord_Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[10]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1420,7 @@ func (x *BallotsRecord_Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BallotsRecord_Ballot.ProtoReflect.Descriptor instead.
 func (*BallotsRecord_Ballot) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{6, 0}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *BallotsRecord_Ballot) GetPollId() int64 {
@@ -1371,7 +1492,7 @@ type ParticipantRecord_Session struct {
 
 func (x *ParticipantRecord_Session) Reset() {
 	*x = ParticipantRecord_Session{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[11]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1504,7 @@ func (x *ParticipantRecord_Session) String() string {
 func (*ParticipantRecord_Session) ProtoMessage() {}
 
 func (x *ParticipantRecord_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[11]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1517,7 @@ func (x *ParticipantRecord_Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord_Session.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord_Session) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{7, 0}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *ParticipantRecord_Session) GetId() string {
@@ -1585,7 +1706,7 @@ type ParticipantRecord_Wait struct {
 
 func (x *ParticipantRecord_Wait) Reset() {
 	*x = ParticipantRecord_Wait{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[12]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1718,7 @@ func (x *ParticipantRecord_Wait) String() string {
 func (*ParticipantRecord_Wait) ProtoMessage() {}
 
 func (x *ParticipantRecord_Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[12]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1731,7 @@ func (x *ParticipantRecord_Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord_Wait.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord_Wait) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{7, 1}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{8, 1}
 }
 
 func (x *ParticipantRecord_Wait) GetStartVersion() uint64 {
@@ -1638,7 +1759,7 @@ type ParticipantRecord_RoomMove struct {
 
 func (x *ParticipantRecord_RoomMove) Reset() {
 	*x = ParticipantRecord_RoomMove{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[13]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1771,7 @@ func (x *ParticipantRecord_RoomMove) String() string {
 func (*ParticipantRecord_RoomMove) ProtoMessage() {}
 
 func (x *ParticipantRecord_RoomMove) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[13]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1784,7 @@ func (x *ParticipantRecord_RoomMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord_RoomMove.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord_RoomMove) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{7, 2}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{8, 2}
 }
 
 func (x *ParticipantRecord_RoomMove) GetVersion() uint64 {
@@ -1698,7 +1819,7 @@ type ParticipantRecord_Restriction struct {
 
 func (x *ParticipantRecord_Restriction) Reset() {
 	*x = ParticipantRecord_Restriction{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[14]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1831,7 @@ func (x *ParticipantRecord_Restriction) String() string {
 func (*ParticipantRecord_Restriction) ProtoMessage() {}
 
 func (x *ParticipantRecord_Restriction) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[14]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1844,7 @@ func (x *ParticipantRecord_Restriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord_Restriction.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord_Restriction) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{7, 3}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{8, 3}
 }
 
 func (x *ParticipantRecord_Restriction) GetKind() uint32 {
@@ -1797,13 +1918,21 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x17earlier_teacher_periods\x18L \x03(\v2).galemeet.cluster.v1.RecordedPeriodRecordR\x15earlierTeacherPeriods\x12a\n" +
 	"\x17earlier_student_periods\x18M \x03(\v2).galemeet.cluster.v1.RecordedPeriodRecordR\x15earlierStudentPeriods\x12-\n" +
 	"\x12automatic_captions\x18P \x01(\bR\x11automaticCaptions\x12<\n" +
-	"\x1ahas_unenforced_restriction\x18Z \x01(\bR\x18hasUnenforcedRestrictionJ\x04\b\x0f\x10\x12J\x04\b\x1f\x10 J\x04\b!\x10$J\x04\b'\x10.\"\xa0\x01\n" +
+	"\x1ahas_unenforced_restriction\x18Z \x01(\bR\x18hasUnenforcedRestrictionJ\x04\b\x0f\x10\x12J\x04\b\x1f\x10 J\x04\b!\x10$J\x04\b'\x10.\"\xce\x01\n" +
 	"\x14RecordedPeriodRecord\x12#\n" +
 	"\rstart_version\x18\x01 \x01(\x04R\fstartVersion\x12\"\n" +
 	"\rstart_unix_ms\x18\x02 \x01(\x03R\vstartUnixMs\x12\x1e\n" +
 	"\vend_unix_ms\x18\x03 \x01(\x03R\tendUnixMs\x12\x1f\n" +
 	"\vend_version\x18\x04 \x01(\x04R\n" +
-	"endVersion\"\x92\x01\n" +
+	"endVersion\x12,\n" +
+	"\x12has_stored_notices\x18\x05 \x01(\bR\x10hasStoredNotices\"\xc7\x02\n" +
+	"\x12RecordingLogRecord\x12R\n" +
+	"\x0fteacher_periods\x18\x01 \x03(\v2).galemeet.cluster.v1.RecordedPeriodRecordR\x0eteacherPeriods\x12R\n" +
+	"\x0fstudent_periods\x18\x02 \x03(\v2).galemeet.cluster.v1.RecordedPeriodRecordR\x0estudentPeriods\x12H\n" +
+	"\anotices\x18\x03 \x03(\v2..galemeet.cluster.v1.RecordingLogRecord.NoticeR\anotices\x1a?\n" +
+	"\x06Notice\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
+	"\x0emember_indexes\x18\x02 \x03(\rR\rmemberIndexes\"\x92\x01\n" +
 	"\x12StopVersionsRecord\x12\x1e\n" +
 	"\n" +
 	"microphone\x18\x01 \x01(\x04R\n" +
@@ -1957,44 +2086,49 @@ func file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_roster_record_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_roster_record_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_galemeet_cluster_v1_roster_record_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_galemeet_cluster_v1_roster_record_proto_goTypes = []any{
 	(*RosterHeadRecord)(nil),              // 0: galemeet.cluster.v1.RosterHeadRecord
 	(*RecordedPeriodRecord)(nil),          // 1: galemeet.cluster.v1.RecordedPeriodRecord
-	(*StopVersionsRecord)(nil),            // 2: galemeet.cluster.v1.StopVersionsRecord
-	(*ChatRecord)(nil),                    // 3: galemeet.cluster.v1.ChatRecord
-	(*CaptionsRecord)(nil),                // 4: galemeet.cluster.v1.CaptionsRecord
-	(*PollRecord)(nil),                    // 5: galemeet.cluster.v1.PollRecord
-	(*BallotsRecord)(nil),                 // 6: galemeet.cluster.v1.BallotsRecord
-	(*ParticipantRecord)(nil),             // 7: galemeet.cluster.v1.ParticipantRecord
-	(*ChatRecord_Message)(nil),            // 8: galemeet.cluster.v1.ChatRecord.Message
-	(*CaptionsRecord_Caption)(nil),        // 9: galemeet.cluster.v1.CaptionsRecord.Caption
-	(*BallotsRecord_Ballot)(nil),          // 10: galemeet.cluster.v1.BallotsRecord.Ballot
-	(*ParticipantRecord_Session)(nil),     // 11: galemeet.cluster.v1.ParticipantRecord.Session
-	(*ParticipantRecord_Wait)(nil),        // 12: galemeet.cluster.v1.ParticipantRecord.Wait
-	(*ParticipantRecord_RoomMove)(nil),    // 13: galemeet.cluster.v1.ParticipantRecord.RoomMove
-	(*ParticipantRecord_Restriction)(nil), // 14: galemeet.cluster.v1.ParticipantRecord.Restriction
+	(*RecordingLogRecord)(nil),            // 2: galemeet.cluster.v1.RecordingLogRecord
+	(*StopVersionsRecord)(nil),            // 3: galemeet.cluster.v1.StopVersionsRecord
+	(*ChatRecord)(nil),                    // 4: galemeet.cluster.v1.ChatRecord
+	(*CaptionsRecord)(nil),                // 5: galemeet.cluster.v1.CaptionsRecord
+	(*PollRecord)(nil),                    // 6: galemeet.cluster.v1.PollRecord
+	(*BallotsRecord)(nil),                 // 7: galemeet.cluster.v1.BallotsRecord
+	(*ParticipantRecord)(nil),             // 8: galemeet.cluster.v1.ParticipantRecord
+	(*RecordingLogRecord_Notice)(nil),     // 9: galemeet.cluster.v1.RecordingLogRecord.Notice
+	(*ChatRecord_Message)(nil),            // 10: galemeet.cluster.v1.ChatRecord.Message
+	(*CaptionsRecord_Caption)(nil),        // 11: galemeet.cluster.v1.CaptionsRecord.Caption
+	(*BallotsRecord_Ballot)(nil),          // 12: galemeet.cluster.v1.BallotsRecord.Ballot
+	(*ParticipantRecord_Session)(nil),     // 13: galemeet.cluster.v1.ParticipantRecord.Session
+	(*ParticipantRecord_Wait)(nil),        // 14: galemeet.cluster.v1.ParticipantRecord.Wait
+	(*ParticipantRecord_RoomMove)(nil),    // 15: galemeet.cluster.v1.ParticipantRecord.RoomMove
+	(*ParticipantRecord_Restriction)(nil), // 16: galemeet.cluster.v1.ParticipantRecord.Restriction
 }
 var file_galemeet_cluster_v1_roster_record_proto_depIdxs = []int32{
-	2,  // 0: galemeet.cluster.v1.RosterHeadRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
+	3,  // 0: galemeet.cluster.v1.RosterHeadRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
 	1,  // 1: galemeet.cluster.v1.RosterHeadRecord.teacher_period:type_name -> galemeet.cluster.v1.RecordedPeriodRecord
 	1,  // 2: galemeet.cluster.v1.RosterHeadRecord.student_period:type_name -> galemeet.cluster.v1.RecordedPeriodRecord
 	1,  // 3: galemeet.cluster.v1.RosterHeadRecord.earlier_teacher_periods:type_name -> galemeet.cluster.v1.RecordedPeriodRecord
 	1,  // 4: galemeet.cluster.v1.RosterHeadRecord.earlier_student_periods:type_name -> galemeet.cluster.v1.RecordedPeriodRecord
-	8,  // 5: galemeet.cluster.v1.ChatRecord.messages:type_name -> galemeet.cluster.v1.ChatRecord.Message
-	9,  // 6: galemeet.cluster.v1.CaptionsRecord.captions:type_name -> galemeet.cluster.v1.CaptionsRecord.Caption
-	10, // 7: galemeet.cluster.v1.BallotsRecord.ballots:type_name -> galemeet.cluster.v1.BallotsRecord.Ballot
-	11, // 8: galemeet.cluster.v1.ParticipantRecord.session:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
-	11, // 9: galemeet.cluster.v1.ParticipantRecord.ended_sessions:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
-	2,  // 10: galemeet.cluster.v1.ParticipantRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
-	12, // 11: galemeet.cluster.v1.ParticipantRecord.waits:type_name -> galemeet.cluster.v1.ParticipantRecord.Wait
-	14, // 12: galemeet.cluster.v1.ParticipantRecord.restrictions:type_name -> galemeet.cluster.v1.ParticipantRecord.Restriction
-	13, // 13: galemeet.cluster.v1.ParticipantRecord.room_moves:type_name -> galemeet.cluster.v1.ParticipantRecord.RoomMove
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	1,  // 5: galemeet.cluster.v1.RecordingLogRecord.teacher_periods:type_name -> galemeet.cluster.v1.RecordedPeriodRecord
+	1,  // 6: galemeet.cluster.v1.RecordingLogRecord.student_periods:type_name -> galemeet.cluster.v1.RecordedPeriodRecord
+	9,  // 7: galemeet.cluster.v1.RecordingLogRecord.notices:type_name -> galemeet.cluster.v1.RecordingLogRecord.Notice
+	10, // 8: galemeet.cluster.v1.ChatRecord.messages:type_name -> galemeet.cluster.v1.ChatRecord.Message
+	11, // 9: galemeet.cluster.v1.CaptionsRecord.captions:type_name -> galemeet.cluster.v1.CaptionsRecord.Caption
+	12, // 10: galemeet.cluster.v1.BallotsRecord.ballots:type_name -> galemeet.cluster.v1.BallotsRecord.Ballot
+	13, // 11: galemeet.cluster.v1.ParticipantRecord.session:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
+	13, // 12: galemeet.cluster.v1.ParticipantRecord.ended_sessions:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
+	3,  // 13: galemeet.cluster.v1.ParticipantRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
+	14, // 14: galemeet.cluster.v1.ParticipantRecord.waits:type_name -> galemeet.cluster.v1.ParticipantRecord.Wait
+	16, // 15: galemeet.cluster.v1.ParticipantRecord.restrictions:type_name -> galemeet.cluster.v1.ParticipantRecord.Restriction
+	15, // 16: galemeet.cluster.v1.ParticipantRecord.room_moves:type_name -> galemeet.cluster.v1.ParticipantRecord.RoomMove
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_roster_record_proto_init() }
@@ -2008,7 +2142,7 @@ func file_galemeet_cluster_v1_roster_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_roster_record_proto_rawDesc), len(file_galemeet_cluster_v1_roster_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -199,9 +199,9 @@ func (d *draft) addCaption(captionID, authorID string, caption *signaling.Captio
 	noticeVersion := uint64(math.MaxUint64)
 	if speaker := d.findRecord(caption.SpeakerID); speaker.IsListed() && speaker.findRoomAt(d.roster.version) == room {
 		added.Name, role = speaker.Name, speaker.Role
-		// A speaker may have confirmed a previous owner's notice, and one who joins in this draft has JoinVersion 0.
+		// A speaker who joins in this draft has JoinVersion 0.
 		if speakerNoticeID != nil && speaker.Session.JoinVersion != 0 {
-			noticeVersion = max(*speakerNoticeID, speaker.Session.JoinVersion, d.roster.captionClock.LoadedVersion)
+			noticeVersion = max(*speakerNoticeID, speaker.Session.JoinVersion, d.roster.recordingLog.NoticeIDs[speaker.Index])
 		}
 	} else if caption.SpeakerID != "" {
 		return captionOfAbsentSpeaker

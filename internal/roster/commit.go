@@ -43,12 +43,15 @@ type Commit struct {
 	// Captions has the new captions. The stored ones with a Version below FirstCaptionVersion are deleted.
 	Captions            []Caption
 	FirstCaptionVersion uint64
+	// RecordingLog has the new periods, and all NoticeIDs or nil. DeletesRecordingLog deletes the stored log instead.
+	RecordingLog        RecordingLog
+	DeletesRecordingLog bool
 }
 
 // IsReadOnly reports whether the commit only checks its guards. Its refusals depend on
 // the roster's content, which the writer knows only while it is the owner.
 func (c *Commit) IsReadOnly() bool {
-	return c.Head == nil && len(c.Participants) == 0 && c.Chat == nil && len(c.Polls) == 0
+	return c.Head == nil && len(c.Participants) == 0 && c.Chat == nil && len(c.Polls) == 0 && c.RecordingLog.isEmpty()
 }
 
 // EndsSessions reports whether the commit removes a member.
@@ -116,7 +119,7 @@ type pendingCommit struct {
 func (r *Roster) BeginCommit(wallTime time.Time) *Commit {
 	r.captionClock.measureLag(wallTime.UnixMilli())
 	if r.pending == nil && (len(r.queue) > 0 || len(r.presence.expiredIDs) > 0 || len(r.lobby.expiredIDs) > 0 || r.chat.isGapUnwritten || r.hasLessonChange() || r.hasUnfinishedAction() ||
-		r.enforcement.isWriteDue || r.head.isRoomTimerDue(wallTime.UnixMilli())) {
+		r.enforcement.isWriteDue || len(r.unstoredNoticeIDs) > 0 || r.head.isRoomTimerDue(wallTime.UnixMilli())) {
 		r.pending = r.buildCommit(wallTime)
 	}
 	if r.pending == nil || r.pending.isInFlight {
@@ -181,6 +184,7 @@ func (r *Roster) buildCommit(wallTime time.Time) *pendingCommit {
 	if d.head != r.head || (len(d.edited) == 0 && len(d.events) > 0) || r.chat.isGapUnwritten {
 		pending.commit.Head = &d.head
 	}
+	d.addRecordingLogWrites(&pending.commit)
 	d.addCaptionWrites(&pending.commit)
 	pending.commit.Priority = r.computePriority(pending)
 	return pending
@@ -264,6 +268,7 @@ func (r *Roster) applyCommit(now time.Duration, pending *pendingCommit, version 
 	r.chat.applyCommit(commit, version)
 	r.polls.applyCommit(commit, version)
 	r.captions = commit.ApplyCaptions(r.captions)
+	r.applyRecordingLog(commit)
 	if slices.ContainsFunc(update.Changes, RecordChange.IsRoomChange) {
 		update.HasModeration = true
 	}

@@ -31,6 +31,8 @@ type draft struct {
 	roomParticipantCount      int
 	polls                     pollLog
 	captions                  []Caption
+	// recordingLog has the periods that the batch removes from the head.
+	recordingLog RecordingLog
 	// hasTeacherLeft is set if the batch has ended a teacher's session.
 	hasTeacherLeft bool
 }

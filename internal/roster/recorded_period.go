@@ -7,7 +7,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
-// maxRecordedPeriodCount bounds the size of the head. A caption is not recorded if that many periods start between its speech and its commit.
+// maxRecordedPeriodCount bounds the size of the head. Earlier periods are in the RecordingLog.
 const maxRecordedPeriodCount = 8
 
 // RecordedPeriod is an interval in which the speech of a role was recorded. It lasts from a recorder's join until
@@ -19,6 +19,8 @@ type RecordedPeriod struct {
 	EndVersion uint64
 	// EndUnixMs is zero while the period lasts.
 	StartUnixMs, EndUnixMs int64
+	// HasStoredNotices is false for a period of an earlier build, whose confirmations are not in RecordingLog.NoticeIDs.
+	HasStoredNotices bool
 }
 
 // RecordedPeriods has the latest periods of a role, newest first. Unused elements are zero.
@@ -31,6 +33,13 @@ func (h *Head) getRecordedPeriods(role signaling.Role) *RecordedPeriods {
 	return &h.StudentPeriods
 }
 
+func (l *RecordingLog) getRecordedPeriods(role signaling.Role) *[]RecordedPeriod {
+	if role == signaling.RoleTeacher {
+		return &l.TeacherPeriods
+	}
+	return &l.StudentPeriods
+}
+
 func (d *draft) updateRecordedPeriod(role signaling.Role) {
 	periods, recording, recorder := d.head.getRecordedPeriods(role), d.head.Settings.Recording, d.findRecord(signaling.RecorderID)
 	latest := &periods[0]
@@ -39,8 +48,11 @@ func (d *draft) updateRecordedPeriod(role signaling.Role) {
 	if isOpen && !isIncluded {
 		latest.EndVersion, latest.EndUnixMs = d.roster.version+1, d.unixMs
 	} else if !isOpen && isIncluded && recorder.IsMember() {
+		if oldest, logged := periods[len(periods)-1], d.recordingLog.getRecordedPeriods(role); oldest.StartVersion != 0 {
+			*logged = append(*logged, oldest)
+		}
 		copy(periods[1:], periods[:])
-		*latest = RecordedPeriod{StartVersion: cmp.Or(recorder.Session.JoinVersion, d.roster.version+1), StartUnixMs: recorder.Session.JoinUnixMs}
+		*latest = RecordedPeriod{StartVersion: cmp.Or(recorder.Session.JoinVersion, d.roster.version+1), StartUnixMs: recorder.Session.JoinUnixMs, HasStoredNotices: true}
 	}
 }
 
@@ -49,12 +61,14 @@ func (d *draft) updateRecordedPeriod(role signaling.Role) {
 // The speaker has no notice of the periods that start after noticeVersion.
 func (d *draft) isSpeechRecorded(role signaling.Role, caption *signaling.Caption, noticeVersion uint64) bool {
 	clock, startUnixMs := &d.roster.captionClock, d.getSpeechStart(caption)
-	return slices.ContainsFunc(d.head.getRecordedPeriods(role)[:], func(period RecordedPeriod) bool {
+	includesSpeech := func(period RecordedPeriod) bool {
 		endUnixMs := clock.limitToLoadTime(period.EndUnixMs, period.EndVersion)
-		return period.StartVersion <= noticeVersion && period.includesVersions(caption) &&
+		hasNotice := period.StartVersion <= noticeVersion || !period.HasStoredNotices && period.StartVersion <= clock.LoadedVersion
+		return hasNotice && period.includesVersions(caption) &&
 			startUnixMs >= clock.limitToLoadTime(period.StartUnixMs, period.StartVersion) &&
 			(period.EndUnixMs == 0 || startUnixMs < endUnixMs && startUnixMs+caption.DurationMs <= endUnixMs)
-	})
+	}
+	return slices.ContainsFunc(d.head.getRecordedPeriods(role)[:], includesSpeech) || slices.ContainsFunc(*d.roster.recordingLog.getRecordedPeriods(role), includesSpeech)
 }
 
 // includesVersions ignores the versions that caption omits.

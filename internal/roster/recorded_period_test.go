@@ -91,23 +91,28 @@ func TestPausedSpeechWithoutVersionsIsNotRecordedAfterTakeoverBySlowClock(t *tes
 	})
 }
 
-// sendCaptionAfterResumes returns the recorded texts after a caption that follows its recorded speech by resumeCount resumes.
-func sendCaptionAfterResumes(t *testing.T, resumeCount int) []string {
+func TestCaptionIsRecordedAfterManyResumes(t *testing.T) {
 	w := startRecordedLesson(t)
-	caption := signaling.Caption{Text: "late", StartUnixMs: w.wallTime.UnixMilli(), DurationMs: 1000, RosterVersion: w.GetVersion()}
-	for range resumeCount {
-		w.wallTime = w.wallTime.Add(time.Second)
+	var captions []signaling.Caption
+	var expected []string
+	for index := range 20 {
+		expected = append(expected, fmt.Sprint("recorded ", index))
+		captions = append(captions, signaling.Caption{Text: expected[index], StartUnixMs: w.wallTime.UnixMilli(), DurationMs: 1000, RosterVersion: w.GetVersion()})
+		w.wallTime = w.wallTime.Add(10 * time.Second)
 		w.moderate(signaling.ActionPauseRecording, "")
+		captions = append(captions, signaling.Caption{Text: "in the pause", StartUnixMs: w.wallTime.UnixMilli(), DurationMs: 500})
+		w.wallTime = w.wallTime.Add(time.Second)
 		w.moderate(signaling.ActionStartRecording, "")
 		w.requireCode("", w.makeRecorderJoin())
 	}
-	w.requireCode("", w.makeCaption("teacher", caption))
-	return w.listRecordedTexts()
-}
-
-func TestCaptionIsRecordedAfterEightResumes(t *testing.T) {
-	require.Equal(t, []string{"late"}, sendCaptionAfterResumes(t, 7))
-	knownbug.ExpectFailure(t, "many-resumes-drop-caption", `does not contain "late"`, func(t *testing.T) {
-		require.Contains(t, sendCaptionAfterResumes(t, 8), "late")
-	})
+	w.addMembers(signaling.RoleStudent, "a")
+	captions = append(captions, signaling.Caption{Text: "outside the scope", SpeakerID: "a", StartUnixMs: captions[0].StartUnixMs})
+	for range 2 {
+		w.wallTime = w.wallTime.Add(time.Minute)
+		for _, caption := range captions {
+			w.requireCode("", w.makeCaption("teacher", caption))
+		}
+		require.Equal(t, expected, w.listRecordedTexts())
+		w.takeOver()
+	}
 }

@@ -58,7 +58,10 @@ type Roster struct {
 	chat            chatLog
 	polls           pollLog
 	// captions has the stored captions, in the order of their commits.
-	captions []Caption
+	captions     []Caption
+	recordingLog RecordingLog
+	// unstoredNoticeIDs has the arguments of ConfirmNotice that recordingLog lacks, by member index.
+	unstoredNoticeIDs map[uint32]uint64
 	// roomParticipantCount is the number of records in breakout rooms.
 	roomParticipantCount int
 	// lastOrderedUnixMs is the last draft.orderedUnixMs of the running lesson, or zero.
@@ -101,7 +104,7 @@ func New(state State, options Options, now time.Duration) *Roster {
 	r.lastOrderedUnixMs = findLastOrderedTime(state)
 	r.captionClock = newCaptionClock(state, r.lastOrderedUnixMs)
 	r.isRevived, r.loadedUseUnixMs = isRestored || r.head.Lesson.IsRevived, max(r.head.Lesson.ID, r.lastOrderedUnixMs)
-	r.chat = newChatLog(state.Chat, isRestored)
+	r.chat, r.recordingLog = newChatLog(state.Chat, isRestored), state.RecordingLog
 	r.polls.applyCommit(&Commit{Polls: state.Polls, Ballots: state.Ballots}, state.Version)
 	byVersion := slices.SortedStableFunc(slices.Values(state.Participants), func(a, b *Participant) int { return cmp.Compare(a.Version, b.Version) })
 	for _, participant := range byVersion {
@@ -133,7 +136,7 @@ func (r *Roster) HasTeacher() bool { return r.teacherCount > 0 }
 
 // IsIdle reports whether no request is waiting and no commit can still apply.
 func (r *Roster) IsIdle() bool {
-	return r.pending == nil && len(r.queue) == 0 && !r.hasUnfinishedAction()
+	return r.pending == nil && len(r.queue) == 0 && !r.hasUnfinishedAction() && len(r.unstoredNoticeIDs) == 0
 }
 
 // FindParticipant returns the committed record of participantID, or nil.

@@ -29,6 +29,8 @@ type State struct {
 	Ballots []Ballot
 	// Captions has the recent captions, in the order of their commits.
 	Captions []Caption
+	// RecordingLog is that of the running lesson.
+	RecordingLog RecordingLog
 	// MayLackChat is set if the head was written before a restore of the store, or by a version that stored no chat.
 	MayLackChat bool
 }

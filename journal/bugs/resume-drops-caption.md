@@ -8,7 +8,7 @@
 
 **Fix.** The head keeps the latest 8 periods of each role. The finisher adds the caption from the history, because the new recorder joined after the speech.
 
-**Limit.** The count [bounds the head](many-resumes-drop-caption.md). Each period needs a pause, a start and a recorder's join, and a transcription takes at most 10 s.
+**Limit.** The count bounds the head. Earlier periods were lost, and are now [stored separately](many-resumes-drop-caption.md).
 
 **Cost.** 464 more bytes per head in memory, and about 40 stored bytes per earlier period, both by calculation.
 

@@ -10,7 +10,7 @@
 
 **Rejected.** Requiring the current recorder's notice would drop captions after each replacement of the recorder or the owner, until the speaker has confirmed again.
 
-**Limit.** Confirmations are only in the owner's memory, so a new owner [takes a period of its predecessor as confirmed](takeover-assumes-notice.md).
+**Limit.** Confirmations were only in the owner's memory, and are now [stored for a new owner](takeover-assumes-notice.md).
 
 **Cost.** None in the formats. Speed was not measured.
 

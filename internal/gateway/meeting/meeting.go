@@ -154,8 +154,8 @@ func (m *Meeting) flush() {
 	if !m.media.IsEnforcing() {
 		m.roster.ConfirmEnforcement(m.now)
 	}
-	m.beginCommit()
 	m.flushNotices()
+	m.beginCommit()
 	m.flushPublisherFailovers()
 	m.broadcast.flush()
 	m.flushLobby()

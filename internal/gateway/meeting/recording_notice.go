@@ -80,7 +80,8 @@ func (m *Meeting) confirmImplicitly(client *Client) {
 }
 
 func (m *Meeting) confirmNotice(client *Client, noticeID uint64) {
-	if noticeID == m.getNoticeID() && m.needsNotice(m.roster.FindParticipant(client.origin.ParticipantID)) {
+	if member := m.roster.FindParticipant(client.origin.ParticipantID); noticeID == m.getNoticeID() && m.needsNotice(member) {
+		m.roster.ConfirmNotice(member, noticeID)
 		client.session.confirmedNoticeID = noticeID
 		m.notices.confirmed = append(m.notices.confirmed, client.session)
 	}

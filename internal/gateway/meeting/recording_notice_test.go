@@ -8,7 +8,6 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
-	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 func (c *fakeCluster) scheduleRecordedLesson() {
@@ -103,17 +102,20 @@ func TestTypedCaptionIsRecordedOnlyAfterItsSpeakerHasTheNotice(t *testing.T) {
 }
 
 func TestTypedCaptionIsNotRecordedWithoutNoticeAfterTakeover(t *testing.T) {
-	knownbug.ExpectFailure(t, "takeover-assumes-notice", `Should be empty, but was \[unconfirmed\]`, func(t *testing.T) {
-		runScheduledLesson(t, func(t *testing.T, c *fakeCluster) {
-			c.scheduleRecordedLesson()
-			teacher := c.addTeacher()
-			c.addConfirmingStudent("a")
-			recorder := c.addMember(signaling.RecorderID, signaling.RoleRecorder, signaling.MemberState{})
-			c.replaceOwner()
-			teacher.resume()
-			recorder.resume()
-			teacher.requireCode("", signaling.ClientMessage{Caption: &signaling.Caption{Text: "unconfirmed", SpeakerID: "a"}})
-			require.Empty(t, recorder.listCaptionTexts())
-		})
+	runScheduledLesson(t, func(t *testing.T, c *fakeCluster) {
+		c.scheduleRecordedLesson()
+		teacher, attentive := c.addTeacher(), c.addConfirmingStudent("confirmed")
+		c.addConfirmingStudent("unconfirmed")
+		c.addMember("implicit", signaling.RoleStudent, signaling.MemberState{})
+		recorder := c.addMember(signaling.RecorderID, signaling.RoleRecorder, signaling.MemberState{})
+		attentive.notify(signaling.ClientMessage{ConfirmRecording: attentive.findNotice()})
+		c.advance(stepDuration)
+		c.replaceOwner()
+		teacher.resume()
+		recorder.resume()
+		for _, speakerID := range []string{"unconfirmed", "confirmed", "implicit"} {
+			teacher.requireCode("", signaling.ClientMessage{Caption: &signaling.Caption{Text: speakerID, SpeakerID: speakerID}})
+		}
+		require.Equal(t, []string{"confirmed", "implicit"}, recorder.listCaptionTexts())
 	})
 }

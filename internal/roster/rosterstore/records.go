@@ -54,8 +54,8 @@ func convertHead(head *roster.Head, generation uint64) *clusterpb.RosterHeadReco
 
 		TeacherPeriod:         convertRecordedPeriod(head.TeacherPeriods[0]),
 		StudentPeriod:         convertRecordedPeriod(head.StudentPeriods[0]),
-		EarlierTeacherPeriods: convertEarlierPeriods(&head.TeacherPeriods),
-		EarlierStudentPeriods: convertEarlierPeriods(&head.StudentPeriods),
+		EarlierTeacherPeriods: convertRecordedPeriods(head.TeacherPeriods[1:]),
+		EarlierStudentPeriods: convertRecordedPeriods(head.StudentPeriods[1:]),
 
 		HasUnenforcedRestriction: head.HasUnenforcedRestriction,
 	}
@@ -251,11 +251,14 @@ func convertRecordedPeriod(period roster.RecordedPeriod) *clusterpb.RecordedPeri
 	if period == (roster.RecordedPeriod{}) {
 		return nil
 	}
-	return &clusterpb.RecordedPeriodRecord{StartVersion: period.StartVersion, EndVersion: period.EndVersion, StartUnixMs: period.StartUnixMs, EndUnixMs: period.EndUnixMs}
+	return &clusterpb.RecordedPeriodRecord{
+		StartVersion: period.StartVersion, EndVersion: period.EndVersion, StartUnixMs: period.StartUnixMs, EndUnixMs: period.EndUnixMs,
+		HasStoredNotices: period.HasStoredNotices,
+	}
 }
 
-func convertEarlierPeriods(periods *roster.RecordedPeriods) (records []*clusterpb.RecordedPeriodRecord) {
-	for _, period := range periods[1:] {
+func convertRecordedPeriods(periods []roster.RecordedPeriod) (records []*clusterpb.RecordedPeriodRecord) {
+	for _, period := range periods {
 		if record := convertRecordedPeriod(period); record != nil {
 			records = append(records, record)
 		}
@@ -272,7 +275,10 @@ func restoreRecordedPeriods(latest *clusterpb.RecordedPeriodRecord, earlier []*c
 }
 
 func restoreRecordedPeriod(record *clusterpb.RecordedPeriodRecord) roster.RecordedPeriod {
-	return roster.RecordedPeriod{StartVersion: record.GetStartVersion(), EndVersion: record.GetEndVersion(), StartUnixMs: record.GetStartUnixMs(), EndUnixMs: record.GetEndUnixMs()}
+	return roster.RecordedPeriod{
+		StartVersion: record.GetStartVersion(), EndVersion: record.GetEndVersion(), StartUnixMs: record.GetStartUnixMs(), EndUnixMs: record.GetEndUnixMs(),
+		HasStoredNotices: record.GetHasStoredNotices(),
+	}
 }
 
 func convertSession(session *roster.Session) *clusterpb.ParticipantRecord_Session {

@@ -1,6 +1,6 @@
 // Package rosterstore keeps rosters in the store, and writes their events (package events) with them.
 //
-// A roster is a head record, one record per participant, one per commit with chat or recent captions, and its polls.
+// A roster is a head record, one record per participant, one per commit with chat or recent captions, its polls and its recording log.
 // Every commit also writes the meeting's member count key, whose store version is therefore the roster version.
 //
 // A commit is guarded by the owner epoch and the roster version. The store omits both
@@ -117,6 +117,8 @@ func (s *Store) readRecords(ctx context.Context, meetingID string, result store.
 			err = decodeVotingRecord(&state, suffix, entry.Value, version)
 		} else if strings.HasPrefix(suffix, captionsPrefix) {
 			state.Captions, err = appendDecodedCaptions(state.Captions, entry.Value)
+		} else if strings.HasPrefix(suffix, recordingLogPrefix) {
+			err = decodeRecordingLogRecord(&state.RecordingLog, entry.Value)
 		} else if suffix == headSuffix {
 			var headGeneration uint64
 			state.Head, headGeneration, err = decodeHead(entry.Value, version)
@@ -227,6 +229,7 @@ func (s *Store) buildOperations(meetingID string, ownerEpoch uint64, commit *ros
 	}
 	batch.addPolls(prefix, commit)
 	batch.addCaptions(prefix, commit)
+	batch.addRecordingLog(prefix, commit)
 	for _, participant := range commit.Participants {
 		batch.addRecord(prefix+participantPrefix+participant.ID, convertParticipant(participant))
 	}

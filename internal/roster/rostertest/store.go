@@ -22,6 +22,7 @@ type Store struct {
 	polls        []*roster.Poll
 	ballots      []roster.Ballot
 	captions     []roster.Caption
+	recordingLog roster.RecordingLog
 }
 
 // NewStore returns a store with an empty roster and no owner.
@@ -52,6 +53,7 @@ func (s *Store) ReadState() (roster.State, uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	state := roster.State{Version: s.version, Head: s.head, Chat: slices.Clone(s.chat), Polls: slices.Clone(s.polls), Ballots: slices.Clone(s.ballots), Captions: slices.Clone(s.captions)}
+	state.RecordingLog = s.recordingLog.Clone()
 	for _, participant := range ordered.Entries(s.participants) {
 		state.Participants = append(state.Participants, participant)
 	}
@@ -113,7 +115,7 @@ func (s *Store) Apply(ownerEpoch uint64, commit *roster.Commit) (roster.CommitSt
 	}
 	s.chat = commit.ApplyChat(s.chat, s.version)
 	s.polls, s.ballots = commit.ApplyPolls(s.polls, s.ballots, s.version)
-	s.captions = commit.ApplyCaptions(s.captions)
+	s.captions, s.recordingLog = commit.ApplyCaptions(s.captions), commit.ApplyRecordingLog(s.recordingLog)
 	s.events = append(s.events, commit.Events...)
 	return roster.StatusApplied, s.version
 }
