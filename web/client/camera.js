@@ -1,9 +1,34 @@
-/** @import { EncodingBuilder } from './camera_modes.js' */
+/** @import { Encoding, EncodingBuilder } from './camera_modes.js' */
 
 import { findHardwareMode, LAYERS, SCALABILITY_MODES, TOP_LAYER } from './camera_modes.js';
+import { updateSenderParameters } from './sender_parameters.js';
 
 /** A camera fills a layer that is slightly larger than its pictures. */
 const MIN_SIZE_SHARE = 0.85;
+
+/**
+ * Chromium encodes the first keyframe of a new scalabilityMode within the previous maxBitrate. That keyframe would
+ * lack the added layers, and their viewers would wait for a second one.
+ * @param {RTCRtpSendParameters} parameters
+ * @param {Encoding[]} encodings
+ * @returns {boolean} True if parameters has changed.
+ */
+function raiseBitrateForAddedLayers({ encodings: [current] }, [{ scalabilityMode, maxBitrate = 0 }]) {
+  if (!scalabilityMode || maxBitrate <= (current.maxBitrate ?? Infinity)) return false;
+  current.maxBitrate = maxBitrate;
+  return true;
+}
+
+/**
+ * @param {RTCRtpSendParameters} parameters
+ * @param {Encoding[]} encodings
+ */
+function applyEncodings(parameters, encodings) {
+  // Otherwise Chromium shrinks all layers at a low rate, and growing them again takes 7 s.
+  parameters.degradationPreference = 'maintain-resolution';
+  parameters.encodings.forEach((encoding, index) => Object.assign(encoding, encodings[index]));
+  return true;
+}
 
 /** Keeps the encoding of a camera at the layers that are watched, that its resolution can fill and that the CPU can encode. */
 export class CameraEncoder {
@@ -71,11 +96,8 @@ export class CameraEncoder {
     const { width = Infinity, height = TOP_LAYER.size } = this.#sender.track.getSettings();
     const cameraSize = Math.min(width, height);
     const layerCount = Math.min(this.#demandedLayerCount, LAYERS.length - this.#cpuLimitLevel, Math.max(LAYERS.filter(({ size }) => cameraSize >= MIN_SIZE_SHARE * size).length, 1));
-    const parameters = this.#sender.getParameters();
-    // Otherwise Chromium shrinks all layers at a low rate, and growing them again takes 7 s.
-    parameters.degradationPreference = 'maintain-resolution';
     const encodings = this.#buildEncodings(layerCount, cameraSize, this.#scalabilityMode);
-    parameters.encodings.forEach((encoding, index) => Object.assign(encoding, encodings[index]));
-    await this.#sender.setParameters(parameters, { encodingOptions: parameters.encodings.map(() => ({ keyFrame: needsKeyframe })) });
+    await updateSenderParameters(this.#sender, (parameters) => raiseBitrateForAddedLayers(parameters, encodings));
+    await updateSenderParameters(this.#sender, (parameters) => applyEncodings(parameters, encodings), needsKeyframe);
   }
 }

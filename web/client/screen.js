@@ -3,6 +3,7 @@
 /** @import { Encoding } from './camera_modes.js' */
 
 import { supportsScalabilityMode } from './camera_modes.js';
+import { updateSenderParameters } from './sender_parameters.js';
 import { SCREEN_FRAME_RATES } from './sources.js';
 
 /** Text has one layer, because it is unreadable at a lower resolution. */
@@ -27,9 +28,12 @@ export function buildScreenEncoding({ contentHint }) {
  * @param {RTCRtpSender} sender
  * @param {MediaStreamTrack} track
  */
-export async function updateScreenEncoding(sender, track) {
-  const [parameters, encoding] = [sender.getParameters(), buildScreenEncoding(track)];
-  if (parameters.encodings[0].maxFramerate === encoding.maxFramerate) return;
-  const withoutLayers = { ...parameters.encodings[0], scalabilityMode: undefined, scaleResolutionDownTo: undefined };
-  await sender.setParameters({ ...parameters, encodings: [{ ...withoutLayers, ...encoding }] });
+export function updateScreenEncoding(sender, track) {
+  // Chromium's encoder fails if a layered track's contentHint becomes `detail`, and sends nothing until this update.
+  return updateSenderParameters(sender, (parameters) => {
+    const encoding = buildScreenEncoding(track);
+    if (sender.track !== track || parameters.encodings[0].maxFramerate === encoding.maxFramerate) return false;
+    Object.assign(parameters.encodings[0], { scalabilityMode: undefined, scaleResolutionDownTo: undefined }, encoding);
+    return true;
+  });
 }
