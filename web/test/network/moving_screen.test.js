@@ -1,6 +1,6 @@
 import { test } from 'node:test';
-import { launchChromium, waitUntil } from '../support/browser.js';
-import { callFixture, openClientPage, startCounting } from '../support/client_page.js';
+import { launchChromium } from '../support/browser.js';
+import { callFixture, openClientPage, startCounting, waitForSessions } from '../support/client_page.js';
 import { LimitedLink } from '../support/limited_link.js';
 import { CONTROLLER_ADDRESS, createHomeNetwork, deploySite } from '../support/site.js';
 
@@ -52,6 +52,7 @@ test('a shared video stays current on a link below its rate, and the others keep
     await callFixture(page, 'join', id, site.createToken({ id, role: 'viewer' }));
     await callFixture(page, 'watch', id, ['teacher', 2, 'screen']);
   }
+  const waitUntil = (description, getValue) => waitForSessions([teacher, ...Object.values(pages)], description, getValue);
   const waitForHeight = (id, height) => waitUntil(`${id} shows ${height} lines`, async () => (await describePicture(pages[id], id)).height === height);
   await waitForHeight('wide', TOP_LAYER_HEIGHT);
   await waitForHeight('narrow', BASE_LAYER_HEIGHT);

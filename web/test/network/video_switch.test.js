@@ -2,11 +2,32 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { launchChromium, waitUntil } from '../support/browser.js';
-import { callFixture, openClientPage } from '../support/client_page.js';
+import { callFixture, openClientPage, waitForSessions } from '../support/client_page.js';
 import { createHomeNetwork, deploySite } from '../support/site.js';
 
 // More rounds give more samples of the printed times.
 const ROUND_COUNT = Number(process.env.GALEMEET_TEST_ROUNDS ?? 1);
+
+// Runs in the page.
+function setSpeaker(speakerID) {
+  for (const id of ['teacher', 'student']) fixture.sessions[id].tracks.microphone.voice.value = id === speakerID ? 0.15 : 0;
+  fixture.speechStartTime = performance.now();
+}
+
+// Runs in the page. Sets fixture.switchDelayMs at the viewer's first picture of 720p. Polled statistics would be up to 100 ms late.
+function startSwitchMeasurement() {
+  const { readable } = new MediaStreamTrackProcessor({ track: fixture.sessions.viewer.getVideoTrack(fixture.findSourceID('viewer', 'student')) });
+  fixture.switchDelayMs = undefined;
+  (async () => {
+    for await (const frame of readable) {
+      const { displayHeight } = frame;
+      frame.close();
+      if (displayHeight !== 720) continue;
+      fixture.switchDelayMs = Math.round(performance.now() - fixture.speechStartTime);
+      break;
+    }
+  })();
+}
 
 test('changes of source and layer', async (context) => {
   const homePrefix = await createHomeNetwork(context);
@@ -20,7 +41,7 @@ test('changes of source and layer', async (context) => {
     }
     for (const id of viewerIDs) await callFixture(page, 'join', id, site.createToken({ meeting, id }));
     const readVideo = async (id) => (await callFixture(page, 'listStatistics', id, 'inbound-rtp', 'video'))[0] ?? {};
-    const waitForHeight = (id, height) => waitUntil(`${id} decodes ${height}p`, async () => (await readVideo(id)).frameHeight === height);
+    const waitForHeight = (id, height) => waitForSessions([page], `${id} decodes ${height}p`, async () => (await readVideo(id)).frameHeight === height);
     return { page, readVideo, waitForHeight };
   };
 
@@ -73,22 +94,21 @@ test('changes of source and layer', async (context) => {
       viewer.addEventListener('change', followSpeaker);
       await followSpeaker();
     }, ['teacher', 'student'].map((id) => site.createToken({ meeting: 'speaker', id })));
-    const setSpeaker = (speakerID) => page.evaluate((speakerID) => {
-      for (const id of ['teacher', 'student']) fixture.sessions[id].tracks.microphone.voice.value = id === speakerID ? 0.15 : 0;
-    }, speakerID);
     const delaysMs = [];
     for (let round = 0; round < 3 * ROUND_COUNT; round++) {
-      await setSpeaker('teacher');
+      await page.evaluate(setSpeaker, 'teacher');
       await waitUntil('the sender drops its upper layers', async () => (await callFixture(page, 'listStatistics', 'student', 'outbound-rtp', 'video')).some((entry) => entry.frameHeight === 180));
       await sleep(3000);
-      const startTime = performance.now();
-      await setSpeaker('student');
+      await waitForHeight('viewer', 180);
+      await page.evaluate(startSwitchMeasurement);
+      await page.evaluate(setSpeaker, 'student');
+      delaysMs.push(await waitForSessions([page], 'viewer gets a picture of 720p', () => page.evaluate(() => fixture.switchDelayMs)));
       await waitForHeight('viewer', 720);
-      delaysMs.push(Math.round(performance.now() - startTime));
     }
     context.diagnostic(`720p after ${delaysMs.join(', ')} ms`);
-    // Other tests share the machine, and can delay a single round.
-    assert.ok(delaysMs.sort((a, b) => a - b)[delaysMs.length >> 1] < 1000);
+    // A stall of the machine can delay a single round.
+    const medianMs = delaysMs.toSorted((a, b) => a - b)[delaysMs.length >> 1];
+    assert.ok(medianMs < 1000, `delaysMs is ${delaysMs}; the last state was ${JSON.stringify(await callFixture(page, 'describeVideo'))}`);
   });
 
   await context.test('every layer of L3T1_KEY decodes', async (context) => {

@@ -1,6 +1,6 @@
 // A blank page with the client module, synthetic sources and any number of sessions.
 
-import { openPage } from './browser.js';
+import { openPage, waitUntil } from './browser.js';
 
 // Runs in the page. The tests call the members of `fixture`.
 async function installFixture() {
@@ -135,6 +135,15 @@ async function installFixture() {
     async listStatistics(id, type, kind) {
       return [...(await sessions[id].getStats()).values()].filter((entry) => entry.type === type && entry.kind === kind);
     },
+
+    async describeVideo() {
+      const keys = ['type', 'frameHeight', 'framesPerSecond', 'scalabilityMode', 'targetBitrate', 'qualityLimitationReason', 'keyFramesEncoded', 'keyFramesDecoded', 'pliCount', 'packetsLost'];
+      return Promise.all(Object.entries(sessions).map(async ([id, { estimateKbps }]) => {
+        const entries = [...(await fixture.listStatistics(id, 'outbound-rtp', 'video')), ...(await fixture.listStatistics(id, 'inbound-rtp', 'video'))];
+        const streams = entries.filter((entry) => entry.bytesSent || entry.bytesReceived).map((entry) => Object.fromEntries(keys.filter((key) => key in entry).map((key) => [key, entry[key]])));
+        return { id, estimateKbps, streams };
+      }));
+    },
   };
 }
 
@@ -146,6 +155,16 @@ export async function openClientPage(browser, site, preparePage) {
 
 export function callFixture(page, name, ...parameters) {
   return page.evaluate((name, parameters) => fixture[name](...parameters), name, parameters);
+}
+
+// Is waitUntil, but its error also has the video statistics of each session in pages.
+export async function waitForSessions(pages, description, getValue) {
+  try {
+    return await waitUntil(description, getValue);
+  } catch (error) {
+    const states = await Promise.all(pages.map((page) => callFixture(page, 'describeVideo').catch(String)));
+    throw new Error(`${error.message}; the last state was ${JSON.stringify(states)}`, { cause: error });
+  }
 }
 
 // Returns a function that sums how much a counter of the session's streams has grown since this call.
