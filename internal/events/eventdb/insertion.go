@@ -154,6 +154,7 @@ func (b *Batch) addEvent(event *events.StoredEvent) error {
 	case event.Kind == roster.EventCaption:
 		if event.ParticipantID != ErasedID {
 			b.captionRows = append(b.captionRows, buildCaptionRow(event))
+			b.recordings.addCaption(event)
 		}
 		return nil
 	case event.Kind == roster.EventJoined || event.Kind == roster.EventLeft:

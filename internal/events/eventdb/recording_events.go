@@ -74,6 +74,8 @@ type recordingBatch struct {
 	// firstUpdateVersions has the lowest version of each lesson's updates.
 	firstUpdateVersions map[lessonKey]int64
 	deletedIDs          []string
+	// captionRows has the values of recordedCaptionColumns.
+	captionRows [][]any
 }
 
 // addRecording returns the ID of the recording with startUnixMs in the lesson of event.
@@ -149,6 +151,7 @@ func (b *recordingBatch) writeRows(ctx context.Context, transaction *database.Tr
 		insertRecordings(ctx, transaction, slices.Collect(maps.Values(b.keysByID))),
 		transaction.InsertRows(ctx, "recording_changes", recordingChangeColumns, b.changeRows),
 		setDueTimes(ctx, transaction, dueRows),
+		scheduleLateCaptions(ctx, transaction, b.captionRows),
 		transaction.InsertRows(ctx, "recording_updates", "meeting_id, lesson_id, store_version, recording_id, update_json", b.updateRows),
 		transaction.InsertRows(ctx, "recording_erasures", "participant_id, erased_ms", b.erasureRows),
 		transaction.InsertRows(ctx, "recording_erasure_versions", "participant_id, erased_ms, versions_json", b.erasureVersionRows),

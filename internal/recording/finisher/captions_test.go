@@ -10,6 +10,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/captions"
+	"github.com/galewood-learning/galemeet/internal/database"
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/recording"
 	"github.com/galewood-learning/galemeet/internal/roster"
@@ -45,5 +46,41 @@ func TestRecordingGetsTheCaptionsThatItsRecorderLacks(t *testing.T) {
 		require.Equal(t, []captions.Cue{
 			{ID: "first", StartMs: 1000, Speaker: "teacher", SpeakerID: "teacher", Text: "first"}, {ID: "transcribed after the stop", StartMs: 5000, Speaker: "teacher", SpeakerID: "teacher", Text: "transcribed after the stop"},
 		}, index.Captions)
+	})
+}
+
+func TestCaptionAfterTheFinishEntersItsRecording(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		startTime := time.Now().Add(-time.Minute)
+		targets := []*testRecording{f.addRecording(startTime, "teacher"), f.addRecording(startTime.Add(10*time.Second), "teacher")}
+		require.NoError(t, f.finishRecordings())
+		makeCaption := func(text string, startMs int64, isRecorded bool) events.StoredEvent {
+			message := signaling.CaptionMessage{ID: text, SpeakerID: "teacher", Text: text, StartUnixMs: startTime.UnixMilli() + startMs}
+			detail, err := json.Marshal(roster.LoggedCaption{CaptionMessage: message, IsRecorded: isRecorded})
+			require.NoError(t, err)
+			event := roster.Event{Kind: roster.EventCaption, UnixMs: time.Now().UnixMilli(), LessonID: testLessonID, ParticipantID: "teacher", Detail: string(detail)}
+			return f.setVersion(events.StoredEvent{RosterKey: testMeetingID, Event: event})
+		}
+		listDueIDs := func() []string {
+			recordingIDs, err := database.QueryRows(t.Context(), f.database, func(recordingID *string) []any { return []any{recordingID} }, "SELECT recording_id FROM recording_uploads")
+			require.NoError(t, err)
+			return recordingIDs
+		}
+		f.insertEvents(makeCaption("outside the scope", 1000, false), makeCaption("third recording", 20_000, true))
+		require.Empty(t, listDueIDs())
+
+		late := []events.StoredEvent{makeCaption("first", 1000, true), makeCaption("second", 4000, true)}
+		// The second insertion is a replay of the outbox.
+		for range 2 {
+			require.NoError(t, f.Tables.InsertEvents(t.Context(), &f.cursor, late))
+			require.Equal(t, []string{targets[0].ID}, listDueIDs())
+			require.NoError(t, f.finishRecordings())
+			index, err := recording.ReadIndex(t.Context(), f.Objects, targets[0].ID, f.findRecording(targets[0]).IndexName)
+			require.NoError(t, err)
+			require.Equal(t, []captions.Cue{
+				{ID: "first", StartMs: 1000, Speaker: "teacher", SpeakerID: "teacher", Text: "first"}, {ID: "second", StartMs: 4000, Speaker: "teacher", SpeakerID: "teacher", Text: "second"},
+			}, index.Captions)
+			require.Equal(t, []roster.EventKind{"recording_ready", "recording_ready", "recording_ready"}, f.listWebhookKinds())
+		}
 	})
 }
