@@ -126,6 +126,9 @@ func newRestoreCommand() *cobra.Command {
 		options.FindEnds = func(ctx context.Context, lessons []events.RunningLesson) ([]events.LessonEnd, error) {
 			return historybackup.FindEnds(ctx, environment.Config, lessons)
 		}
+		options.ReadSummary = func(ctx context.Context, databaseID string) events.DatabaseSummary {
+			return historybackup.ReadSummary(ctx, environment.Logger, environment.Config, databaseID)
+		}
 		var isHistoryWritten bool
 		if !*skipsHistory {
 			options.RestoreHistory = func(ctx context.Context, databaseID, snapshotPath string) (err error) {

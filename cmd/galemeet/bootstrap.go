@@ -7,7 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/historybackup"
+	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/store"
 	"github.com/galewood-learning/galemeet/internal/store/recovery"
 )
@@ -45,6 +47,12 @@ func newBootstrapCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if generation > store.FirstGeneration {
+			// The store exists, and its first gateway records the summary too.
+			if err := recordDatabaseSummary(ctx, environment, generation); err != nil {
+				environment.Logger.Warn("the new store lacks the position of the history database until a gateway has used it", "error", err)
+			}
+		}
 		message := "The cluster already has a store; nothing was changed."
 		if generation == store.FirstGeneration {
 			message = "Created an empty store."
@@ -56,4 +64,17 @@ func newBootstrapCommand() *cobra.Command {
 		return err
 	}
 	return command
+}
+
+func recordDatabaseSummary(ctx context.Context, environment *node.Environment, generation uint64) error {
+	summary := historybackup.ReadSummary(ctx, environment.Logger, environment.Config, "")
+	if len(summary.Watermarks) == 0 {
+		return nil
+	}
+	storeClient, err := store.NewClusterClient(environment)
+	if err != nil {
+		return err
+	}
+	defer storeClient.Close()
+	return events.NewOutbox(storeClient).RecordInherited(ctx, generation, summary)
 }

@@ -63,12 +63,7 @@ func SelectShard(rosterKey string, shardCount int) int {
 func (o *Outbox) addChangeRecord(ctx context.Context, name string, origin clusterpb.EventOrigin, changes []*StoredEvent, shardCount int) (version uint64, _ error) {
 	record := &clusterpb.EventsRecord{Origin: origin}
 	for _, change := range changes {
-		encoded := encodeEvent(&change.Event)
-		encoded.RosterKey, encoded.RosterVersion, encoded.TokenId, encoded.Index = change.RosterKey, change.RosterVersion, change.TokenID, new(uint32(change.Index))
-		if change.Erasure != nil {
-			encoded.ErasedVersions, encoded.ErasedUntilUnixMs = change.Erasure.Versions, change.Erasure.UntilUnixMs
-		}
-		record.Events = append(record.Events, encoded)
+		record.Events = append(record.Events, encodeChange(change))
 	}
 	value, encodeErr := store.EncodeRecord(record)
 	generation, guards, err := o.guardGeneration(ctx)
@@ -86,4 +81,13 @@ func (o *Outbox) addChangeRecord(ctx context.Context, name string, origin cluste
 		version = store.NewVersion(generation, pair.ModRevision)
 	}
 	return version, nil
+}
+
+func encodeChange(change *StoredEvent) *clusterpb.EventsRecord_Event {
+	encoded := encodeEvent(&change.Event)
+	encoded.RosterKey, encoded.RosterVersion, encoded.TokenId, encoded.Index = change.RosterKey, change.RosterVersion, change.TokenID, new(uint32(change.Index))
+	if change.Erasure != nil {
+		encoded.ErasedVersions, encoded.ErasedUntilUnixMs = change.Erasure.Versions, change.Erasure.UntilUnixMs
+	}
+	return encoded
 }

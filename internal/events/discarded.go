@@ -1,7 +1,6 @@
 package events
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
@@ -19,7 +18,7 @@ func (o *Outbox) ReadLost(ctx context.Context, inserted Position) (lost Watermar
 			return Watermark{}, err
 		}
 		if !inserted.ContainsAll(absent.Position) {
-			lost = Watermark{lost.Position.ComputeUnion(absent.Position), max(lost.UnixMs, absent.UnixMs)}
+			lost = lost.ComputeUnion(absent)
 		}
 	}
 	return lost, nil
@@ -41,10 +40,8 @@ func (o *Outbox) RecordDiscarded(ctx context.Context, generation uint64, inserte
 		if err != nil {
 			return err
 		}
-		guards := []clientv3.Cmp{clientv3.Compare(clientv3.Value(store.GenerationKey), "=", store.FormatGeneration(generation))}
-		swap := clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(discardedKey), "=", revision)}, []clientv3.Op{clientv3.OpPut(discardedKey, string(value))}, nil)
-		if response, err := o.commitTransaction(ctx, guards, []clientv3.Op{swap}); err != nil || !response.Succeeded {
-			return cmp.Or(err, ErrRestored)
+		if err := o.putInGeneration(ctx, generation, discardedKey, revision, string(value)); err != nil {
+			return err
 		}
 	}
 }

@@ -29,6 +29,8 @@ const (
 	deletedKey = statePrefix + "deleted"
 	// discardedKey holds, as JSON, the Watermark of the newest records that the database had and a restored backup lacked.
 	discardedKey = statePrefix + "discarded"
+	// InheritedKey holds, as JSON, the Watermarks by outbox ID that the database had before the present generation.
+	InheritedKey = statePrefix + "inherited"
 
 	// pageRecordCount bounds the time for which a read or a deletion occupies the store.
 	pageRecordCount = 500

@@ -57,3 +57,8 @@ type Watermark struct {
 	Position Position `json:"position"`
 	UnixMs   int64    `json:"unix_ms"`
 }
+
+// ComputeUnion returns the least Watermark that contains w and other.
+func (w Watermark) ComputeUnion(other Watermark) Watermark {
+	return Watermark{w.Position.ComputeUnion(other.Position), max(w.UnixMs, other.UnixMs)}
+}

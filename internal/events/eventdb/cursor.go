@@ -29,6 +29,8 @@ type Cursor struct {
 	GenerationIDs map[uint64]string `json:"generation_ids,omitempty"`
 	// UncountedGapCount is the number of gaps that no process with metrics has counted yet.
 	UncountedGapCount int `json:"uncounted_gap_count,omitempty"`
+	// LostPositions has, by the outbox ID of a replaced store or a dropped shard, the position of a gap that has been reported.
+	LostPositions map[string]events.Position `json:"lost_positions,omitempty"`
 	// SourceVersions has, by outbox ID, the records that must precede the next commit of the cursor, which clears it.
 	SourceVersions map[string]uint64 `json:"-"`
 	// storedJSON is the stored form from which the cursor derives.
@@ -46,6 +48,9 @@ func (c *Cursor) hasGeneration(generation store.Generation) bool {
 	id, hasID := c.GenerationIDs[generation.Number]
 	return hasID && id == generation.ID
 }
+
+// GetGapStartUnixMs returns the start of the period whose events the database may lack, or 0 if that is unknown.
+func (c *Cursor) GetGapStartUnixMs() int64 { return cmp.Or(c.CompleteUnixMs, c.Inserted.UnixMs) }
 
 // GetLastVersion returns the highest version of which the database may have an event.
 func (c *Cursor) GetLastVersion() uint64 {

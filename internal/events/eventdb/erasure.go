@@ -23,8 +23,9 @@ const (
 	ErasedID = "(erased)"
 
 	// maxScannedEventCount bounds one step through webhook_events, which has no index by participant.
-	maxScannedEventCount = 100_000
-	matchesParticipant   = "(participant_id = $1 OR actor_id = $1)"
+	maxScannedEventCount  = 100_000
+	matchesParticipant    = "(participant_id = $1 OR actor_id = $1)"
+	erasureVersionColumns = "participant_id, erased_ms, versions_json"
 )
 
 // erasure covers a participant's sessions that began up to untilMs, and the other events up to that time.
@@ -39,15 +40,12 @@ func isErasure(event *events.StoredEvent) bool {
 
 // applyErasures stores and applies the erasures in batch. It returns batch with ErasedID wherever a tombstone covers it, or nil if none does.
 func applyErasures(ctx context.Context, transaction *database.Transaction, batch []events.StoredEvent) (anonymized []events.StoredEvent, _ error) {
+	if err := storeNewErasures(ctx, transaction, batch); err != nil {
+		return nil, err
+	}
 	minUnixMs := int64(math.MaxInt64)
 	for index := range batch {
-		event := &batch[index]
-		if minUnixMs = min(minUnixMs, getErasureTime(event)); !isErasure(event) {
-			continue
-		}
-		if err := storeErasure(ctx, transaction, event); err != nil {
-			return nil, err
-		}
+		minUnixMs = min(minUnixMs, getErasureTime(&batch[index]))
 	}
 	type tombstone struct {
 		erasure
@@ -78,15 +76,39 @@ func applyErasures(ctx context.Context, transaction *database.Transaction, batch
 	return anonymized, nil
 }
 
+// buildErasureVersionRow returns the values of erasureVersionColumns.
+func buildErasureVersionRow(event *events.StoredEvent) []any {
+	scope := cmp.Or(event.Erasure, &events.ErasureScope{})
+	versionsJSON, _ := json.Marshal(scope.Versions) // It has only integers.
+	return []any{event.ParticipantID, max(event.UnixMs, scope.UntilUnixMs), string(versionsJSON)}
+}
+
+// storeNewErasures omits the erasures in batch that the database has applied, because each takes a dozen round trips.
+func storeNewErasures(ctx context.Context, transaction *database.Transaction, batch []events.StoredEvent) error {
+	var rows [][]any
+	for index := range batch {
+		if isErasure(&batch[index]) {
+			rows = append(rows, append(buildErasureVersionRow(&batch[index]), int64(index)))
+		}
+	}
+	indexes, err := database.QueryForRows(ctx, transaction, erasureVersionColumns+", batch_index", rows, func(index *int) []any { return []any{index} },
+		"SELECT batch_index FROM input LEFT JOIN erasure_versions AS applied USING ("+erasureVersionColumns+") WHERE applied.erased_ms IS NULL ORDER BY batch_index")
+	for _, index := range indexes {
+		if err == nil {
+			err = storeErasure(ctx, transaction, &batch[index])
+		}
+	}
+	return err
+}
+
 func storeErasure(ctx context.Context, transaction *database.Transaction, event *events.StoredEvent) error {
 	scope := cmp.Or(event.Erasure, &events.ErasureScope{})
 	stored := erasure{event.ParticipantID, max(event.UnixMs, scope.UntilUnixMs)}
 	_, err := transaction.ExecContext(ctx, `INSERT INTO erasures SELECT $1, $2, 1, last_sequence_number FROM webhook_state WHERE true
 		ON CONFLICT (participant_id) DO UPDATE SET erased_ms = excluded.erased_ms, is_pending = 1, pending_sequence_number = excluded.pending_sequence_number
 		WHERE erasures.erased_ms < excluded.erased_ms`, stored.participantID, stored.untilMs)
-	versionsJSON, _ := json.Marshal(scope.Versions) // It has only integers.
 	return cmp.Or(err,
-		transaction.InsertRows(ctx, "erasure_versions", "participant_id, erased_ms, versions_json", [][]any{{stored.participantID, stored.untilMs, string(versionsJSON)}}),
+		transaction.InsertRows(ctx, "erasure_versions", erasureVersionColumns, [][]any{buildErasureVersionRow(event)}),
 		stored.eraseIndexedRows(ctx, transaction, *scope))
 }
 

@@ -54,13 +54,19 @@ func (c *copier) copyRecords(ctx context.Context) error {
 		if err := c.adoptGeneration(ctx, version); err != nil {
 			return err
 		}
+		if c.cursor.ReconciledGeneration != generation {
+			if err := c.recordInherited(ctx); err != nil {
+				return err
+			}
+		}
 		if err := c.reportGap(ctx, version); err != nil {
 			return err
 		}
+		if err := c.reportInheritedGap(ctx); err != nil {
+			return err
+		}
 		if c.cursor.ReconciledGeneration != generation {
-			if err = c.outbox.RecordDiscarded(ctx, generation, c.cursor.Inserted); err == nil {
-				err = c.reconcileSessions(ctx)
-			}
+			err = c.reconcileSessions(ctx)
 		} else if !hasChanges || c.cursor.Scan != nil {
 			err = c.scanUntil(ctx, version)
 		}
@@ -95,16 +101,21 @@ func (c *copier) reportGap(ctx context.Context, version uint64) error {
 	if err != nil || len(lost.Position) == 0 || c.cursor.Scan != nil && c.cursor.Scan.Lost.ContainsAll(lost.Position) {
 		return err
 	}
-	startTime, endTime := formatTime(cmp.Or(c.cursor.CompleteUnixMs, c.cursor.Inserted.UnixMs)), formatTime(lost.UnixMs)
-	c.cursor.UncountedGapCount++
-	c.logger.Error("the history database has gone back in time, and lacks events that the store has deleted", "start_time", startTime, "end_time", endTime)
-	gap := roster.Event{Kind: events.KindChanged, UnixMs: time.Now().UnixMilli(), ActorID: "policy/history", Detail: fmt.Sprintf("%s:%s/%s", eventdb.ActionGap, startTime, endTime)}
-	if err := c.outbox.AddChanges(ctx, []events.StoredEvent{{RosterKey: events.FleetID, Event: gap}}); err != nil {
+	if err := c.recordGap(ctx, c.cursor.GetGapStartUnixMs(), lost.UnixMs); err != nil {
 		return err
 	}
 	target := c.cursor.Inserted.Position.ExtendTo(version).ComputeUnion(lost.Position)
 	c.cursor.Scan, c.cursor.ReconciledGeneration = &eventdb.Scan{Target: target, Lost: lost.Position}, 0
 	return c.insertEvents(ctx, nil)
+}
+
+// recordGap adds the audit record of a gap to the outbox. The next commit of the cursor counts it.
+func (c *copier) recordGap(ctx context.Context, startUnixMs, endUnixMs int64) error {
+	startTime, endTime := formatTime(startUnixMs), formatTime(endUnixMs)
+	c.cursor.UncountedGapCount++
+	c.logger.Error("the history database has gone back in time, and lacks events that the store has deleted", "start_time", startTime, "end_time", endTime)
+	gap := roster.Event{Kind: events.KindChanged, UnixMs: time.Now().UnixMilli(), ActorID: "policy/history", Detail: fmt.Sprintf("%s:%s/%s", eventdb.ActionGap, startTime, endTime)}
+	return c.outbox.AddChanges(ctx, []events.StoredEvent{{RosterKey: events.FleetID, Event: gap}})
 }
 
 func formatTime(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format(time.RFC3339) }

@@ -57,6 +57,8 @@ type RestoreOptions struct {
 	CheckRelocation func(context.Context) error
 	// FindEnds, which may be nil, selects the lessons of the backup that the restore ends again.
 	FindEnds EndFinder
+	// ReadSummary, which may be nil, describes the history database. databaseID is that of RestoreHistory, or empty.
+	ReadSummary func(ctx context.Context, databaseID string) events.DatabaseSummary
 	// RestoreHistory, which may be nil, is the last step that can refuse the restore. databaseID names the database that the backup has attached.
 	// snapshotPath has the output of the backup's AttachmentWriter, or is empty.
 	RestoreHistory func(ctx context.Context, databaseID, snapshotPath string) error
@@ -157,7 +159,10 @@ func Restore(ctx context.Context, environment *node.Environment, options Restore
 		if err == nil && shardNumber != sharding.GlobalGroup && generation != requestedGeneration {
 			return fmt.Errorf("the shard has already had generation %d; if that is from this restore, start its members, and otherwise restore the global controllers with --min-generation %d", requestedGeneration, generation)
 		}
-		return err
+		if err != nil || options.ReadSummary == nil {
+			return err
+		}
+		return writeSummary(ctx, keys, shardNumber, generation, options.ReadSummary(ctx, databaseID))
 	})
 	if err == nil {
 		err = directory.stagePendingRestore(ctx, identity, generation<<generationTermShift, backupRevision)
