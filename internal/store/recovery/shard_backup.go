@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
@@ -21,8 +22,8 @@ import (
 )
 
 // WriteBackups is WriteBackup for the global group, and for each shard N at path with the suffix ".shard-N".
-// No transaction spans two groups, so the files need no common instant. A group that fails keeps its earlier file,
-// and all do if a shard is added meanwhile.
+// No transaction spans two groups, so the files need no common instant. If a group fails, the others' files are written
+// only if that replaces none. Nothing is written if a shard is added meanwhile.
 func WriteBackups(ctx context.Context, environment *node.Environment, path string, writeAttachment AttachmentWriter) error {
 	global, err := store.NewClusterClient(environment)
 	if err != nil {
@@ -51,16 +52,26 @@ func WriteBackups(ctx context.Context, environment *node.Environment, path strin
 	if err == nil && (len(later.Records) != shardCount || later.CanceledAddition.Version != layout.CanceledAddition.Version) {
 		err = errAdditionInProgress
 	}
-	if err == nil || errors.Is(err, context.DeadlineExceeded) {
-		errs = append(errs, staged.installFiles())
+	backupErr := cmp.Or(errors.Join(errs...), err)
+	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+		return backupErr
 	}
-	return cmp.Or(errors.Join(errs...), err)
+	// The earlier files may be of another number of shards, and no restore accepts a mix of those.
+	if backupErr != nil && slices.ContainsFunc(staged.files, stagedBackup.replacesFile) {
+		return fmt.Errorf("%w\nthe earlier files are unchanged; to save the groups that answer, back up under a new name", backupErr)
+	}
+	return errors.Join(backupErr, staged.installFiles())
 }
 
 // stagedBackups has the files of WriteBackups until it knows that a restore accepts them together.
 type stagedBackups struct{ files []stagedBackup }
 
 type stagedBackup struct{ partialPath, path string }
+
+func (b stagedBackup) replacesFile() bool {
+	information, err := os.Stat(b.path)
+	return err == nil && information.Size() > 0
+}
 
 func (s *stagedBackups) writeGroup(ctx context.Context, environment *node.Environment, path string, writeAttachment AttachmentWriter) error {
 	path, err := prepareBackupPath(path)
