@@ -529,7 +529,9 @@ func (x *HashUnmigratedStoreResponse) GetCompacted() bool {
 type AllowBootstrapRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Above 1, the member restores an empty store with this generation, which the others copy.
-	Generation    uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Unless it is 0, the clock reports of that store continue from this time.
+	PeakUnixMs    int64 `protobuf:"varint,2,opt,name=peak_unix_ms,json=peakUnixMs,proto3" json:"peak_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -567,6 +569,13 @@ func (*AllowBootstrapRequest) Descriptor() ([]byte, []int) {
 func (x *AllowBootstrapRequest) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *AllowBootstrapRequest) GetPeakUnixMs() int64 {
+	if x != nil {
+		return x.PeakUnixMs
 	}
 	return 0
 }
@@ -1103,11 +1112,13 @@ const file_galemeet_cluster_v1_store_recovery_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\"O\n" +
 	"\x1bHashUnmigratedStoreResponse\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x1c\n" +
-	"\tcompacted\x18\x02 \x01(\bR\tcompacted\"7\n" +
+	"\tcompacted\x18\x02 \x01(\bR\tcompacted\"Y\n" +
 	"\x15AllowBootstrapRequest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\"\x18\n" +
+	"generation\x12 \n" +
+	"\fpeak_unix_ms\x18\x02 \x01(\x03R\n" +
+	"peakUnixMs\"\x18\n" +
 	"\x16AllowBootstrapResponse\"M\n" +
 	"\x13GetLogStatusRequest\x12\x19\n" +
 	"\bmin_term\x18\x01 \x01(\x04R\aminTerm\x12\x1b\n" +

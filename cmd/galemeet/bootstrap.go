@@ -37,12 +37,16 @@ func newBootstrapCommand() *cobra.Command {
 		defer environment.Close()
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
-		generation, err := recovery.Bootstrap(ctx, environment, func(ctx context.Context, hadStore bool) (uint64, error) {
+		generation, err := recovery.Bootstrap(ctx, environment, func(ctx context.Context, hadStore bool) (recovery.Predecessor, error) {
 			minGeneration, err := newGenerationFinder(environment.Config)(ctx)
 			if err == nil && !hadStore && !*continuesHistory {
 				err = historybackup.RequireUnusedServer(ctx, environment.Config)
 			}
-			return minGeneration, err
+			predecessor := recovery.Predecessor{MinGeneration: minGeneration}
+			if err == nil && minGeneration > store.FirstGeneration {
+				predecessor.LastUnixMs = historybackup.FindLastUnixMs(ctx, environment.Logger, environment.Config)
+			}
+			return predecessor, err
 		})
 		if err != nil {
 			return err

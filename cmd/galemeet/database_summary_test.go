@@ -76,3 +76,21 @@ func TestBootstrapAndRestoreStoreTheDatabasePositionAndRecentErasures(t *testing
 	}
 	requireSummary(beforeBootstrap, beforeRestore)
 }
+
+func TestBootstrapContinuesFromTheLastTimeOfTheHistory(t *testing.T) {
+	cluster, lastTime := nodetest.NewCluster(t, 3, "north"), time.Now().AddDate(0, 0, -100)
+	t.Setenv("GALEMEET_CONFIG", filepath.Join(cluster.Directory, config.FileName))
+	cursor := &eventdb.Cursor{OutboxID: "lost", Inserted: events.Watermark{Position: events.Position{1: 9}, UnixMs: lastTime.UnixMilli()}}
+	require.NoError(t, eventdb.New(databasetest.Open(t, cluster)).InsertEvents(t.Context(), cursor, nil))
+	startEmptyControllers(t, clustertest.BuildBinary(t), cluster)
+	_, err := executeCommand(t, "bootstrap")
+	require.NoError(t, err)
+	var reports []store.Entry
+	require.Eventually(t, func() bool {
+		reports = readStore(t, cluster, store.ClockPrefix).Entries
+		return len(reports) > 0
+	}, time.Minute, 50*time.Millisecond)
+	reportedTime, err := store.SelectReportedTime(reports)
+	require.NoError(t, err)
+	require.WithinDuration(t, lastTime, reportedTime, 24*time.Hour)
+}

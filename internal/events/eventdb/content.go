@@ -37,6 +37,9 @@ func (t *Tables) ReadContent(ctx context.Context) (Content, error) {
 	return content, cmp.Or(err, listErr, gapErr)
 }
 
+// GetLastUnixMs returns the time of the last insertion, or 0.
+func (c Content) GetLastUnixMs() int64 { return c.lastUnixMs }
+
 // Contains reports whether c has every event of other.
 func (c Content) Contains(other Content) bool {
 	for outboxID, position := range other.Positions {

@@ -32,3 +32,14 @@ func ReadSummary(ctx context.Context, logger *slog.Logger, cluster *config.Clust
 	}
 	return summary
 }
+
+// FindLastUnixMs is eventdb.Content.GetLastUnixMs for the database of cluster. It only logs a failure, because a bootstrap must be possible without the database.
+func FindLastUnixMs(ctx context.Context, logger *slog.Logger, cluster *config.Cluster) int64 {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	content, err := readContent(ctx, cluster)
+	if err != nil {
+		logger.Warn("the history database cannot be read, so its records expire by the present clocks of the global controllers", "error", err)
+	}
+	return content.GetLastUnixMs()
+}

@@ -27,6 +27,7 @@ func (m *Manager) AllowBootstrap(ctx context.Context, request *clusterpb.AllowBo
 	if err := m.authorizeCaller(ctx, pki.RoleOperator); err != nil {
 		return nil, err
 	}
+	m.bootstrapPeakUnixMs.Store(request.GetPeakUnixMs())
 	m.bootstrapGeneration.Store(request.GetGeneration())
 	m.bootstrapDeadline.Store(int64(clock.ReadBootTime() + bootstrapPermissionDuration))
 	return &clusterpb.AllowBootstrapResponse{}, nil
@@ -49,6 +50,9 @@ func (m *Manager) restoreEmptyStore(ctx context.Context, generation uint64) erro
 	if err == nil {
 		err = editKeys(path, func(keys mvcc.KV, _ backend.Backend) error {
 			writeTokenCutoff(keys, store.NewTokenCutoff(time.Now(), time.Time{}))
+			if peakUnixMs := m.bootstrapPeakUnixMs.Load(); peakUnixMs != 0 {
+				writePeakTime(keys, time.UnixMilli(peakUnixMs))
+			}
 			writeGeneration(keys, generation)
 			return nil
 		})
@@ -62,11 +66,19 @@ func (m *Manager) restoreEmptyStore(ctx context.Context, generation uint64) erro
 	return m.replaceDirectory(m.directory.installStaging)
 }
 
+// Predecessor is what the history database knows of the earlier stores.
+type Predecessor struct {
+	// MinGeneration exceeds their generations.
+	MinGeneration uint64
+	// LastUnixMs is their last time, or 0. Without it, a fast clock would expire their history at once.
+	LastUnixMs int64
+}
+
 // Bootstrap lets the running global controllers create an empty store, and waits until it has a leader.
 // It changes nothing and returns 0 if one of them has a store, with an error if that store is unusable.
-// The generation exceeds those of the running zone controllers, and is at least the result of findMinGeneration,
+// The generation exceeds those of the running zone controllers, and is at least the MinGeneration of findPredecessor,
 // whose hadStore tells whether one of them has known an earlier store.
-func Bootstrap(ctx context.Context, environment *node.Environment, findMinGeneration func(ctx context.Context, hadStore bool) (uint64, error)) (generation uint64, err error) {
+func Bootstrap(ctx context.Context, environment *node.Environment, findPredecessor func(ctx context.Context, hadStore bool) (Predecessor, error)) (generation uint64, err error) {
 	if err := environment.Config.CheckResolved(); err != nil {
 		return 0, err
 	}
@@ -79,6 +91,7 @@ func Bootstrap(ctx context.Context, environment *node.Environment, findMinGenera
 		return status.hasLeader || !status.last.hasNeverHadLeader() && (generation == 0 || !status.last.isRestored())
 	}
 	answerCount := 0
+	var predecessor Predecessor
 	for ctx.Err() == nil {
 		statuses := collectStatuses(ctx, peers, &clusterpb.GetLogStatusRequest{})
 		if slices.ContainsFunc(statuses, hasStore) {
@@ -92,17 +105,16 @@ func Bootstrap(ctx context.Context, environment *node.Environment, findMinGenera
 		}
 		if len(statuses) == len(peers) && generation == 0 {
 			voterGeneration := findVoterGeneration(ctx, environment)
-			minGeneration, err := findMinGeneration(ctx, voterGeneration > 0)
-			if err != nil {
+			if predecessor, err = findPredecessor(ctx, voterGeneration > 0); err != nil {
 				return 0, fmt.Errorf("no store was created: %w", err)
 			}
-			if generation = max(minGeneration, voterGeneration+1); generation > store.MaxGeneration {
+			if generation = max(predecessor.MinGeneration, voterGeneration+1); generation > store.MaxGeneration {
 				return 0, fmt.Errorf("no store was created: its generation would be %d, and the limit is %d", generation, store.MaxGeneration)
 			}
 		}
 		if len(statuses) == len(peers) {
 			// The restores of two members would conflict.
-			if _, err := peers[0].client.AllowBootstrap(ctx, &clusterpb.AllowBootstrapRequest{Generation: generation}); err != nil {
+			if _, err := peers[0].client.AllowBootstrap(ctx, &clusterpb.AllowBootstrapRequest{Generation: generation, PeakUnixMs: predecessor.LastUnixMs}); err != nil {
 				return 0, fmt.Errorf("global controller %q: %w", peers[0].name, err)
 			}
 		}

@@ -79,8 +79,9 @@ type Manager struct {
 	stopEmulation func()
 	// bootstrapDeadline is the boot time at which the permission of AllowBootstrap ends.
 	bootstrapDeadline atomic.Int64
-	// bootstrapGeneration is that of the last AllowBootstrap.
+	// bootstrapGeneration and bootstrapPeakUnixMs are those of the last AllowBootstrap.
 	bootstrapGeneration atomic.Uint64
+	bootstrapPeakUnixMs atomic.Int64
 	verification        verificationCache
 	stoppedLog          logCache
 	// corruptSourceName names the member whose copy failed verification in StartMember's last attempt, or is empty.
