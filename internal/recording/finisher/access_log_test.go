@@ -94,3 +94,16 @@ func TestAccessLogOutlastsTheRetentionAndIsThenDeleted(t *testing.T) {
 		}
 	})
 }
+
+func TestSearchDeletesLostRecordingWhoseDeletionIsLogged(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		deleted := f.addLostRecording()
+		require.NoError(t, recording.WriteLessonDeletion(t.Context(), f.Objects, deleted.MeetingID, deleted.LessonID, deleted.ID))
+		require.NoError(t, f.searchStorage())
+		require.NoError(t, f.finishRecordings())
+		require.Nil(t, f.findRecording(deleted))
+		objects, err := f.Objects.ListObjects(t.Context(), deleted.ID)
+		require.NoError(t, err)
+		require.Empty(t, objects)
+	})
+}

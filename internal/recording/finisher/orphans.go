@@ -97,9 +97,15 @@ func (f *Finisher) AdoptOrphans(ctx context.Context) (foreignIDs []string, stora
 		if known != nil && known.State != eventdb.RecordingPending && known.State != eventdb.RecordingFailed {
 			continue
 		}
-		switch description, err := recording.FindDescription(ctx, f.Objects, recordingID, ownerIDs); {
+		description, err := recording.FindDescription(ctx, f.Objects, recordingID, ownerIDs)
+		var isDeleted bool
+		if err == nil && description != nil && known == nil {
+			isDeleted, err = f.repeatLoggedDeletion(ctx, recordingID, description)
+		}
+		switch {
 		case err != nil:
 			storageErr = cmp.Or(storageErr, fmt.Errorf("recording %s: %w", recordingID, err))
+		case isDeleted:
 		case description != nil:
 			if err := f.adoptRecording(ctx, recordingID, description); err != nil {
 				return nil, err
@@ -109,6 +115,15 @@ func (f *Finisher) AdoptOrphans(ctx context.Context) (foreignIDs []string, stora
 		}
 	}
 	return foreignIDs, storageErr
+}
+
+// repeatLoggedDeletion deletes the objects of a recording that the database lacks, and that replayAccessLogs has therefore skipped, if its lesson's log has its deletion.
+func (f *Finisher) repeatLoggedDeletion(ctx context.Context, recordingID string, description *recording.Description) (isDeleted bool, _ error) {
+	log, err := recording.ReadAccessLog(ctx, f.Objects, recording.GetPublicationLogName(description.MeetingID, description.LessonID))
+	if err != nil || !slices.Contains(log.DeletedIDs, recordingID) {
+		return false, err
+	}
+	return true, f.Objects.DeleteObjects(ctx, recordingID)
 }
 
 func (f *Finisher) adoptRecording(ctx context.Context, recordingID string, description *recording.Description) error {
