@@ -10,10 +10,15 @@
 
 **Cost.** One pass over the outbox's keys per group and restore, and one more read of the store per term; not measured. The position counts barriers, so a standby that lacks only those from before the restore gets a gap without a loss.
 
-**Open.**
+**Second fix.** That left three cases without a gap: a failover before the first use of the primary, a `bootstrap`, and a shard that the restore has dropped. It also left the erasures undone.
 
-- If the failover precedes the restored store's first use of the primary, nothing knows the primary's position. `restore` could record it, which would still leave a failover before the command. That was not tried.
-- After a `bootstrap`, the earlier store's events have other outbox IDs, which the key does not cover. Neither does it cover a shard that the restore has dropped. This is from reading the code.
-- The events are still lost, and an erasure among them is undone until the operator repeats it, as after any gap. Writing the database's erasures to the outbox again would need a record that adds no second audit record. That was not tried.
+- `restore`, `bootstrap` and the first global ingester of a generation write the positions of all the database's cursors to `history/inherited`. Each group adds its own to `history/discarded`. The global group compares the others with the database, and keeps a reported position in its cursor, so each gap is reported once.
+- They also copy the erasures of the database's last 10 minutes to the outbox. A copy has the original's version and index, so it adds no second audit record. Older erasures are only missing from a standby beyond the documented lag of 5 minutes.
 
-**Tests.** `TestFailoverToStandbyFromBeforeRestoreReportsGap` fails without the fix. `TestFailoverAfterRestoreOfCompleteBackupIsRefilledWithoutGap` excludes a false gap. `TestFailoverBeforeRestoredStoreReachesPrimaryReportsGap` is an expected failure.
+On real processes under load, the standby was promoted between `restore` and the start of the store, in one run per build. The earlier build listed 4 erased sessions and no gap. This one listed none, and its gap covered the joins of all 120 lost sessions.
+
+**Cost of the second fix.** Three more queries per `restore` or `bootstrap`, one more store read per term, and one more query per batch with an erasure, which skips those that are applied; not measured. The store has the erased participants' IDs for 5 more minutes.
+
+**Open.** If the failover precedes the command, or the command cannot read the primary, neither the backup nor the database has a trace of the lost events. The command logs a warning in the second case. Only the replaced store could have one, and a restore must work without it. Its outbox cannot replace the primary's position either: it is always ahead of that, so each restore of a busy cluster would report a gap and block the teachers' downloads.
+
+**Tests.** `TestFailoverToStandbyFromBeforeRestoreReportsGap`, `TestFailoverToStandbyFromBeforeNewGenerationKeepsErasureAndReportsGap`, `TestFailoverThatLosesEventsOfDroppedShardReportsGap` and `TestBootstrapAndRestoreStoreTheDatabasePositionAndRecentErasures` fail without their fix. `TestFailoverAfterRestoreOfCompleteBackupIsRefilledWithoutGap` excludes a false gap. `TestFailoverBeforeRestoredStoreReachesPrimaryReportsGap`, whose restore reads no database, is an expected failure.
