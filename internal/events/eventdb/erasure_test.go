@@ -133,3 +133,21 @@ func TestCompletionOfErasureKeepsWhatItsRefillKeeps(t *testing.T) {
 		require.Len(t, f.listBacklog(), 2)
 	})
 }
+
+// After a gap, the database lacks the join of a session that is still open.
+func TestErasureSparesLaterSessionWhoseJoinIsLost(t *testing.T) {
+	runWithTables(t, func(t *testing.T, f *fixture) {
+		erasureTime := startTime.Add(time.Minute)
+		f.insertCommit(erasureTime, events.FleetID, newErasure("ada", erasureTime))
+		for meetingID, joinTime := range map[string]time.Time{"earlier": erasureTime, "later": erasureTime.Add(time.Millisecond)} {
+			f.insertCommit(erasureTime, meetingID, eventstest.NewSession(1, "ada", joinTime, time.Hour)[1])
+		}
+		require.Equal(t, []string{"later ada left"}, f.listSessions(Filter{}))
+		require.Len(t, f.listBacklog(), 1)
+
+		members := f.newCommit("present", eventstest.NewSession(1, "ada", erasureTime.Add(time.Hour), time.Hour)[0])
+		corrections, err := f.ListCorrections(t.Context(), &f.cursor, members, members[0].RosterVersion, func(string) bool { return true })
+		require.NoError(t, err)
+		require.Len(t, corrections, 1)
+	})
+}

@@ -10,14 +10,14 @@ import (
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
-// A session is finished if it is not open, and either has ended or belongs to an erased participant. A roster
+// A session is finished if it is not open, and either has ended or began before an erasure of its participant. A roster
 // can still have its member, after a restore or an erasure. Unlike EXISTS, a scalar subquery is never planned as a join.
 const (
 	matchesInput = " WHERE (" + sessionKeyColumns + ") = (input.meeting_id, input.joined_ms, input.participant_id, input.lesson_id) LIMIT 1"
 
 	selectFinishedSessions = "SELECT * FROM input WHERE CASE WHEN (SELECT 1 FROM open_sessions" + matchesInput + ") IS NULL THEN coalesce(" +
 		"(SELECT true FROM ended_sessions" + matchesInput + "), " +
-		"(SELECT true FROM erasures WHERE participant_id = input.participant_id)) END"
+		"(SELECT true FROM erasures WHERE participant_id = input.participant_id AND erased_ms >= input.joined_ms)) END"
 )
 
 // findFinishedSessions takes the values of sessionKeyColumns for each session.
