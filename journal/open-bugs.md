@@ -4,7 +4,7 @@
 
 ## Seen, not diagnosed
 
-- One load run lost 9 sessions and 2 leaves from the history when a restore came seconds after an upgrade. The likely cause is that ingestion starts about 3.5 s after readiness. The run passed with waits added.
+- One load run lost 9 sessions and 2 leaves from the history when a restore came seconds after an upgrade. The model tester `operator-10` found only the documented loss of the writes after the backup: ingestion starts about 3.5 s after readiness, so the database had not got them yet.
 - Once each, in one run of random faults on starved cores: a tile was missing for 25 s after a change of the leases and a kill of the leader, and a member lacked a caption after a kill of its shard and owner. That caption's `roster_version` was 58 behind its commit, so the checker may be outdated.
 - In a drain on an overloaded machine, a tester's script saw 2 packets out of order. It passed on a later run.
 - A saturated machine with 23,000 waiting joiners stopped committing (store-overload.md).
