@@ -909,7 +909,8 @@ type AssignmentUpdate struct {
 	// Whether a recent GatewayLoad of any gateway has is_refusing_connections.
 	HasRefusingGateway bool `protobuf:"varint,40,opt,name=has_refusing_gateway,json=hasRefusingGateway,proto3" json:"has_refusing_gateway,omitempty"`
 	// The leader's wall clock, by which it routes joins to lessons.
-	LeaderUnixMs  int64 `protobuf:"varint,41,opt,name=leader_unix_ms,json=leaderUnixMs,proto3" json:"leader_unix_ms,omitempty"`
+	LeaderUnixMs  int64  `protobuf:"varint,41,opt,name=leader_unix_ms,json=leaderUnixMs,proto3" json:"leader_unix_ms,omitempty"`
+	LeaderName    string `protobuf:"bytes,42,opt,name=leader_name,json=leaderName,proto3" json:"leader_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -991,6 +992,13 @@ func (x *AssignmentUpdate) GetLeaderUnixMs() int64 {
 		return x.LeaderUnixMs
 	}
 	return 0
+}
+
+func (x *AssignmentUpdate) GetLeaderName() string {
+	if x != nil {
+		return x.LeaderName
+	}
+	return ""
 }
 
 type DrainIncarnationRequest struct {
@@ -3092,7 +3100,7 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x14\n" +
 	"\x12EndMeetingResponse\"J\n" +
 	"\x17WatchAssignmentsRequest\x12/\n" +
-	"\x13gateway_incarnation\x18\x01 \x01(\x04R\x12gatewayIncarnation\"\xef\x02\n" +
+	"\x13gateway_incarnation\x18\x01 \x01(\x04R\x12gatewayIncarnation\"\x90\x03\n" +
 	"\x10AssignmentUpdate\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\bR\bsnapshot\x12A\n" +
 	"\vassignments\x18\x02 \x03(\v2\x1f.galemeet.cluster.v1.AssignmentR\vassignments\x125\n" +
@@ -3101,7 +3109,9 @@ const file_galemeet_cluster_v1_global_controller_proto_rawDesc = "" +
 	" \x03(\v2\x19.galemeet.cluster.v1.NodeR\fprobeTargets\x12-\n" +
 	"\x12shard_availability\x18\x1e \x03(\bR\x11shardAvailability\x120\n" +
 	"\x14has_refusing_gateway\x18( \x01(\bR\x12hasRefusingGateway\x12$\n" +
-	"\x0eleader_unix_ms\x18) \x01(\x03R\fleaderUnixMs\";\n" +
+	"\x0eleader_unix_ms\x18) \x01(\x03R\fleaderUnixMs\x12\x1f\n" +
+	"\vleader_name\x18* \x01(\tR\n" +
+	"leaderName\";\n" +
 	"\x17DrainIncarnationRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\x1a\n" +
 	"\x18DrainIncarnationResponse\"N\n" +

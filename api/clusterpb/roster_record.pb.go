@@ -387,6 +387,8 @@ type RecordedPeriodRecord struct {
 	EndUnixMs        int64                  `protobuf:"varint,3,opt,name=end_unix_ms,json=endUnixMs,proto3" json:"end_unix_ms,omitempty"`
 	EndVersion       uint64                 `protobuf:"varint,4,opt,name=end_version,json=endVersion,proto3" json:"end_version,omitempty"`
 	HasStoredNotices bool                   `protobuf:"varint,5,opt,name=has_stored_notices,json=hasStoredNotices,proto3" json:"has_stored_notices,omitempty"`
+	StartClock       *ClockOffsetRecord     `protobuf:"bytes,6,opt,name=start_clock,json=startClock,proto3" json:"start_clock,omitempty"`
+	EndClock         *ClockOffsetRecord     `protobuf:"bytes,7,opt,name=end_clock,json=endClock,proto3" json:"end_clock,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -456,6 +458,72 @@ func (x *RecordedPeriodRecord) GetHasStoredNotices() bool {
 	return false
 }
 
+func (x *RecordedPeriodRecord) GetStartClock() *ClockOffsetRecord {
+	if x != nil {
+		return x.StartClock
+	}
+	return nil
+}
+
+func (x *RecordedPeriodRecord) GetEndClock() *ClockOffsetRecord {
+	if x != nil {
+		return x.EndClock
+	}
+	return nil
+}
+
+type ClockOffsetRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LeaderName    string                 `protobuf:"bytes,1,opt,name=leader_name,json=leaderName,proto3" json:"leader_name,omitempty"`
+	OffsetMs      int64                  `protobuf:"zigzag64,2,opt,name=offset_ms,json=offsetMs,proto3" json:"offset_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockOffsetRecord) Reset() {
+	*x = ClockOffsetRecord{}
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockOffsetRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockOffsetRecord) ProtoMessage() {}
+
+func (x *ClockOffsetRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockOffsetRecord.ProtoReflect.Descriptor instead.
+func (*ClockOffsetRecord) Descriptor() ([]byte, []int) {
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClockOffsetRecord) GetLeaderName() string {
+	if x != nil {
+		return x.LeaderName
+	}
+	return ""
+}
+
+func (x *ClockOffsetRecord) GetOffsetMs() int64 {
+	if x != nil {
+		return x.OffsetMs
+	}
+	return 0
+}
+
 // A record has either periods or notices.
 type RecordingLogRecord struct {
 	state          protoimpl.MessageState       `protogen:"open.v1"`
@@ -468,7 +536,7 @@ type RecordingLogRecord struct {
 
 func (x *RecordingLogRecord) Reset() {
 	*x = RecordingLogRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +548,7 @@ func (x *RecordingLogRecord) String() string {
 func (*RecordingLogRecord) ProtoMessage() {}
 
 func (x *RecordingLogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[2]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +561,7 @@ func (x *RecordingLogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingLogRecord.ProtoReflect.Descriptor instead.
 func (*RecordingLogRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{2}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RecordingLogRecord) GetTeacherPeriods() []*RecordedPeriodRecord {
@@ -530,7 +598,7 @@ type StopVersionsRecord struct {
 
 func (x *StopVersionsRecord) Reset() {
 	*x = StopVersionsRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +610,7 @@ func (x *StopVersionsRecord) String() string {
 func (*StopVersionsRecord) ProtoMessage() {}
 
 func (x *StopVersionsRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[3]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +623,7 @@ func (x *StopVersionsRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVersionsRecord.ProtoReflect.Descriptor instead.
 func (*StopVersionsRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{3}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StopVersionsRecord) GetMicrophone() uint64 {
@@ -605,7 +673,7 @@ type ChatRecord struct {
 
 func (x *ChatRecord) Reset() {
 	*x = ChatRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +685,7 @@ func (x *ChatRecord) String() string {
 func (*ChatRecord) ProtoMessage() {}
 
 func (x *ChatRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[4]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +698,7 @@ func (x *ChatRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChatRecord.ProtoReflect.Descriptor instead.
 func (*ChatRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{4}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChatRecord) GetMessages() []*ChatRecord_Message {
@@ -664,7 +732,7 @@ type CaptionsRecord struct {
 
 func (x *CaptionsRecord) Reset() {
 	*x = CaptionsRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +744,7 @@ func (x *CaptionsRecord) String() string {
 func (*CaptionsRecord) ProtoMessage() {}
 
 func (x *CaptionsRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[5]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +757,7 @@ func (x *CaptionsRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptionsRecord.ProtoReflect.Descriptor instead.
 func (*CaptionsRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{5}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CaptionsRecord) GetCaptions() []*CaptionsRecord_Caption {
@@ -713,7 +781,7 @@ type PollRecord struct {
 
 func (x *PollRecord) Reset() {
 	*x = PollRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +793,7 @@ func (x *PollRecord) String() string {
 func (*PollRecord) ProtoMessage() {}
 
 func (x *PollRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[6]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +806,7 @@ func (x *PollRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRecord.ProtoReflect.Descriptor instead.
 func (*PollRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{6}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PollRecord) GetId() int64 {
@@ -793,7 +861,7 @@ type BallotsRecord struct {
 
 func (x *BallotsRecord) Reset() {
 	*x = BallotsRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +873,7 @@ func (x *BallotsRecord) String() string {
 func (*BallotsRecord) ProtoMessage() {}
 
 func (x *BallotsRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[7]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +886,7 @@ func (x *BallotsRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BallotsRecord.ProtoReflect.Descriptor instead.
 func (*BallotsRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{7}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BallotsRecord) GetBallots() []*BallotsRecord_Ballot {
@@ -863,7 +931,7 @@ type ParticipantRecord struct {
 
 func (x *ParticipantRecord) Reset() {
 	*x = ParticipantRecord{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[8]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +943,7 @@ func (x *ParticipantRecord) String() string {
 func (*ParticipantRecord) ProtoMessage() {}
 
 func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[8]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +956,7 @@ func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{8}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ParticipantRecord) GetIndex() uint32 {
@@ -1083,7 +1151,7 @@ type RecordingLogRecord_Notice struct {
 
 func (x *RecordingLogRecord_Notice) Reset() {
 	*x = RecordingLogRecord_Notice{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[9]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1163,7 @@ func (x *RecordingLogRecord_Notice) String() string {
 func (*RecordingLogRecord_Notice) ProtoMessage() {}
 
 func (x *RecordingLogRecord_Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[9]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1176,7 @@ func (x *RecordingLogRecord_Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingLogRecord_Notice.ProtoReflect.Descriptor instead.
 func (*RecordingLogRecord_Notice) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{2, 0}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *RecordingLogRecord_Notice) GetId() uint64 {
@@ -1142,7 +1210,7 @@ type ChatRecord_Message struct {
 
 func (x *ChatRecord_Message) Reset() {
 	*x = ChatRecord_Message{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[10]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1222,7 @@ func (x *ChatRecord_Message) String() string {
 func (*ChatRecord_Message) ProtoMessage() {}
 
 func (x *ChatRecord_Message) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[10]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1235,7 @@ func (x *ChatRecord_Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChatRecord_Message.ProtoReflect.Descriptor instead.
 func (*ChatRecord_Message) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{4, 0}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *ChatRecord_Message) GetId() string {
@@ -1256,7 +1324,7 @@ type CaptionsRecord_Caption struct {
 
 func (x *CaptionsRecord_Caption) Reset() {
 	*x = CaptionsRecord_Caption{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[11]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1336,7 @@ func (x *CaptionsRecord_Caption) String() string {
 func (*CaptionsRecord_Caption) ProtoMessage() {}
 
 func (x *CaptionsRecord_Caption) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[11]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1349,7 @@ func (x *CaptionsRecord_Caption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptionsRecord_Caption.ProtoReflect.Descriptor instead.
 func (*CaptionsRecord_Caption) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{5, 0}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *CaptionsRecord_Caption) GetId() string {
@@ -1395,7 +1463,7 @@ type BallotsRecord_Ballot struct {
 
 func (x *BallotsRecord_Ballot) Reset() {
 	*x = BallotsRecord_Ballot{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[12]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1475,7 @@ func (x *BallotsRecord_Ballot) String() string {
 func (*BallotsRecord_Ballot) ProtoMessage() {}
 
 func (x *BallotsRecord_Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[12]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1488,7 @@ func (x *BallotsRecord_Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BallotsRecord_Ballot.ProtoReflect.Descriptor instead.
 func (*BallotsRecord_Ballot) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{7, 0}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *BallotsRecord_Ballot) GetPollId() int64 {
@@ -1492,7 +1560,7 @@ type ParticipantRecord_Session struct {
 
 func (x *ParticipantRecord_Session) Reset() {
 	*x = ParticipantRecord_Session{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[13]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1572,7 @@ func (x *ParticipantRecord_Session) String() string {
 func (*ParticipantRecord_Session) ProtoMessage() {}
 
 func (x *ParticipantRecord_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[13]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1585,7 @@ func (x *ParticipantRecord_Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord_Session.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord_Session) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{8, 0}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *ParticipantRecord_Session) GetId() string {
@@ -1706,7 +1774,7 @@ type ParticipantRecord_Wait struct {
 
 func (x *ParticipantRecord_Wait) Reset() {
 	*x = ParticipantRecord_Wait{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[14]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1786,7 @@ func (x *ParticipantRecord_Wait) String() string {
 func (*ParticipantRecord_Wait) ProtoMessage() {}
 
 func (x *ParticipantRecord_Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[14]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1799,7 @@ func (x *ParticipantRecord_Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord_Wait.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord_Wait) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{8, 1}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{9, 1}
 }
 
 func (x *ParticipantRecord_Wait) GetStartVersion() uint64 {
@@ -1759,7 +1827,7 @@ type ParticipantRecord_RoomMove struct {
 
 func (x *ParticipantRecord_RoomMove) Reset() {
 	*x = ParticipantRecord_RoomMove{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[15]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1839,7 @@ func (x *ParticipantRecord_RoomMove) String() string {
 func (*ParticipantRecord_RoomMove) ProtoMessage() {}
 
 func (x *ParticipantRecord_RoomMove) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[15]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1852,7 @@ func (x *ParticipantRecord_RoomMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord_RoomMove.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord_RoomMove) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{8, 2}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{9, 2}
 }
 
 func (x *ParticipantRecord_RoomMove) GetVersion() uint64 {
@@ -1819,7 +1887,7 @@ type ParticipantRecord_Restriction struct {
 
 func (x *ParticipantRecord_Restriction) Reset() {
 	*x = ParticipantRecord_Restriction{}
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[16]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1899,7 @@ func (x *ParticipantRecord_Restriction) String() string {
 func (*ParticipantRecord_Restriction) ProtoMessage() {}
 
 func (x *ParticipantRecord_Restriction) ProtoReflect() protoreflect.Message {
-	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[16]
+	mi := &file_galemeet_cluster_v1_roster_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1912,7 @@ func (x *ParticipantRecord_Restriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord_Restriction.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord_Restriction) Descriptor() ([]byte, []int) {
-	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{8, 3}
+	return file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP(), []int{9, 3}
 }
 
 func (x *ParticipantRecord_Restriction) GetKind() uint32 {
@@ -1918,14 +1986,21 @@ const file_galemeet_cluster_v1_roster_record_proto_rawDesc = "" +
 	"\x17earlier_teacher_periods\x18L \x03(\v2).galemeet.cluster.v1.RecordedPeriodRecordR\x15earlierTeacherPeriods\x12a\n" +
 	"\x17earlier_student_periods\x18M \x03(\v2).galemeet.cluster.v1.RecordedPeriodRecordR\x15earlierStudentPeriods\x12-\n" +
 	"\x12automatic_captions\x18P \x01(\bR\x11automaticCaptions\x12<\n" +
-	"\x1ahas_unenforced_restriction\x18Z \x01(\bR\x18hasUnenforcedRestrictionJ\x04\b\x0f\x10\x12J\x04\b\x1f\x10 J\x04\b!\x10$J\x04\b'\x10.\"\xce\x01\n" +
+	"\x1ahas_unenforced_restriction\x18Z \x01(\bR\x18hasUnenforcedRestrictionJ\x04\b\x0f\x10\x12J\x04\b\x1f\x10 J\x04\b!\x10$J\x04\b'\x10.\"\xdc\x02\n" +
 	"\x14RecordedPeriodRecord\x12#\n" +
 	"\rstart_version\x18\x01 \x01(\x04R\fstartVersion\x12\"\n" +
 	"\rstart_unix_ms\x18\x02 \x01(\x03R\vstartUnixMs\x12\x1e\n" +
 	"\vend_unix_ms\x18\x03 \x01(\x03R\tendUnixMs\x12\x1f\n" +
 	"\vend_version\x18\x04 \x01(\x04R\n" +
 	"endVersion\x12,\n" +
-	"\x12has_stored_notices\x18\x05 \x01(\bR\x10hasStoredNotices\"\xc7\x02\n" +
+	"\x12has_stored_notices\x18\x05 \x01(\bR\x10hasStoredNotices\x12G\n" +
+	"\vstart_clock\x18\x06 \x01(\v2&.galemeet.cluster.v1.ClockOffsetRecordR\n" +
+	"startClock\x12C\n" +
+	"\tend_clock\x18\a \x01(\v2&.galemeet.cluster.v1.ClockOffsetRecordR\bendClock\"Q\n" +
+	"\x11ClockOffsetRecord\x12\x1f\n" +
+	"\vleader_name\x18\x01 \x01(\tR\n" +
+	"leaderName\x12\x1b\n" +
+	"\toffset_ms\x18\x02 \x01(\x12R\boffsetMs\"\xc7\x02\n" +
 	"\x12RecordingLogRecord\x12R\n" +
 	"\x0fteacher_periods\x18\x01 \x03(\v2).galemeet.cluster.v1.RecordedPeriodRecordR\x0eteacherPeriods\x12R\n" +
 	"\x0fstudent_periods\x18\x02 \x03(\v2).galemeet.cluster.v1.RecordedPeriodRecordR\x0estudentPeriods\x12H\n" +
@@ -2086,49 +2161,52 @@ func file_galemeet_cluster_v1_roster_record_proto_rawDescGZIP() []byte {
 	return file_galemeet_cluster_v1_roster_record_proto_rawDescData
 }
 
-var file_galemeet_cluster_v1_roster_record_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_galemeet_cluster_v1_roster_record_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_galemeet_cluster_v1_roster_record_proto_goTypes = []any{
 	(*RosterHeadRecord)(nil),              // 0: galemeet.cluster.v1.RosterHeadRecord
 	(*RecordedPeriodRecord)(nil),          // 1: galemeet.cluster.v1.RecordedPeriodRecord
-	(*RecordingLogRecord)(nil),            // 2: galemeet.cluster.v1.RecordingLogRecord
-	(*StopVersionsRecord)(nil),            // 3: galemeet.cluster.v1.StopVersionsRecord
-	(*ChatRecord)(nil),                    // 4: galemeet.cluster.v1.ChatRecord
-	(*CaptionsRecord)(nil),                // 5: galemeet.cluster.v1.CaptionsRecord
-	(*PollRecord)(nil),                    // 6: galemeet.cluster.v1.PollRecord
-	(*BallotsRecord)(nil),                 // 7: galemeet.cluster.v1.BallotsRecord
-	(*ParticipantRecord)(nil),             // 8: galemeet.cluster.v1.ParticipantRecord
-	(*RecordingLogRecord_Notice)(nil),     // 9: galemeet.cluster.v1.RecordingLogRecord.Notice
-	(*ChatRecord_Message)(nil),            // 10: galemeet.cluster.v1.ChatRecord.Message
-	(*CaptionsRecord_Caption)(nil),        // 11: galemeet.cluster.v1.CaptionsRecord.Caption
-	(*BallotsRecord_Ballot)(nil),          // 12: galemeet.cluster.v1.BallotsRecord.Ballot
-	(*ParticipantRecord_Session)(nil),     // 13: galemeet.cluster.v1.ParticipantRecord.Session
-	(*ParticipantRecord_Wait)(nil),        // 14: galemeet.cluster.v1.ParticipantRecord.Wait
-	(*ParticipantRecord_RoomMove)(nil),    // 15: galemeet.cluster.v1.ParticipantRecord.RoomMove
-	(*ParticipantRecord_Restriction)(nil), // 16: galemeet.cluster.v1.ParticipantRecord.Restriction
+	(*ClockOffsetRecord)(nil),             // 2: galemeet.cluster.v1.ClockOffsetRecord
+	(*RecordingLogRecord)(nil),            // 3: galemeet.cluster.v1.RecordingLogRecord
+	(*StopVersionsRecord)(nil),            // 4: galemeet.cluster.v1.StopVersionsRecord
+	(*ChatRecord)(nil),                    // 5: galemeet.cluster.v1.ChatRecord
+	(*CaptionsRecord)(nil),                // 6: galemeet.cluster.v1.CaptionsRecord
+	(*PollRecord)(nil),                    // 7: galemeet.cluster.v1.PollRecord
+	(*BallotsRecord)(nil),                 // 8: galemeet.cluster.v1.BallotsRecord
+	(*ParticipantRecord)(nil),             // 9: galemeet.cluster.v1.ParticipantRecord
+	(*RecordingLogRecord_Notice)(nil),     // 10: galemeet.cluster.v1.RecordingLogRecord.Notice
+	(*ChatRecord_Message)(nil),            // 11: galemeet.cluster.v1.ChatRecord.Message
+	(*CaptionsRecord_Caption)(nil),        // 12: galemeet.cluster.v1.CaptionsRecord.Caption
+	(*BallotsRecord_Ballot)(nil),          // 13: galemeet.cluster.v1.BallotsRecord.Ballot
+	(*ParticipantRecord_Session)(nil),     // 14: galemeet.cluster.v1.ParticipantRecord.Session
+	(*ParticipantRecord_Wait)(nil),        // 15: galemeet.cluster.v1.ParticipantRecord.Wait
+	(*ParticipantRecord_RoomMove)(nil),    // 16: galemeet.cluster.v1.ParticipantRecord.RoomMove
+	(*ParticipantRecord_Restriction)(nil), // 17: galemeet.cluster.v1.ParticipantRecord.Restriction
 }
 var file_galemeet_cluster_v1_roster_record_proto_depIdxs = []int32{
-	3,  // 0: galemeet.cluster.v1.RosterHeadRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
+	4,  // 0: galemeet.cluster.v1.RosterHeadRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
 	1,  // 1: galemeet.cluster.v1.RosterHeadRecord.teacher_period:type_name -> galemeet.cluster.v1.RecordedPeriodRecord
 	1,  // 2: galemeet.cluster.v1.RosterHeadRecord.student_period:type_name -> galemeet.cluster.v1.RecordedPeriodRecord
 	1,  // 3: galemeet.cluster.v1.RosterHeadRecord.earlier_teacher_periods:type_name -> galemeet.cluster.v1.RecordedPeriodRecord
 	1,  // 4: galemeet.cluster.v1.RosterHeadRecord.earlier_student_periods:type_name -> galemeet.cluster.v1.RecordedPeriodRecord
-	1,  // 5: galemeet.cluster.v1.RecordingLogRecord.teacher_periods:type_name -> galemeet.cluster.v1.RecordedPeriodRecord
-	1,  // 6: galemeet.cluster.v1.RecordingLogRecord.student_periods:type_name -> galemeet.cluster.v1.RecordedPeriodRecord
-	9,  // 7: galemeet.cluster.v1.RecordingLogRecord.notices:type_name -> galemeet.cluster.v1.RecordingLogRecord.Notice
-	10, // 8: galemeet.cluster.v1.ChatRecord.messages:type_name -> galemeet.cluster.v1.ChatRecord.Message
-	11, // 9: galemeet.cluster.v1.CaptionsRecord.captions:type_name -> galemeet.cluster.v1.CaptionsRecord.Caption
-	12, // 10: galemeet.cluster.v1.BallotsRecord.ballots:type_name -> galemeet.cluster.v1.BallotsRecord.Ballot
-	13, // 11: galemeet.cluster.v1.ParticipantRecord.session:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
-	13, // 12: galemeet.cluster.v1.ParticipantRecord.ended_sessions:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
-	3,  // 13: galemeet.cluster.v1.ParticipantRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
-	14, // 14: galemeet.cluster.v1.ParticipantRecord.waits:type_name -> galemeet.cluster.v1.ParticipantRecord.Wait
-	16, // 15: galemeet.cluster.v1.ParticipantRecord.restrictions:type_name -> galemeet.cluster.v1.ParticipantRecord.Restriction
-	15, // 16: galemeet.cluster.v1.ParticipantRecord.room_moves:type_name -> galemeet.cluster.v1.ParticipantRecord.RoomMove
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	2,  // 5: galemeet.cluster.v1.RecordedPeriodRecord.start_clock:type_name -> galemeet.cluster.v1.ClockOffsetRecord
+	2,  // 6: galemeet.cluster.v1.RecordedPeriodRecord.end_clock:type_name -> galemeet.cluster.v1.ClockOffsetRecord
+	1,  // 7: galemeet.cluster.v1.RecordingLogRecord.teacher_periods:type_name -> galemeet.cluster.v1.RecordedPeriodRecord
+	1,  // 8: galemeet.cluster.v1.RecordingLogRecord.student_periods:type_name -> galemeet.cluster.v1.RecordedPeriodRecord
+	10, // 9: galemeet.cluster.v1.RecordingLogRecord.notices:type_name -> galemeet.cluster.v1.RecordingLogRecord.Notice
+	11, // 10: galemeet.cluster.v1.ChatRecord.messages:type_name -> galemeet.cluster.v1.ChatRecord.Message
+	12, // 11: galemeet.cluster.v1.CaptionsRecord.captions:type_name -> galemeet.cluster.v1.CaptionsRecord.Caption
+	13, // 12: galemeet.cluster.v1.BallotsRecord.ballots:type_name -> galemeet.cluster.v1.BallotsRecord.Ballot
+	14, // 13: galemeet.cluster.v1.ParticipantRecord.session:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
+	14, // 14: galemeet.cluster.v1.ParticipantRecord.ended_sessions:type_name -> galemeet.cluster.v1.ParticipantRecord.Session
+	4,  // 15: galemeet.cluster.v1.ParticipantRecord.stops:type_name -> galemeet.cluster.v1.StopVersionsRecord
+	15, // 16: galemeet.cluster.v1.ParticipantRecord.waits:type_name -> galemeet.cluster.v1.ParticipantRecord.Wait
+	17, // 17: galemeet.cluster.v1.ParticipantRecord.restrictions:type_name -> galemeet.cluster.v1.ParticipantRecord.Restriction
+	16, // 18: galemeet.cluster.v1.ParticipantRecord.room_moves:type_name -> galemeet.cluster.v1.ParticipantRecord.RoomMove
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_galemeet_cluster_v1_roster_record_proto_init() }
@@ -2142,7 +2220,7 @@ func file_galemeet_cluster_v1_roster_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_galemeet_cluster_v1_roster_record_proto_rawDesc), len(file_galemeet_cluster_v1_roster_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,6 +39,7 @@ type clusterView struct {
 	fleetRefusals refusalPeriod
 	// leaderClockOffsetMs is the last AssignmentUpdate.leader_unix_ms minus the boot time of its arrival, or zero before the first.
 	leaderClockOffsetMs atomic.Int64
+	leaderClocks        leaderClocks
 
 	mutex sync.Mutex
 	// lastContactTime is that of the leader's last message. availableSince starts the

@@ -178,7 +178,7 @@ func newGateway(environment *node.Environment, options Options, keyring *auth.Ke
 	g.registry = newRegistry(&meeting.Services{
 		System:               system.Real{},
 		GatewayName:          environment.Name,
-		RosterOptions:        roster.Options{MemberTimeout: environment.Config.Gateway.MemberTimeout},
+		RosterOptions:        roster.Options{MemberTimeout: environment.Config.Gateway.MemberTimeout, ReadClockOffset: g.cluster.leaderClocks.readOffset},
 		Rosters:              rosters,
 		Forwarders:           g.forwarders,
 		Leader:               g.leader,

@@ -86,6 +86,7 @@ func (g *gateway) receiveAssignments(ctx context.Context, incarnation uint64) er
 func (g *gateway) applyUpdate(update *clusterpb.AssignmentUpdate) {
 	g.cluster.noteLeaderContact(update.ShardAvailability)
 	g.cluster.recordLeaderTime(update.LeaderUnixMs)
+	g.cluster.leaderClocks.recordTime(update.LeaderName, update.LeaderUnixMs)
 	g.forwarders.SetProbeTargets(update.ProbeTargets)
 	if update.HasRefusingGateway {
 		g.cluster.fleetRefusals.recordRefusal(clock.ReadBootTime())

@@ -87,6 +87,7 @@ func (t *term) streamAssignments(gatewayIncarnation uint64, stream grpc.ServerSt
 			}
 			message.ProbeTargets, message.ShardAvailability = t.probeTargets, t.leader.ListShardAvailability()
 			message.HasRefusingGateway, message.LeaderUnixMs = t.leader.HasRefusingGateway(now), time.Now().UnixMilli()
+			message.LeaderName = t.replica.environment.Name
 		})
 		if message == nil {
 			return errNotLeader

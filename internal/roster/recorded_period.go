@@ -19,6 +19,8 @@ type RecordedPeriod struct {
 	EndVersion uint64
 	// EndUnixMs is zero while the period lasts.
 	StartUnixMs, EndUnixMs int64
+	// StartClock and EndClock are those of the owners that stored StartUnixMs and EndUnixMs.
+	StartClock, EndClock ClockOffset
 	// HasStoredNotices is false for a period of an earlier build, whose confirmations are not in RecordingLog.NoticeIDs.
 	HasStoredNotices bool
 }
@@ -46,13 +48,14 @@ func (d *draft) updateRecordedPeriod(role signaling.Role) {
 	isOpen := latest.StartVersion != 0 && latest.EndUnixMs == 0
 	isIncluded := recording.StartUnixMs != 0 && recording.Status != signaling.RecordingPaused && recording.Scope.IncludesRole(role)
 	if isOpen && !isIncluded {
-		latest.EndVersion, latest.EndUnixMs = d.roster.version+1, d.unixMs
+		latest.EndVersion, latest.EndUnixMs, latest.EndClock = d.roster.version+1, d.unixMs, d.roster.readClockOffset("")
 	} else if !isOpen && isIncluded && recorder.IsMember() {
 		if oldest, logged := periods[len(periods)-1], d.recordingLog.getRecordedPeriods(role); oldest.StartVersion != 0 {
 			*logged = append(*logged, oldest)
 		}
 		copy(periods[1:], periods[:])
 		*latest = RecordedPeriod{StartVersion: cmp.Or(recorder.Session.JoinVersion, d.roster.version+1), StartUnixMs: recorder.Session.JoinUnixMs, HasStoredNotices: true}
+		latest.StartClock = d.roster.readClockOffset("")
 	}
 }
 
@@ -62,13 +65,29 @@ func (d *draft) updateRecordedPeriod(role signaling.Role) {
 func (d *draft) isSpeechRecorded(role signaling.Role, caption *signaling.Caption, noticeVersion uint64) bool {
 	clock, startUnixMs := &d.roster.captionClock, d.getSpeechStart(caption)
 	includesSpeech := func(period RecordedPeriod) bool {
-		endUnixMs := clock.limitToLoadTime(period.EndUnixMs, period.EndVersion)
 		hasNotice := period.StartVersion <= noticeVersion || !period.HasStoredNotices && period.StartVersion <= clock.LoadedVersion
-		return hasNotice && period.includesVersions(caption) &&
-			startUnixMs >= clock.limitToLoadTime(period.StartUnixMs, period.StartVersion) &&
-			(period.EndUnixMs == 0 || startUnixMs < endUnixMs && startUnixMs+caption.DurationMs <= endUnixMs)
+		if !hasNotice || !period.includesVersions(caption) {
+			return false
+		}
+		firstUnixMs, endUnixMs := d.roster.computePeriodTimes(&period, caption)
+		return startUnixMs >= firstUnixMs && (period.EndUnixMs == 0 || startUnixMs < endUnixMs && startUnixMs+caption.DurationMs <= endUnixMs)
 	}
 	return slices.ContainsFunc(d.head.getRecordedPeriods(role)[:], includesSpeech) || slices.ContainsFunc(*d.roster.recordingLog.getRecordedPeriods(role), includesSpeech)
+}
+
+// computePeriodTimes returns the times between which the speech of caption must be. A caption may be dated by a previous owner's
+// clock or by this one's, so the times hold on each. Only a version from this owner proves that its sender had this owner's clock.
+func (r *Roster) computePeriodTimes(period *RecordedPeriod, caption *signaling.Caption) (startUnixMs, endUnixMs int64) {
+	startUnixMs, endUnixMs = period.StartUnixMs, period.EndUnixMs
+	startLeadMs, endLeadMs := r.measureClockLead(period.StartClock, period.StartVersion), r.measureClockLead(period.EndClock, period.EndVersion)
+	if caption.RosterVersion == 0 {
+		startUnixMs += max(startLeadMs, 0)
+	}
+	if caption.EndRosterVersion <= r.captionClock.LoadedVersion {
+		// These are the clocks of the owner that ended the period, of this one, and of the one that started it.
+		endUnixMs += min(0, endLeadMs, endLeadMs-startLeadMs)
+	}
+	return r.captionClock.limitToLoadTime(startUnixMs, period.StartVersion), r.captionClock.limitToLoadTime(endUnixMs, period.EndVersion)
 }
 
 // includesVersions ignores the versions that caption omits.

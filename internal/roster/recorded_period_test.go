@@ -9,6 +9,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/knownbug"
+	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
 func (w *writer) listRecordedTexts() (texts []string) {
@@ -76,18 +77,99 @@ func TestRecordedPeriodHoldsAfterTakeoverBySlowClock(t *testing.T) {
 	}
 }
 
-func TestPausedSpeechWithoutVersionsIsNotRecordedAfterTakeoverBySlowClock(t *testing.T) {
-	knownbug.ExpectFailure(t, "versionless-caption-enters-recording", `Should be empty, but was \[in the pause\]`, func(t *testing.T) {
+// takeOverWithOffset starts an owner whose clock is offset.OffsetMs behind that of the only leader that it has heard.
+func (w *writer) takeOverWithOffset(offset roster.ClockOffset) {
+	w.options.ReadClockOffset = func(string) roster.ClockOffset { return offset }
+	w.takeOver()
+	require.Nil(w.t, w.BeginCommit(w.wallTime))
+}
+
+// sendCaptionsAcrossTakeover returns the recorded texts of captions without versions. The successor's clock is lead ahead of its predecessor's, which equals that of global-1.
+func sendCaptionsAcrossTakeover(t *testing.T, lead time.Duration, successorOffset roster.ClockOffset, isDatedBySuccessor bool) []string {
+	w := startRecordedLesson(t)
+	w.takeOverWithOffset(roster.ClockOffset{LeaderName: "global-1"})
+	var captions []signaling.Caption
+	addSpeech := func(text string) {
+		startTime := w.wallTime.Add(time.Second)
+		if isDatedBySuccessor {
+			startTime = startTime.Add(lead)
+		}
+		captions = append(captions, signaling.Caption{Text: text, StartUnixMs: startTime.UnixMilli(), DurationMs: 1000})
+		w.wallTime = w.wallTime.Add(3 * time.Second)
+	}
+	w.wallTime = w.wallTime.Add(time.Minute)
+	addSpeech("recorded")
+	w.wallTime = w.wallTime.Add(10 * time.Second)
+	addSpeech("just before the pause")
+	w.moderate(signaling.ActionPauseRecording, "")
+	addSpeech("in the pause")
+	w.moderate(signaling.ActionStartRecording, "")
+	w.requireCode("", w.makeRecorderJoin())
+	w.wallTime = w.wallTime.Add(5*time.Second + lead)
+	w.takeOverWithOffset(successorOffset)
+	addSpeech("after the takeover")
+	captions[len(captions)-1].StartUnixMs = 0
+	for _, caption := range captions {
+		w.requireCode("", w.makeCaption("teacher", caption))
+	}
+	return w.listRecordedTexts()
+}
+
+func TestPausedSpeechWithoutVersionsIsNotRecordedAfterTakeoverByAnotherClock(t *testing.T) {
+	for _, lead := range []time.Duration{-4 * time.Second, 0, 4 * time.Second} {
+		for _, isDatedBySuccessor := range []bool{true, false} {
+			texts := sendCaptionsAcrossTakeover(t, lead, roster.ClockOffset{LeaderName: "global-1", OffsetMs: -lead.Milliseconds()}, isDatedBySuccessor)
+			require.NotContains(t, texts, "in the pause", "lead is %v, and isDatedBySuccessor is %v", lead, isDatedBySuccessor)
+			require.Subset(t, texts, []string{"recorded", "after the takeover"})
+			if lead == 0 {
+				require.Contains(t, texts, "just before the pause")
+			}
+		}
+	}
+}
+
+func TestSpeechOfAnUnseenPauseIsNotRecordedAfterTakeoverByAnotherClock(t *testing.T) {
+	for _, lead := range []time.Duration{-4 * time.Second, 4 * time.Second} {
 		w := startRecordedLesson(t)
-		w.wallTime = w.wallTime.Add(time.Minute)
+		w.takeOverWithOffset(roster.ClockOffset{LeaderName: "global-1"})
 		w.moderate(signaling.ActionPauseRecording, "")
-		// The speech begins 1 s into the pause, and the load follows 4 s later. The successor's clock is 4 s behind.
-		w.wallTime = w.wallTime.Add(time.Second)
-		w.takeOver()
-		require.Nil(t, w.BeginCommit(w.wallTime))
-		startUnixMs := w.wallTime.Add(-4 * time.Second).UnixMilli()
-		w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "in the pause", StartUnixMs: startUnixMs, DurationMs: 1000}))
-		require.Empty(t, w.listRecordedTexts())
+		w.moderate(signaling.ActionStartRecording, "")
+		w.requireCode("", w.makeRecorderJoin())
+		seenVersion, pauseTime := w.GetVersion(), w.wallTime.Add(time.Minute)
+		// The faster clock dates the pause, and the slower one dates the speech.
+		if w.wallTime = pauseTime; lead < 0 {
+			w.moderate(signaling.ActionPauseRecording, "")
+			w.wallTime = pauseTime.Add(5 * time.Second)
+		}
+		w.wallTime = w.wallTime.Add(lead)
+		w.takeOverWithOffset(roster.ClockOffset{LeaderName: "global-1", OffsetMs: -lead.Milliseconds()})
+		if lead > 0 {
+			w.moderate(signaling.ActionPauseRecording, "")
+		}
+		w.wallTime = w.wallTime.Add(5 * time.Second)
+		for text, delay := range map[string]time.Duration{"before the pause": -time.Second, "in the pause": time.Second} {
+			startUnixMs := pauseTime.Add(delay + min(lead, 0)).UnixMilli()
+			w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: text, StartUnixMs: startUnixMs, DurationMs: 1000, RosterVersion: seenVersion, EndRosterVersion: seenVersion}))
+		}
+		require.Equal(t, []string{"before the pause"}, w.listRecordedTexts(), "lead is %v", lead)
+	}
+}
+
+func TestPausedSpeechWithoutVersionsIsNotRecordedWithoutACommonLeader(t *testing.T) {
+	knownbug.ExpectFailure(t, "versionless-caption-enters-recording", `should not contain "in the pause"`, func(t *testing.T) {
+		// The successor and its only leader share one slow clock.
+		require.NotContains(t, sendCaptionsAcrossTakeover(t, -4*time.Second, roster.ClockOffset{LeaderName: "global-2"}, true), "in the pause")
+	})
+}
+
+func TestLateCaptionWithTheVersionOfItsSendingIsRecorded(t *testing.T) {
+	knownbug.ExpectFailure(t, "sending-version-drops-caption", `does not contain "recorded"`, func(t *testing.T) {
+		w := startRecordedLesson(t)
+		startUnixMs := w.wallTime.UnixMilli()
+		w.wallTime = w.wallTime.Add(2 * time.Second)
+		w.moderate(signaling.ActionPauseRecording, "")
+		w.requireCode("", w.makeCaption("teacher", signaling.Caption{Text: "recorded", StartUnixMs: startUnixMs, DurationMs: 1000, RosterVersion: w.GetVersion()}))
+		require.Contains(t, w.listRecordedTexts(), "recorded")
 	})
 }
 

@@ -29,6 +29,8 @@ type Options struct {
 	RequestTimeout time.Duration
 	// MaxMemberCount defaults to signaling.MaxMeetingSize.
 	MaxMemberCount int
+	// ReadClockOffset, unless nil, returns the offset to leaderName, or to the latest leader if the gateway has had no message from that one.
+	ReadClockOffset func(leaderName string) ClockOffset
 }
 
 // Roster is one writer's view of a meeting's roster. It is not safe for concurrent use.

@@ -10,7 +10,7 @@
 
 **Rejected.** The start version alone misses speech that continues into the pause. The version at the time of sending would drop a caption that is sent late about recorded speech. Versions alone miss a pause that has not reached the sender.
 
-**Limit.** A caption without versions whose speech spans a takeover is [still compared across two clocks](versionless-caption-enters-recording.md). Omitting all such captions would lose recorded speech in every ordinary takeover.
+**Limit.** A caption without versions whose speech spans a takeover is [compared across two clocks](versionless-caption-enters-recording.md). Omitting all such captions would lose recorded speech in every ordinary takeover. The SDK of e29937d4 [loses late captions](sending-version-drops-caption.md).
 
 **Cost.** One optional protocol field, and a minute of versions per client. Not measured. An earlier build ignores the new stored fields, and their absence means that only the times count.
 

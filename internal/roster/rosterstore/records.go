@@ -247,13 +247,24 @@ func restoreStops(record *clusterpb.StopVersionsRecord) roster.StopVersions {
 	return roster.StopVersions{Microphone: record.GetMicrophone(), Camera: record.GetCamera(), Screen: record.GetScreen(), Hand: record.GetHand(), Session: record.GetSession()}
 }
 
+func convertClockOffset(offset roster.ClockOffset) *clusterpb.ClockOffsetRecord {
+	if offset == (roster.ClockOffset{}) {
+		return nil
+	}
+	return &clusterpb.ClockOffsetRecord{LeaderName: offset.LeaderName, OffsetMs: offset.OffsetMs}
+}
+
+func restoreClockOffset(record *clusterpb.ClockOffsetRecord) roster.ClockOffset {
+	return roster.ClockOffset{LeaderName: record.GetLeaderName(), OffsetMs: record.GetOffsetMs()}
+}
+
 func convertRecordedPeriod(period roster.RecordedPeriod) *clusterpb.RecordedPeriodRecord {
 	if period == (roster.RecordedPeriod{}) {
 		return nil
 	}
 	return &clusterpb.RecordedPeriodRecord{
 		StartVersion: period.StartVersion, EndVersion: period.EndVersion, StartUnixMs: period.StartUnixMs, EndUnixMs: period.EndUnixMs,
-		HasStoredNotices: period.HasStoredNotices,
+		HasStoredNotices: period.HasStoredNotices, StartClock: convertClockOffset(period.StartClock), EndClock: convertClockOffset(period.EndClock),
 	}
 }
 
@@ -277,7 +288,7 @@ func restoreRecordedPeriods(latest *clusterpb.RecordedPeriodRecord, earlier []*c
 func restoreRecordedPeriod(record *clusterpb.RecordedPeriodRecord) roster.RecordedPeriod {
 	return roster.RecordedPeriod{
 		StartVersion: record.GetStartVersion(), EndVersion: record.GetEndVersion(), StartUnixMs: record.GetStartUnixMs(), EndUnixMs: record.GetEndUnixMs(),
-		HasStoredNotices: record.GetHasStoredNotices(),
+		HasStoredNotices: record.GetHasStoredNotices(), StartClock: restoreClockOffset(record.GetStartClock()), EndClock: restoreClockOffset(record.GetEndClock()),
 	}
 }
 
