@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 )
 
 // Errors of a session. An explicit refusal is a *signaling.Error.
@@ -140,6 +141,10 @@ type AudioEvent struct {
 	AudioFrame
 	// AfterGap means that the source's previous packet is not delivered. It was lost, or the source was not among the loudest.
 	AfterGap bool
+	// Position is that of the frame's packet.
+	Position signaling.Position
+	// UplinkState is zero, except for the service's recorder.
+	UplinkState rtpheader.UplinkState
 }
 
 // ClosedEvent is the last event of a session. Cause is nil after an acknowledged leave or Engine.Close.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 )
 
 // ConnectionID names one WebSocket of a session. It is the join's connection sequence.
@@ -83,6 +84,8 @@ type Packet struct {
 	TransportSequence uint16
 	// PictureID is the slot's VP9 picture ID.
 	PictureID uint16
+	// UplinkState is that of an audio packet for the service's recorder.
+	UplinkState rtpheader.UplinkState
 	// Slot is an index among the audio slots or among the video slots.
 	Slot uint8
 	// Layer is the spatial layer of a video packet.

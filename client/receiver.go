@@ -225,7 +225,7 @@ func (t *transport) decodePacket(packet *Packet, header *rtpheader.Header, paylo
 		TransportSequence: header.TransportSequence,
 	}
 	if header.SSRC < signaling.FirstVideoSlotSSRC {
-		packet.Slot, packet.AudioLevel = uint8(header.SSRC-signaling.FirstAudioSlotSSRC), header.AudioLevel
+		packet.Slot, packet.AudioLevel, packet.UplinkState = uint8(header.SSRC-signaling.FirstAudioSlotSSRC), header.AudioLevel, header.UplinkState
 		return len(payload) > 0 && packet.SourceID != 0 && packet.IsAudio()
 	}
 	packet.Slot, packet.Retransmission = uint8((header.SSRC-signaling.FirstVideoSlotSSRC)/2), header.SSRC%2 == 1

@@ -201,7 +201,7 @@ func (h *socketHost) DeliverPacket(now time.Duration, packet *Packet) {
 	if packet.IsAudio() {
 		if !isBehind {
 			frame := AudioFrame{Data: bytes.Clone(packet.Data), Timestamp: packet.Timestamp, Level: packet.AudioLevel}
-			h.enqueueEvent(AudioEvent{SourceID: packet.SourceID, AudioFrame: frame, AfterGap: packet.AfterGap})
+			h.enqueueEvent(AudioEvent{SourceID: packet.SourceID, AudioFrame: frame, AfterGap: packet.AfterGap, Position: packet.Position, UplinkState: packet.UplinkState})
 		}
 		return
 	}

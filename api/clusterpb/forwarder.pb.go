@@ -402,8 +402,10 @@ type SyncMeeting struct {
 	Rooms map[uint32]uint32 `protobuf:"bytes,60,rep,name=rooms,proto3" json:"rooms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The recording has signaling.ScopeTeachers, so the recorder's audio slots take the loudest teachers.
 	RecordsOnlyTeachers bool `protobuf:"varint,70,opt,name=records_only_teachers,json=recordsOnlyTeachers,proto3" json:"records_only_teachers,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The recording has signaling.ScopeEveryone, so Event.uplink_outage covers students too.
+	RecordsEveryone bool `protobuf:"varint,71,opt,name=records_everyone,json=recordsEveryone,proto3" json:"records_everyone,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SyncMeeting) Reset() {
@@ -474,6 +476,13 @@ func (x *SyncMeeting) GetRooms() map[uint32]uint32 {
 func (x *SyncMeeting) GetRecordsOnlyTeachers() bool {
 	if x != nil {
 		return x.RecordsOnlyTeachers
+	}
+	return false
+}
+
+func (x *SyncMeeting) GetRecordsEveryone() bool {
+	if x != nil {
+		return x.RecordsEveryone
 	}
 	return false
 }
@@ -1789,7 +1798,7 @@ type Event_ConsentFailure struct {
 
 type Event_UplinkOutage struct {
 	// A teacher's uplink has lost 0.5 s of audio, or has been silent for 5 s with a microphone or a screen on.
-	// The event is repeated every second while the silence lasts.
+	// The event is repeated every second while the silence lasts. With SyncMeeting.records_everyone, it covers every member.
 	UplinkOutage *TransportKey `protobuf:"bytes,44,opt,name=uplink_outage,json=uplinkOutage,proto3,oneof"`
 }
 
@@ -2360,7 +2369,7 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x04kindJ\x04\b\x10\x10\x11\"T\n" +
 	"\fTransportKey\x12!\n" +
 	"\fmember_index\x18\x01 \x01(\rR\vmemberIndex\x12!\n" +
-	"\ftransport_id\x18\x02 \x01(\rR\vtransportId\"\xa4\x03\n" +
+	"\ftransport_id\x18\x02 \x01(\rR\vtransportId\"\xcf\x03\n" +
 	"\vSyncMeeting\x12?\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1f.galemeet.cluster.v1.AssignmentR\n" +
@@ -2371,7 +2380,8 @@ const file_galemeet_cluster_v1_forwarder_proto_rawDesc = "" +
 	"\x06roster\x18\x03 \x01(\v2\".galemeet.cluster.v1.RosterIndexesR\x06roster\x12'\n" +
 	"\x0fkeep_publishers\x18\x04 \x01(\bR\x0ekeepPublishers\x12A\n" +
 	"\x05rooms\x18< \x03(\v2+.galemeet.cluster.v1.SyncMeeting.RoomsEntryR\x05rooms\x122\n" +
-	"\x15records_only_teachers\x18F \x01(\bR\x13recordsOnlyTeachers\x1a8\n" +
+	"\x15records_only_teachers\x18F \x01(\bR\x13recordsOnlyTeachers\x12)\n" +
+	"\x10records_everyone\x18G \x01(\bR\x0frecordsEveryone\x1a8\n" +
 	"\n" +
 	"RoomsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

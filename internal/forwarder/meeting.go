@@ -21,8 +21,8 @@ type meeting struct {
 	// events is the stream that sent the last SyncMeeting. The loops read it without the mutex.
 	events     atomic.Pointer[eventQueue]
 	publishers []*clusterpb.Publisher
-	// recordsOnlyTeachers is that of the last clusterpb.SyncMeeting.
-	recordsOnlyTeachers bool
+	// These are those of the last clusterpb.SyncMeeting.
+	recordsOnlyTeachers, recordsEveryone bool
 	// rooms is clusterpb.SyncMeeting.Rooms.
 	rooms map[uint32]uint32
 	// isFallback means that the members here have failed to reach another forwarder, so their failures show nothing about this one.
@@ -97,7 +97,7 @@ func (r *registry) syncMeeting(meetingID string, sender epochs, sync *clusterpb.
 		answer.Kind = &clusterpb.Event_MeetingSynced{MeetingSynced: r.reconcileTransports(m, sync.Roster.MemberIndexes)}
 	}
 	// A member that the roster lacks would count as one of the main room, so its transports are released first.
-	m.rooms, m.recordsOnlyTeachers = sync.Rooms, sync.RecordsOnlyTeachers
+	m.rooms, m.recordsOnlyTeachers, m.recordsEveryone = sync.Rooms, sync.RecordsOnlyTeachers, sync.RecordsEveryone
 	// The answer precedes the events that the loops repeat.
 	sendAnswer(answer)
 	r.relays.setMeeting(m.key, r.loops[m.loopIndexes[0]], others)
@@ -140,6 +140,7 @@ func (r *registry) syncLoops(m *meeting, repeatEvents bool) {
 			Forwarders:          m.otherForwarders,
 			Rooms:               m.rooms,
 			RecordsOnlyTeachers: m.recordsOnlyTeachers,
+			RecordsEveryone:     m.recordsEveryone,
 			EmitEvent:           m.emitEvent,
 			HasOwner:            m.hasOwner,
 			Usage:               &m.usage,

@@ -45,7 +45,7 @@ type capture struct {
 func newCapture(scope signaling.RecordingScope, session uint64, startTime time.Time) *capture {
 	c := &capture{scope: scope, header: recording.SegmentHeader{Session: session, SessionStartUnixMs: startTime.UnixMilli()}, clocks: sourceClocks{bySource: map[signaling.SourceID]*sourceClock{}}}
 	c.permittedIDs, c.speechEndTimes, c.outageTracker = map[uint32]string{}, map[uint32]time.Duration{}, newOutageTracker()
-	c.consentTimes = map[uint32]time.Duration{}
+	c.consentTimes, c.rejectionStartTimes = map[uint32]time.Duration{}, map[uint32]time.Duration{}
 	for _, name := range []recording.TrackName{recording.TrackScreen, recording.TrackFirstCamera, recording.TrackSecondCamera} {
 		c.videoTracks = append(c.videoTracks, &videoTrack{Track: recording.Track{Name: name}})
 	}
@@ -53,13 +53,18 @@ func newCapture(scope signaling.RecordingScope, session uint64, startTime time.T
 	return c
 }
 
-// acceptFrame returns the time of a frame whose publisher is within the scope, and has confirmed the notice.
+// isPermitted reports whether the member is within the scope, and has confirmed the notice.
+func (c *capture) isPermitted(memberIndex uint32) bool {
+	_, isWithinScope := c.permittedIDs[memberIndex]
+	return isWithinScope && !c.uninformedIndexes[memberIndex]
+}
+
+// acceptFrame returns the time of a frame whose publisher isPermitted.
 func (c *capture) acceptFrame(now time.Duration, source signaling.SourceID, timestamp uint32) (timeMs int64, isPermitted bool) {
-	participantID, isPermitted := c.permittedIDs[source.GetMemberIndex()]
-	if !isPermitted || c.uninformedIndexes[source.GetMemberIndex()] {
+	if !c.isPermitted(source.GetMemberIndex()) {
 		return 0, false
 	}
-	c.addParticipant(participantID)
+	c.addParticipant(c.permittedIDs[source.GetMemberIndex()])
 	c.lastMediaMs = now.Milliseconds()
 	c.endSilence(now, source.GetMemberIndex())
 	c.endOutage(now, source.GetMemberIndex())
@@ -93,6 +98,10 @@ func (c *capture) addPicture(now time.Duration, event *client.PictureEvent) (nee
 }
 
 func (c *capture) addAudio(now time.Duration, event *client.AudioEvent) {
+	if c.rejectEarlierSpeech(now, event) {
+		c.audioArrivalTimes[event.SourceID.GetMemberIndex()] = now
+		return
+	}
 	timeMs, isPermitted := c.acceptFrame(now, event.SourceID, event.Timestamp)
 	if isPermitted {
 		c.markLostAudio(timeMs, event)
@@ -106,13 +115,17 @@ func (c *capture) addAudio(now time.Duration, event *client.AudioEvent) {
 	if consentTime, isKnown := c.consentTimes[event.SourceID.GetMemberIndex()]; isKnown {
 		track.discardEarlierSpeech(consentTime)
 	}
-	if hasLostSpeech := track.addPacket(now, event.SourceID, timeMs, &event.AudioFrame); !hasLostSpeech {
-		return
+	if hasLostSpeech := track.addPacket(now, event.SourceID, timeMs, &event.AudioFrame); hasLostSpeech {
+		c.extendFreeze(recording.Span{StartMs: timeMs, EndMs: timeMs + opus.FrameMs})
 	}
-	if last := len(c.freezes) - 1; last >= 0 && timeMs < c.freezes[last].EndMs+minFreezeMs {
-		c.freezes[last].EndMs = max(c.freezes[last].EndMs, timeMs+opus.FrameMs)
+}
+
+// extendFreeze adds span, as a part of the last freeze unless it starts minFreezeMs or more after that.
+func (c *capture) extendFreeze(span recording.Span) {
+	if last := len(c.freezes) - 1; last >= 0 && span.StartMs < c.freezes[last].EndMs+minFreezeMs {
+		c.freezes[last] = recording.Span{StartMs: min(c.freezes[last].StartMs, span.StartMs), EndMs: max(c.freezes[last].EndMs, span.EndMs)}
 	} else {
-		c.freezes = append(c.freezes, recording.Span{StartMs: timeMs, EndMs: timeMs + opus.FrameMs})
+		c.freezes = append(c.freezes, span)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/client"
 	"github.com/galewood-learning/galemeet/internal/media/opus"
+	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 	"github.com/galewood-learning/galemeet/internal/recording"
 )
 
@@ -36,6 +37,9 @@ type outageTracker struct {
 
 type audioProgress struct {
 	endMs, soundEndMs int64
+	// uplinkState is that of the last frame, and transportID names the publisher's transport that has sent it.
+	uplinkState rtpheader.UplinkState
+	transportID uint16
 }
 
 func newOutageTracker() outageTracker {
@@ -68,7 +72,14 @@ func (c *capture) endOutage(now time.Duration, memberIndex uint32) (isExtended b
 // whom the roster has removed during an outage, and who joins again, was missing for all that time.
 func (c *capture) observeMembers(now time.Duration, previousIDs map[uint32]string, members []signaling.Member) {
 	for index, participantID := range previousIDs {
-		if _, isPermitted := c.permittedIDs[index]; !isPermitted && c.endOutage(now, index) {
+		if _, isPermitted := c.permittedIDs[index]; isPermitted {
+			continue
+		}
+		// A departure can be committed late, so only a loss as long as that before an expiry counts.
+		if span, isInterrupted := c.findInterruptedVoice(now, index, transportTimeout); isInterrupted {
+			c.markOutage(index, span)
+		}
+		if c.endOutage(now, index) {
 			c.removalTimesMs[participantID] = now.Milliseconds()
 		}
 	}
@@ -84,23 +95,31 @@ func (c *capture) observeMembers(now time.Duration, previousIDs map[uint32]strin
 }
 
 // isSoundInterrupted reports whether the member's last audio frame lacks a successor that the forwarder should have sent.
-// A forwarder also omits packets on purpose: after a silent tail, or while louder speakers have all slots.
+// A forwarder also omits packets on purpose: after a silent tail, or if the member mayBeDisplaced.
 func (c *capture) isSoundInterrupted(memberIndex uint32) bool {
 	progress, hasProgress := c.audioProgress[memberIndex]
-	return hasProgress && progress.endMs-progress.soundEndMs < minSilentTailMs && c.countSpeakersSince(c.audioArrivalTimes[memberIndex]) < len(c.audioTracks)
+	return hasProgress && progress.endMs-progress.soundEndMs < minSilentTailMs && !c.mayBeDisplaced(memberIndex)
 }
 
-// markLostAudio marks the packets that were lost on any part of their path, if the loss has interrupted sound.
+// mayBeDisplaced reports whether other speakers can have had all audio slots since the member's last frame.
+func (c *capture) mayBeDisplaced(memberIndex uint32) bool {
+	return c.countSpeakersSince(c.audioArrivalTimes[memberIndex]) >= len(c.audioTracks)
+}
+
+// markLostAudio marks the packets that were lost on any part of their path, if the loss has interrupted sound,
+// or if the publisher's forwarder has counted sound in it. That count does not tell the sound's time within the silence.
 func (c *capture) markLostAudio(timeMs int64, event *client.AudioEvent) {
 	index := event.SourceID.GetMemberIndex()
 	if !c.hasMicrophone[index] {
 		return
 	}
 	progress := c.audioProgress[index]
-	if event.AfterGap && timeMs-progress.endMs >= minFreezeMs && c.isSoundInterrupted(index) {
+	transportID := event.Position.GetTransportID()
+	hasMissedSound := transportID == progress.transportID && event.UplinkState.CountSoundStepsSince(progress.uplinkState) >= rtpheader.MinLostSoundSteps
+	if event.AfterGap && timeMs-progress.endMs >= minFreezeMs && (c.isSoundInterrupted(index) || hasMissedSound && !c.mayBeDisplaced(index)) {
 		c.freezes = append(c.freezes, recording.Span{StartMs: progress.endMs, EndMs: timeMs})
 	}
-	progress.endMs = timeMs + opus.GetDurationMs(event.Data)
+	progress.endMs, progress.uplinkState, progress.transportID = timeMs+opus.GetDurationMs(event.Data), event.UplinkState, transportID
 	if event.Level < silenceLevel {
 		progress.soundEndMs = progress.endMs
 	}
@@ -109,13 +128,20 @@ func (c *capture) markLostAudio(timeMs int64, event *client.AudioEvent) {
 
 // markInterruptedVoices marks the losses that last until the session's endTime, so that no packet reveals them.
 func (c *capture) markInterruptedVoices(endTime time.Duration) {
-	for index, progress := range c.audioProgress {
-		// A delayed frame ends before its arrival.
-		missingMs := endTime.Milliseconds() - max(progress.endMs, c.audioArrivalTimes[index].Milliseconds())
-		if progress.soundEndMs > 0 && missingMs >= voiceTimeout.Milliseconds() && c.isSoundInterrupted(index) {
-			c.freezes = append(c.freezes, recording.Span{StartMs: progress.endMs, EndMs: endTime.Milliseconds()})
+	for index := range c.audioProgress {
+		if span, isInterrupted := c.findInterruptedVoice(endTime, index, voiceTimeout); isInterrupted {
+			c.freezes = append(c.freezes, span)
 		}
 	}
+}
+
+// findInterruptedVoice returns the span up to endTime, if the member's sound has been interrupted for at least timeout.
+func (c *capture) findInterruptedVoice(endTime time.Duration, memberIndex uint32, timeout time.Duration) (span recording.Span, isInterrupted bool) {
+	progress := c.audioProgress[memberIndex]
+	// A delayed frame ends before its arrival.
+	missingMs := endTime.Milliseconds() - max(progress.endMs, c.audioArrivalTimes[memberIndex].Milliseconds())
+	isInterrupted = progress.soundEndMs > 0 && missingMs >= timeout.Milliseconds() && c.isSoundInterrupted(memberIndex)
+	return recording.Span{StartMs: progress.endMs, EndMs: endTime.Milliseconds()}, isInterrupted
 }
 
 // countSpeakersSince counts the microphones with a frame that has arrived after startTime.

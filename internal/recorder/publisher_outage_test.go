@@ -9,6 +9,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/media/opus"
+	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 	"github.com/galewood-learning/galemeet/internal/recording"
 	"github.com/galewood-learning/galemeet/internal/recording/storage"
 )
@@ -23,6 +24,9 @@ type outageTest struct {
 	now      time.Duration
 	// pictureCount is the index of the teacher's next picture.
 	pictureCount int
+	// soundStep and transportID describe the next audio frames. A soundStep of zero is that of an older forwarder.
+	soundStep   uint8
+	transportID uint16
 }
 
 func (o *outageTest) setRoster(members ...signaling.Member) {
@@ -42,9 +46,18 @@ func (o *outageTest) sendAudio(memberIndex uint32, level uint8, durationMs int, 
 	for index := range durationMs / opus.FrameMs {
 		audio := makeAudio(uint32(48 * o.now.Milliseconds()))
 		audio.SourceID, audio.Level, audio.AfterGap = signaling.MakeSourceID(memberIndex, signaling.SourceMicrophone), level, isAfterGap && index == 0
+		audio.UplinkState, audio.Position = rtpheader.MakeUplinkState(0, o.soundStep), signaling.MakePosition(o.transportID, 0)
 		o.addAudio(o.now, audio)
 		o.now += opus.FrameMs * time.Millisecond
 	}
+}
+
+// skipSoundSteps sends 1 s of sound and its silent tail. Nothing arrives for the next 5 s, in which the sound step wraps by stepCount.
+func (o *outageTest) skipSoundSteps(stepCount uint8) {
+	o.soundStep = rtpheader.MaxSoundStep
+	o.sendAudio(1, soundLevel, 1000, false)
+	o.sendAudio(1, quietLevel, 600, false)
+	o.now, o.soundStep = o.now+5*time.Second, stepCount
 }
 
 func TestOutagesOfAPublisherAreGapsAndItsPausesAreNot(t *testing.T) {
@@ -90,6 +103,33 @@ func TestOutagesOfAPublisherAreGapsAndItsPausesAreNot(t *testing.T) {
 			o.sendAudio(1, soundLevel, 1000, false)
 			o.now += 4 * time.Second
 		}, []recording.Span{{StartMs: 1000, EndMs: 5000}}},
+		"voice outage that outlasts the member": {func(o *outageTest) {
+			o.sendAudio(1, soundLevel, 1000, false)
+			o.now += 30 * time.Second
+			o.setRoster()
+			o.now += 5 * time.Second
+		}, []recording.Span{{StartMs: 1000, EndMs: 31_000}}},
+		"departure in mid-sound that is committed late": {run: func(o *outageTest) {
+			o.sendAudio(1, soundLevel, 1000, false)
+			o.now += 4 * time.Second
+			o.setRoster()
+		}},
+		"silence with less than 500 ms of lost sound": {run: func(o *outageTest) {
+			o.skipSoundSteps(rtpheader.MinLostSoundSteps - 1)
+			o.sendAudio(1, soundLevel, 1000, true)
+		}},
+		"silence with a new transport of the publisher": {run: func(o *outageTest) {
+			o.skipSoundSteps(10)
+			o.transportID++
+			o.sendAudio(1, soundLevel, 1000, true)
+		}},
+		"speech that begins beside louder speakers": {run: func(o *outageTest) {
+			o.skipSoundSteps(10)
+			for index := range uint32(signaling.MaxAudioSlotCount) {
+				o.sendAudio(2+index, soundLevel, 1000, false)
+			}
+			o.sendAudio(1, soundLevel, 1000, true)
+		}},
 		"silence at the end": {run: func(o *outageTest) {
 			o.sendAudio(1, soundLevel, 1000, false)
 			o.sendAudio(1, quietLevel, 600, false)
@@ -166,29 +206,20 @@ func TestOutagesOfAPublisherAreGapsAndItsPausesAreNot(t *testing.T) {
 }
 
 func TestRelayOutageThatBeginsInASilenceIsAGap(t *testing.T) {
-	knownbug.ExpectFailure(t, "publisher-outage-is-unmarked", "the lost speech has no gap", func(t *testing.T) {
-		o := &outageTest{capture: startCapture(signaling.ScopeTeachers, 1, signaling.Member{Role: signaling.RoleTeacher})}
-		o.sendAudio(1, soundLevel, 1000, false)
-		o.sendAudio(1, quietLevel, 600, false)
-		// The relay loses the rest of the silence and the start of the next speech.
-		o.now += 5 * time.Second
-		o.sendAudio(1, soundLevel, 1000, true)
-		require.NotEmpty(t, o.takeLastSegment(o.now, true).Freezes, "the lost speech has no gap")
-	})
+	o := &outageTest{capture: startCapture(signaling.ScopeTeachers, 1, signaling.Member{Role: signaling.RoleTeacher})}
+	// The relay loses the rest of the silence and the start of the next speech.
+	o.skipSoundSteps(rtpheader.MinLostSoundSteps)
+	o.sendAudio(1, soundLevel, 1000, true)
+	require.Equal(t, []recording.Span{{StartMs: 1600, EndMs: 6600}}, o.takeLastSegment(o.now, true).Freezes)
 }
 
 func TestUnreportedVoiceOutageThatNoPacketEndsIsAGap(t *testing.T) {
-	for name, run := range map[string]func(*outageTest){
-		"from a silence until the end":   func(o *outageTest) { o.sendAudio(1, quietLevel, 600, false); o.now += 4 * time.Second },
-		"until the expiry of the member": func(o *outageTest) { o.now += 30 * time.Second; o.setRoster() },
-	} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.ExpectFailure(t, "publisher-outage-is-unmarked", "the lost speech has no gap", func(t *testing.T) {
-				o := &outageTest{capture: startCapture(signaling.ScopeEveryone, 1, signaling.Member{Role: signaling.RoleStudent})}
-				o.sendAudio(1, soundLevel, 1000, false)
-				run(o)
-				require.NotEmpty(t, o.takeLastSegment(o.now, true).Freezes, "the lost speech has no gap")
-			})
-		})
-	}
+	knownbug.ExpectFailure(t, "publisher-outage-is-unmarked", "the lost speech has no gap", func(t *testing.T) {
+		o := &outageTest{capture: startCapture(signaling.ScopeEveryone, 1, signaling.Member{Role: signaling.RoleStudent})}
+		o.sendAudio(1, soundLevel, 1000, false)
+		o.sendAudio(1, quietLevel, 600, false)
+		// The outage lasts from the silence until the end, which precedes the forwarder's first report.
+		o.now += 4 * time.Second
+		require.NotEmpty(t, o.takeLastSegment(o.now, true).Freezes, "the lost speech has no gap")
+	})
 }

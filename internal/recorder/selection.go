@@ -26,6 +26,8 @@ type selection struct {
 	uninformedIndexes map[uint32]bool
 	// consentTimes has the time since which a member is known to be informed and within the scope. Earlier speech is not stored.
 	consentTimes map[uint32]time.Duration
+	// rejectionStartTimes has the first arrival of a member's speech that may precede the consent.
+	rejectionStartTimes map[uint32]time.Duration
 	// speechEndTimes has the time until which a member counts as speaking.
 	speechEndTimes map[uint32]time.Duration
 	// videoMembers has the members within the scope with a camera or a screen, in the order of their priority.

@@ -6,12 +6,21 @@
 
 **Cause.** The recorder decided on consent by a frame's arrival. A backlog arrives long after it was spoken.
 
-**Fix.** The recorder keeps the time since which each member is informed and within the scope. Within a burst of packets, a frame is at least as old as its timestamp is behind the newest one. Frames that are older than that time leave the queue of the next segment. The same run then stored none of that sound.
+**First fix.** The recorder keeps the time since which each member is informed and within the scope. Within a burst of packets, a frame is at least as old as its timestamp is behind the newest one, and older frames leave the queue of the next segment. That failed for a slow or uneven drain (1.9 to 2.0 s stored at 90 kbit/s), and caused [stalled-recorder-drops-consented-speech](stalled-recorder-drops-consented-speech.md). A recorder that joins during a stall has seen no packet without the delay, so no rule on its arrival times can work.
 
-**Rejected.** Timestamps across a pause in the arrival are no evidence, because a forwarder adds each stall to them. They would discard speech from right after the start.
+**Fix.** The publisher's forwarder has seen such packets. It follows the publisher's audio clock from the fastest packet, and gives each packet its delay, in units of 40 ms. The recorder rejects a frame whose arrival minus that delay precedes the consent. With drains at 90 kbit/s and in bursts, the recordings then had none of that sound (one run of a start and a resume each). The first fix remains for delays behind that forwarder, and for older forwarders.
 
-**Limits.** Only later packets reveal a frame's age, and a segment closes within 4 s. So a backlog that drains little faster than real time, or with pauses of over 100 ms, is still stored in part. Pictures are not checked.
+| Problem | Solution |
+|---|---|
+| Chromium's timestamps stand still without a track, which looks like a stall | No packet is dated before the microphone was turned on, or before the latest sender report, whose NTP time never pauses |
+| A publisher's clock drifts | It is assumed to be 0.5% slow |
+| Builds run side by side, and a relay message has no free byte | Audio does not use `CarriedLayer` and six flag bits. Sizes stay the same, and a path with an older forwarder gives the delay 0 |
+| A viewer's header is full | Only the recorder's audio packets get 4 more bytes. The value is stored with the packet, so a repair repeats its datagram |
 
-**Cost.** The CPU time is not measured.
+**Rejected.** Sender reports alone: audio has one every 5 s, and the recorder has no undelayed one either. The position of the confirming client's microphone: a page cannot read its RTP sequence numbers.
 
-**Test.** `TestBacklogStoresOnlyTheSpeechSinceTheConsent`. `TestSlowBacklogStoresNoSpeechFromAPause` is expected to fail.
+**Still open.** A queue that has stood since the connection's first sender report counts as the path's latency. On an uplink that was limited to 90 kbit/s from the join on, 0.1 to 0.6 s from before the consent were still stored, in four runs. Anchoring that report at the audio's delay is not built: one pause of the audio clock would then count as a delay for minutes, and cost consented speech. Only a round trip could tell them apart. By reading, a mute and an unmute within the stall also date its earlier packets too late, so that only the first fix applies. Pictures are not checked.
+
+**Cost.** The delay is an upper bound. If a publisher's audio clock pauses without a mute, between its last sender report and a start, up to that much consented speech is rejected. Rejections that last for 1 s are a gap, also those of a slow backlog; shorter ones are within the unmarked second of a start. The CPU time is not measured.
+
+**Test.** `TestRecorderThatJoinsDuringAStallLearnsTheDelayOfEachPacket`, `TestPauseOfTheAudioClockIsNoLastingDelay`, `TestSlowBacklogStoresNoSpeechFromAPause`, `TestBacklogStoresOnlyTheSpeechSinceTheConsent`. `TestQueueSinceTheFirstPacketIsADelay` is expected to fail.

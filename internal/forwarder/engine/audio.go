@@ -37,16 +37,25 @@ type audioReception struct {
 	// fractionLost is in units of 1/256. The publisher's Opus encoder adds in-band FEC while it is not zero.
 	fractionLost uint8
 	rateBucket   overload.Bucket
+	meter        uplinkMeter
+}
+
+// getTimestampStep returns the publisher's time from the newest packet to packet.
+func (a *audioReception) getTimestampStep(packet *packetlog.Packet) time.Duration {
+	return time.Duration(int32(packet.Timestamp-a.lastTimestamp)) * time.Second / packetlog.AudioClockRate
+}
+
+func (u *uplink) isNewestAudio(packet *packetlog.Packet) bool {
+	return packet.Sequence >= u.stream.log.GetNextSequence() && len(packet.Payload) > 0
 }
 
 // observeAudio counts the losses before packet, and makes its timestamp follow real time. Chromium's
 // timestamps stand still while it has no track, and a receiver would take each pause for network jitter.
 func (u *uplink) observeAudio(packet *packetlog.Packet) {
 	a, log := &u.audio, u.stream.log
-	if packet.Sequence >= log.GetNextSequence() && len(packet.Payload) > 0 {
+	if u.isNewestAudio(packet) {
 		if !log.IsEmpty() {
-			step := time.Duration(int32(packet.Timestamp-a.lastTimestamp)) * time.Second / packetlog.AudioClockRate
-			if pause := packet.ArrivalTime - a.lastArrivalTime - step; pause >= minAudioPause {
+			if pause := packet.ArrivalTime - a.lastArrivalTime - a.getTimestampStep(packet); pause >= minAudioPause {
 				a.timestampOffset += log.ConvertToTicks(pause.Round(audioFrameDuration))
 			}
 			gapLength := packet.Sequence - log.GetNextSequence()
@@ -143,7 +152,7 @@ func (s *slot) sendAudioRepair(sequence uint16) {
 		session.repair.redundancyEndTime = loop.now + redundancyDuration
 	}
 	packet.slot = s
-	builder.sizes[0] = burst.Packet{Bytes: rtpOverheadBytes + len(packet.output.Packet.Payload), Lane: s.index, Short: true}
+	builder.sizes[0] = burst.Packet{Bytes: rtpOverheadBytes + int(session.audioExtensionBytes) + len(packet.output.Packet.Payload), Lane: s.index, Short: true}
 	datagramBytes := max(int(record.DatagramBytes), builder.sizes[0].Bytes)
 	datagram := builder.appendDatagram(loop.reserveMessage(datagramBytes), 0, datagramBytes)
 	session.meeting.clientBytes += uint64(loop.commitMessage(datagram, session.address, datagramBytes, 1))

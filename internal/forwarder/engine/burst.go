@@ -78,8 +78,10 @@ func (b *burstBuilder) addMedia(slot *slot) (ipBytes int) {
 		return 0
 	}
 	isAudio := int(slot.index) >= b.session.videoSlotCount
+	overheadBytes := rtpOverheadBytes
 	if isAudio {
 		slot.completeAudioPacket(b.now, packet)
+		overheadBytes += int(b.session.audioExtensionBytes)
 	}
 	payloadBytes := len(packet.output.Packet.Payload)
 	if b.isCold {
@@ -87,7 +89,7 @@ func (b *burstBuilder) addMedia(slot *slot) (ipBytes int) {
 	}
 	packet.slot = slot
 	slot.octetCount += uint32(payloadBytes)
-	return b.commitPacket(burst.Packet{Bytes: rtpOverheadBytes + payloadBytes, Lane: slot.index, Short: isAudio})
+	return b.commitPacket(burst.Packet{Bytes: overheadBytes + payloadBytes, Lane: slot.index, Short: isAudio})
 }
 
 // addRetransmission adds a requested packet and returns its IP size, or zero if it is gone or over the budget.
@@ -164,6 +166,9 @@ func (b *burstBuilder) appendDatagram(message []byte, index uint8, datagramBytes
 	}
 	header.SSRC, header.PayloadType = slot.ssrc, s.vp9PayloadType
 	header.HasPadding, header.Size = datagramBytes > size.Bytes, rtpheader.ComputeDownlinkSize(datagramBytes-size.Bytes)
+	if size.Short && s.audioExtensionBytes != 0 {
+		header.Size, header.UplinkState, header.HasUplinkState = header.Size+rtpheader.UplinkStateBytes, output.Packet.GetUplinkState(), true
+	}
 	packetIndex, body := output.Index, datagram[header.Size:datagramBytes-srtp.TagBytes]
 	if size.Lane == retransmissionLane {
 		binary.BigEndian.PutUint16(body, uint16(output.Index))
@@ -213,6 +218,9 @@ func (b *burstBuilder) sealRTP(datagram []byte, header *rtpheader.Header, packet
 	header.PutDownlink(datagram, ids)
 	if header.Size > rtpheader.DownlinkBytes {
 		rtpheader.ExtendDownlink(datagram[:header.Size])
+		if header.HasUplinkState {
+			header.PutUplinkState(datagram)
+		}
 	}
 	s.sendContext.SealRTP(datagram[:len(datagram)-srtp.TagBytes], header.Size, packetIndex)
 }

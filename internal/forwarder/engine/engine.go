@@ -104,8 +104,8 @@ type MeetingState struct {
 	Routes []Route
 	// Rooms is clusterpb.SyncMeeting.Rooms. The loops share it.
 	Rooms map[uint32]uint32
-	// RecordsOnlyTeachers is that of clusterpb.SyncMeeting.
-	RecordsOnlyTeachers bool
+	// RecordsOnlyTeachers and RecordsEveryone are those of clusterpb.SyncMeeting.
+	RecordsOnlyTeachers, RecordsEveryone bool
 	// Forwarders lists the other incarnations of the assignment. Relay messages from any other are dropped.
 	Forwarders []uint64
 	// HasOwner, unless nil, reports whether a gateway reads the meeting's events.

@@ -195,6 +195,10 @@ func (s *slot) seekAudio(now time.Duration, log *packetlog.Log) {
 		return
 	}
 	if newest := log.FindPacket(log.GetNextSequence() - 1); newest != nil && newest.ArrivalTime >= s.session.succession.getReplayStartTime() {
+		if s.session.config.IsRecorder {
+			// A recorder has no playout deadline, so it also gets speech that has begun during a stall of the forwarder.
+			now = newest.ArrivalTime
+		}
 		s.cursor.SeekNewest(now, log)
 	}
 }

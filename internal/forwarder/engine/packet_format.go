@@ -11,10 +11,12 @@ type packetFormat struct {
 	vp9PayloadType, rtxPayloadType, opusPayloadType, redPayloadType uint8
 	// omitsAudioFeedback means that audio packets have no transport-wide sequence number.
 	omitsAudioFeedback bool
+	// audioExtensionBytes is rtpheader.UplinkStateBytes for a recorder, and otherwise zero.
+	audioExtensionBytes uint8
 }
 
-func newPacketFormat(parameters *clusterpb.TransportParameters) packetFormat {
-	return packetFormat{
+func newPacketFormat(parameters *clusterpb.TransportParameters, isRecorder bool) packetFormat {
+	format := packetFormat{
 		extensionIDs: rtpheader.ExtensionIDs{
 			TransportSequence: uint8(parameters.TransportSequenceExtensionId),
 			Position:          uint8(parameters.SourcePositionExtensionId),
@@ -27,6 +29,10 @@ func newPacketFormat(parameters *clusterpb.TransportParameters) packetFormat {
 		redPayloadType:     uint8(parameters.RedPayloadType),
 		omitsAudioFeedback: parameters.OmitsAudioFeedback,
 	}
+	if isRecorder {
+		format.audioExtensionBytes = rtpheader.UplinkStateBytes
+	}
+	return format
 }
 
 // uplinkPayloadTypes are the payload types that a session accepts. No other session with its keys has one of them.

@@ -77,7 +77,7 @@ func (m *meeting) addSession(config SessionConfig) {
 		loop:            m.loop,
 		meeting:         m,
 		config:          config,
-		packetFormat:    newPacketFormat(parameters),
+		packetFormat:    newPacketFormat(parameters, config.IsRecorder),
 		lastReceiveTime: m.loop.now,
 		isAdopted:       config.Adopted != nil,
 	}

@@ -54,6 +54,7 @@ type publishing struct {
 	recorder       twcc.Recorder
 	// outageReportTime is that of the latest reportUplinkOutage.
 	outageReportTime time.Duration
+	clock            publisherClock
 }
 
 // uplink is one source, or one of its simulcast encodings, as its publisher sends it.
@@ -215,6 +216,7 @@ func (u *uplink) ingestPayload(header *rtpheader.Header, payload []byte, arrival
 		packet.Layer = packetlog.PaddingLayer
 	}
 	if u.stream.source.audio {
+		u.measureUplink(&packet)
 		u.observeAudio(&packet)
 		u.limitAudioRate(&packet)
 	} else if u.merger != nil {
@@ -234,6 +236,7 @@ func (u *uplink) discardPackets() {
 func (u *uplink) handleSenderReport(mapping rtcppacket.ClockMapping) {
 	now := u.session.loop.now
 	u.senderReport, u.senderReportTime, u.needsReport = mapping, now, true
+	u.session.publishing.clock.observeSenderReport(now, mapping.NTPTime)
 	mapping.Timestamp += u.audio.timestampOffset
 	if u.merger != nil {
 		mapping.Timestamp += u.merger.GetTimestampOffset()

@@ -17,21 +17,21 @@ const (
 	outageReportInterval = time.Second
 )
 
-// isRecordedTeacherSource reports whether a recording of any scope would need reports of the uplink's outages.
-func (u *uplink) isRecordedTeacherSource() bool {
+// needsOutageReports reports whether a recording may store the source, and cannot detect its outages. Every scope includes a teacher.
+func (u *uplink) needsOutageReports() bool {
 	stream := u.stream
-	return stream.isTeacher && stream.isForwarded && (stream.source.audio || stream.source.isScreen) && !stream.log.IsEmpty()
+	return (stream.isTeacher || u.session.meeting.state.RecordsEveryone) && stream.isForwarded && (stream.source.audio || stream.source.isScreen) && !stream.log.IsEmpty()
 }
 
 // observeAudioGap takes the number of sequence numbers that an audio packet has skipped. Only a hostile sender has two outages within their duration.
 func (u *uplink) observeAudioGap(gapLength uint32) {
-	if gapLength >= minOutagePacketCount && u.isRecordedTeacherSource() {
+	if gapLength >= minOutagePacketCount && u.needsOutageReports() {
 		u.session.reportUplinkOutage(minOutagePacketCount * audioFrameDuration)
 	}
 }
 
 func (s *session) checkUplinkOutage() {
-	if s.loop.now-s.lastReceiveTime >= uplinkSilenceTimeout && s.publishing != nil && slices.ContainsFunc(s.publishing.uplinks, (*uplink).isRecordedTeacherSource) {
+	if s.loop.now-s.lastReceiveTime >= uplinkSilenceTimeout && s.publishing != nil && slices.ContainsFunc(s.publishing.uplinks, (*uplink).needsOutageReports) {
 		s.reportUplinkOutage(outageReportInterval)
 	}
 }

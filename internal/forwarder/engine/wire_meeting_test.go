@@ -25,7 +25,7 @@ const (
 // wireMeeting runs one meeting on idle loops in virtual time. Unlike those of simulation, its
 // clients exchange only SRTP datagrams with the loops, and check the media by their senders' own numbers.
 type wireMeeting struct {
-	recordsOnlyTeachers bool
+	recordsOnlyTeachers, recordsEveryone bool
 
 	system.Real
 	Host
@@ -115,7 +115,7 @@ func (m *wireMeeting) advanceTime(duration time.Duration) {
 
 // syncRoutes gives each loop the sources that are on, on all transports of their publishers.
 func (m *wireMeeting) syncRoutes() {
-	state := MeetingState{Key: wireMeetingKey, EmitEvent: m.handleEvent, Usage: &Usage{}, Rooms: m.rooms, RecordsOnlyTeachers: m.recordsOnlyTeachers}
+	state := MeetingState{Key: wireMeetingKey, EmitEvent: m.handleEvent, Usage: &Usage{}, Rooms: m.rooms, RecordsOnlyTeachers: m.recordsOnlyTeachers, RecordsEveryone: m.recordsEveryone}
 	for _, client := range m.clients {
 		for _, source := range client.sources {
 			for _, s := range client.sessions {

@@ -11,9 +11,11 @@ import (
 	"errors"
 	"time"
 
+	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/media/keyframe"
 	"github.com/galewood-learning/galemeet/internal/media/packetlog"
 	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
+	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 )
 
 // Kind is the type of a Message.
@@ -46,6 +48,9 @@ const (
 const (
 	markerFlag = 1 << iota
 	independentFlag
+	// From soundStepShift on, the flags of audio have the high byte of its rtpheader.UplinkState. If that is not zero,
+	// the low byte replaces CarriedLayer. An older forwarder ignores both in audio, and passes on a state of zero.
+	soundStepShift = iota
 )
 
 // ErrMalformed means that a message is truncated or has a field out of range.
@@ -86,7 +91,7 @@ type Message struct {
 	Meeting MeetingKey
 	Stream  StreamID
 
-	// Packet has the RTP header fields, Layer, CarriedLayer, ArrivalTime and Payload.
+	// Packet has the RTP header fields, Layer, CarriedLayer, ArrivalTime and Payload, and for audio the uplink state.
 	Packet       packetlog.Packet
 	Subscription Subscription
 	ClockMapping rtcppacket.ClockMapping
@@ -111,9 +116,13 @@ func (m *Message) Append(buffer []byte, now time.Duration) []byte {
 		if packet.IsIndependent {
 			flags |= independentFlag
 		}
+		carriedLayer := packet.CarriedLayer
+		if state := packet.GetUplinkState(); state != 0 && signaling.SourceID(m.Stream.SourceID).GetKind() == signaling.SourceMicrophone {
+			carriedLayer, flags = byte(state), flags|byte(state>>8)<<soundStepShift
+		}
 		buffer = order.AppendUint32(order.AppendUint32(buffer, packet.Sequence), packet.Timestamp)
 		buffer = order.AppendUint16(buffer, uint16(min(max(now-packet.ArrivalTime, 0), time.Minute).Milliseconds()))
-		buffer = append(append(buffer, packet.Layer, packet.CarriedLayer, packet.AudioLevel, flags), packet.Payload...)
+		buffer = append(append(buffer, packet.Layer, carriedLayer, packet.AudioLevel, flags), packet.Payload...)
 	case KindSubscribe:
 		buffer = append(buffer, m.Subscription.LayerCount, byte(m.Subscription.KeyframePriority))
 		buffer = order.AppendUint32(buffer, m.Subscription.KeyframeEnd)
@@ -156,6 +165,10 @@ func (m *Message) Parse(encoded []byte, now time.Duration) error {
 			Marker:        body[13]&markerFlag != 0,
 			IsIndependent: body[13]&independentFlag != 0,
 			Payload:       body[mediaBytes:],
+		}
+		if soundStep := body[13] >> soundStepShift; soundStep != 0 {
+			m.Packet.SetUplinkState(rtpheader.UplinkState(soundStep)<<8 | rtpheader.UplinkState(body[11]))
+			m.Packet.CarriedLayer = packetlog.TopLayer
 		}
 	case m.Kind == KindSubscribe && len(body) >= subscribeBytes &&
 		body[0] <= packetlog.LayerCount && keyframe.Priority(body[1]) <= keyframe.PriorityUrgent:

@@ -7,9 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/media/keyframe"
 	"github.com/galewood-learning/galemeet/internal/media/packetlog"
 	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
+	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 )
 
 var testMessages = []Message{
@@ -28,6 +30,19 @@ func TestMessagesSurviveEncoding(t *testing.T) {
 		message.Meeting, message.Stream = ComputeMeetingKey("biology"), StreamID{5, 2}
 		var parsed Message
 		require.NoError(t, parsed.Parse(message.Append(nil, 2*time.Second), 2*time.Second))
+		require.Equal(t, message, parsed)
+	}
+}
+
+func TestUplinkStateKeepsTheSizeAndFlagsOfAnAudioMessage(t *testing.T) {
+	message := Message{Kind: KindMedia, Stream: StreamID{uint32(signaling.MakeSourceID(1, signaling.SourceMicrophone)), 2}}
+	message.Packet = packetlog.Packet{Payload: []byte("audio"), CarriedLayer: packetlog.TopLayer, Marker: true}
+	previousBytes := len(message.Append(nil, 0))
+	for _, state := range []rtpheader.UplinkState{0, rtpheader.MakeUplinkState(0, 1), rtpheader.MakeUplinkState(time.Hour, rtpheader.MaxSoundStep)} {
+		message.Packet.SetUplinkState(state)
+		encoded, parsed := message.Append(nil, 0), Message{}
+		require.Len(t, encoded, previousBytes)
+		require.NoError(t, parsed.Parse(encoded, 0))
 		require.Equal(t, message, parsed)
 	}
 }

@@ -52,7 +52,7 @@ type Effects struct {
 	Messages   []MemberMessage
 	// Speakers has the member index of each new dominant speaker.
 	Speakers []uint32
-	// UplinkOutages has the member index of each teacher whose media does not reach its forwarder.
+	// UplinkOutages has the member index of each recorded member whose media does not reach its forwarder.
 	UplinkOutages []uint32
 	// Extension is answered with HandleExtension.
 	Extension *clusterpb.ExtendAssignmentRequest

@@ -154,7 +154,8 @@ func (c *Coordinator) dropTransports(now time.Duration, f *forwarder, isLost fun
 }
 
 func (c *Coordinator) buildSync(roster *clusterpb.RosterIndexes) *clusterpb.Command {
-	sync := &clusterpb.SyncMeeting{Assignment: c.assignment, Roster: roster, KeepPublishers: c.recoveryDeadline != 0, Rooms: c.rooms.shareRooms(), RecordsOnlyTeachers: c.rooms.recordsOnlyTeachers}
+	sync := &clusterpb.SyncMeeting{Assignment: c.assignment, Roster: roster, KeepPublishers: c.recoveryDeadline != 0, Rooms: c.rooms.shareRooms()}
+	sync.RecordsOnlyTeachers, sync.RecordsEveryone = c.rooms.recordingScope == signaling.ScopeTeachers, c.rooms.recordingScope == signaling.ScopeEveryone
 	if !sync.KeepPublishers {
 		sync.Publishers = c.publishers.list
 	}

@@ -7,10 +7,10 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 )
 
-// roomState is clusterpb.SyncMeeting.Rooms and RecordsOnlyTeachers, which decide who hears whom. It follows the committed roster.
+// roomState is clusterpb.SyncMeeting.Rooms and the recording's scope, which decide who hears whom. It follows the committed roster.
 type roomState struct {
-	byMemberIndex       map[uint32]uint32
-	recordsOnlyTeachers bool
+	byMemberIndex  map[uint32]uint32
+	recordingScope signaling.RecordingScope
 	// isShared means that a queued command has byMemberIndex, so a change copies it.
 	isShared bool
 	// isUnsent means that some forwarder has another state.
@@ -43,7 +43,7 @@ func (c *Coordinator) forgetRoom(memberIndex uint32) {
 
 // SetRecordingScope takes the committed scope, which is empty without a recording.
 func (c *Coordinator) SetRecordingScope(scope signaling.RecordingScope) {
-	if recordsOnlyTeachers := scope == signaling.ScopeTeachers; recordsOnlyTeachers != c.rooms.recordsOnlyTeachers {
-		c.rooms.recordsOnlyTeachers, c.rooms.isUnsent = recordsOnlyTeachers, true
+	if scope != c.rooms.recordingScope {
+		c.rooms.recordingScope, c.rooms.isUnsent = scope, true
 	}
 }

@@ -7,6 +7,7 @@ package packetlog
 import (
 	"time"
 
+	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 	"github.com/galewood-learning/galemeet/internal/media/vp9"
 )
 
@@ -71,6 +72,12 @@ func (p *Packet) ParseVideoPayload() error {
 	}
 	return nil
 }
+
+// SetUplinkState stores the state of an audio packet. It uses PictureID, so that the entries of video logs do not grow.
+func (p *Packet) SetUplinkState(state rtpheader.UplinkState) { p.PictureID = uint16(state) }
+
+// GetUplinkState returns the argument of SetUplinkState. It is meaningless for video.
+func (p *Packet) GetUplinkState() rtpheader.UplinkState { return rtpheader.UplinkState(p.PictureID) }
 
 // IsKeyframeStart reports whether the packet is the first one of a keyframe picture.
 func (p *Packet) IsKeyframeStart() bool { return p.Intra && p.StartOfFrame && p.Layer == 0 }

@@ -14,6 +14,8 @@ const (
 	DownlinkBytes = 32
 	// UplinkBytes is the size of the header that AppendUplink writes.
 	UplinkBytes = 24
+	// UplinkStateBytes is what PutUplinkState needs after DownlinkBytes.
+	UplinkStateBytes = 4
 	// MaxPaddingBytes is the most padding that one RTP packet can carry.
 	MaxPaddingBytes = 255
 	// SilentLevel is the AudioLevel of digital silence.
@@ -29,6 +31,9 @@ const (
 	positionBytes    = 6
 	audioLevelMask   = 0x7f
 	extensionHeading = 4
+
+	// uplinkStateID is not negotiated, because only the service's recorder gets that extension, and its offer leaves the ID free.
+	uplinkStateID = 13
 
 	// The playout delay has a minimum and a maximum of 12 bits each, in units of 10 ms.
 	playoutDelayBytes      = 3
@@ -73,6 +78,7 @@ type Header struct {
 	Size              int
 	SequenceNumber    uint16
 	TransportSequence uint16
+	UplinkState       UplinkState
 	PayloadType       uint8
 	// AudioLevel is the level in -dBov (RFC 6464): 0 is loudest and SilentLevel is silence.
 	AudioLevel uint8
@@ -82,7 +88,7 @@ type Header struct {
 	// HasPadding reports that the payload's last byte is the number of padding bytes.
 	HasPadding bool
 
-	HasTransportSequence, HasPosition, HasAudioLevel bool
+	HasTransportSequence, HasPosition, HasAudioLevel, HasUplinkState bool
 }
 
 // Parse decodes the header of an RTP or SRTP packet. Extensions that ids does not name are skipped.
@@ -157,6 +163,8 @@ func (h *Header) parseElement(id uint8, value []byte, ids ExtensionIDs) {
 		h.Position, h.HasPosition = NewPosition(binary.BigEndian.Uint16(value), binary.BigEndian.Uint32(value[2:])), true
 	case id == ids.AudioLevel && len(value) >= 1:
 		h.AudioLevel, h.HasAudioLevel = value[0]&audioLevelMask, true
+	case id == uplinkStateID && len(value) == 2:
+		h.UplinkState, h.HasUplinkState = UplinkState(binary.BigEndian.Uint16(value)), true
 	}
 }
 
@@ -205,6 +213,12 @@ func ExtendDownlink(header []byte) {
 	const extensionStart = MinBytes + 4 + extensionHeading
 	clear(header[DownlinkBytes:])
 	binary.BigEndian.PutUint16(header[extensionStart-2:], uint16((len(header)-extensionStart)/4))
+}
+
+// PutUplinkState follows an ExtendDownlink that has added at least UplinkStateBytes to packet.
+func (h *Header) PutUplinkState(packet []byte) {
+	packet[DownlinkBytes] = uplinkStateID<<4 | 1
+	binary.BigEndian.PutUint16(packet[DownlinkBytes+1:], uint16(h.UplinkState))
 }
 
 // AppendUplink appends a publisher's header of UplinkBytes, with the transport

@@ -78,10 +78,13 @@ type Selector struct {
 	nextRankingTime time.Duration
 }
 
+// IsSound reports whether a packet with level, in -dBov, makes its source a candidate for Loudest.
+func IsSound(level uint8) bool { return level < noiseLevel }
+
 // ObservePacket records an audio packet with its level in -dBov. It reports
 // whether Loudest changed.
 func (s *Selector) ObservePacket(now time.Duration, sourceID uint32, level uint8, isTeacher bool) bool {
-	if level < noiseLevel {
+	if IsSound(level) {
 		s.addSound(now, sourceID, level, isTeacher)
 	}
 	if now < s.nextRankingTime {
