@@ -101,6 +101,7 @@ func (s *source) setRoom(entered *room) {
 		s.detachCursors(stream.log)
 		if stream.uplink != nil {
 			stream.uplink.discardPackets()
+			stream.uplink.audio.meter.roomEntryTime = s.meeting.loop.now
 		} else {
 			stream.endSubscription()
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/media/rtpheader"
 )
 
 func (m *wireMeeting) moveToRoom(room uint32, clients ...*wireClient) {
@@ -40,6 +41,28 @@ func TestSourceReachesOnlyItsRoom(t *testing.T) {
 			require.Equal(t, other.listStampsSince(source, returnTime), other.listStampsSince(source, moveTime))
 		}
 	})
+}
+
+func TestAudioBacklogDoesNotFollowItsSpeakerToAnotherRoom(t *testing.T) {
+	// The backlog drains at once, or at 1.5 times its rate.
+	for _, drainDivisor := range []time.Duration{1, 3} {
+		m := newWireMeeting(t, 1)
+		microphone, listeners := m.addPublisher(signaling.SourceMicrophone, 1), []*wireClient{m.addViewer(0, 0), m.addViewer(1, 0)}
+		m.moveToRoom(1, microphone.client)
+		m.advanceTime(5 * time.Second)
+		stallTime := m.now
+		microphone.computeDelay = func(wireStamp, bool) time.Duration { return max(3*time.Second-(m.now-stallTime)/drainDivisor, 0) }
+		m.advanceTime(2 * time.Second)
+		moveTime := m.now
+		m.moveToRoom(0, microphone.client)
+		m.advanceTime(8 * time.Second)
+		for _, listener := range listeners {
+			stamps := listener.listStampsSince(microphone, stallTime)
+			require.NotEmpty(t, stamps)
+			require.Greater(t, stamps[0].CaptureTime, moveTime-2*rtpheader.UplinkDelayUnit)
+			require.Less(t, stamps[0].CaptureTime, moveTime+time.Second/2)
+		}
+	}
 }
 
 func TestVisitorGetsNothingSentBeforeItsEntry(t *testing.T) {

@@ -219,6 +219,7 @@ func (u *uplink) ingestPayload(header *rtpheader.Header, payload []byte, arrival
 		u.measureUplink(&packet)
 		u.observeAudio(&packet)
 		u.limitAudioRate(&packet)
+		u.dropAudioOfPreviousRoom(&packet)
 	} else if u.merger != nil {
 		return u.mergePacket(&packet)
 	}

@@ -40,6 +40,8 @@ type uplinkMeter struct {
 	sendTime time.Duration
 	// enableTime is when the microphone was last turned on.
 	enableTime time.Duration
+	// roomEntryTime is when the publisher last changed its room while the microphone was on.
+	roomEntryTime time.Duration
 	// soundPacketCount includes those that louder speakers have displaced.
 	soundPacketCount uint32
 }
@@ -60,4 +62,11 @@ func (u *uplink) measureUplink(packet *packetlog.Packet) {
 	}
 	soundStep := m.soundPacketCount/rtpheader.SoundStepPacketCount%rtpheader.MaxSoundStep + 1
 	packet.SetUplinkState(rtpheader.MakeUplinkState(now-sendTime, uint8(soundStep)))
+}
+
+// dropAudioOfPreviousRoom empties a packet that a stalled uplink delivers after its publisher has changed the room.
+func (u *uplink) dropAudioOfPreviousRoom(packet *packetlog.Packet) {
+	if u.session.loop.now-packet.GetUplinkState().GetDelay() < u.audio.meter.roomEntryTime {
+		packet.Payload = nil
+	}
 }
