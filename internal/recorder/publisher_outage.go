@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
@@ -69,7 +70,7 @@ func (c *capture) endOutage(now time.Duration, memberIndex uint32) (isExtended b
 }
 
 // observeMembers takes the previous permittedIDs and the current members within the scope. A teacher
-// whom the roster has removed during an outage, and who joins again, was missing for all that time.
+// who has expired during an outage, and who joins again, was missing for all that time.
 func (c *capture) observeMembers(now time.Duration, previousIDs map[uint32]string, members []signaling.Member) {
 	for index, participantID := range previousIDs {
 		if _, isPermitted := c.permittedIDs[index]; isPermitted {
@@ -79,7 +80,10 @@ func (c *capture) observeMembers(now time.Duration, previousIDs map[uint32]strin
 		if span, isInterrupted := c.findInterruptedVoice(now, index, transportTimeout); isInterrupted {
 			c.markOutage(index, span)
 		}
-		if c.endOutage(now, index) {
+		silence := c.getCurrentSilence(now, index)
+		hasExpired := silence.EndMs-silence.StartMs >= transportTimeout.Milliseconds()
+		hasRejoined := slices.ContainsFunc(members, func(member signaling.Member) bool { return member.ID == participantID })
+		if c.endOutage(now, index) && (hasExpired || hasRejoined) {
 			c.removalTimesMs[participantID] = now.Milliseconds()
 		}
 	}

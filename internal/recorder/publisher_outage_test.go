@@ -84,6 +84,21 @@ func TestOutagesOfAPublisherAreGapsAndItsPausesAreNot(t *testing.T) {
 			o.now += time.Second
 			o.sendPictures(signaling.SourceCamera, 1000)
 		}, []recording.Span{{StartMs: 960, EndMs: 50_000}}},
+		"absence after a departure that is committed late": {func(o *outageTest) {
+			o.sendPictures(signaling.SourceCamera, 1000)
+			o.now += 1400 * time.Millisecond
+			o.setRoster()
+			o.now, o.teacher.Index, o.pictureCount = o.now+30*time.Second, 2, 0
+			o.setRoster(o.teacher)
+			o.sendPictures(signaling.SourceCamera, 1000)
+		}, []recording.Span{{StartMs: 960, EndMs: 2400}}},
+		"camera outage that a new join ends": {func(o *outageTest) {
+			o.sendPictures(signaling.SourceCamera, 1000)
+			o.now, o.teacher.Index, o.pictureCount = o.now+3*time.Second, 2, 0
+			o.setRoster(o.teacher)
+			o.now += time.Second
+			o.sendPictures(signaling.SourceCamera, 1000)
+		}, []recording.Span{{StartMs: 960, EndMs: 5000}}},
 		"reported voice outage that outlasts the member": {func(o *outageTest) {
 			o.sendAudio(1, soundLevel, 1000, false)
 			for o.now = 5 * time.Second; o.now < 30*time.Second; o.now += time.Second {

@@ -10,7 +10,7 @@
 
 **Rejected.** Ending a burst only at a step that follows sound. A sender may also omit steady noise above the recorder's silence level.
 
-**Fix.** Each packet now has [its delay on the uplink](backlog-stores-paused-speech.md). A stall raises it and a silence does not, so a burst ends where it grows by over 40 ms. RESULT
+**Fix.** Each packet now has [its delay on the uplink](backlog-stores-paused-speech.md). A stall raises it and a silence does not, so a burst ends where it grows by over 40 ms. The same recordings then lacked at most 0.1 s, in 2 of 2. While the machine was compiling, they lacked 0.4 to 0.5 s, and one without any stall 0.2 s.
 
 **Cost.** None beyond that of the delay.
 
