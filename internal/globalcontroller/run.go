@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -202,6 +203,11 @@ func (r *replica) checkStore() error {
 
 // leadWhenElected runs terms for as long as this replica's member leads the store.
 func (r *replica) leadWhenElected(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var monitor sync.WaitGroup
+	monitor.Go(func() { r.resignWhileDatabaseStalls(ctx) })
+	defer monitor.Wait()
+	defer cancel()
 	for failedStartCount := 0; ; {
 		if err := r.member.WaitForLeadership(ctx, true); err != nil {
 			return err

@@ -123,3 +123,22 @@ func TestLeaderWithStalledDatabaseResignsAfterOneTimeout(t *testing.T) {
 	require.Eventually(t, func() bool { return !self.member.IsLeader() }, time.Minute, 10*time.Millisecond)
 	require.Less(t, counter.termCount.Load()-earlierTermCount, int64(maxFailedStartCount/2))
 }
+
+func TestLeaderWithStalledDatabaseResignsBeforeItsOwnWriteFails(t *testing.T) {
+	t.Parallel()
+	members := storetest.StartThreeMembers(t)
+	self := startLeadingReplica(t, members, slog.New(slog.DiscardHandler))
+	require.Eventually(t, func() bool {
+		returnLeadership(t, members, self.member)
+		return self.term.Load() != nil
+	}, time.Minute, 10*time.Millisecond)
+	transaction := self.member.GetServer().Backend().BatchTx()
+	transaction.LockOutsideApply()
+	defer transaction.Unlock()
+	follower := members[(slices.Index(members, self.member)+1)%len(members)]
+	require.NoError(t, follower.GetClient().Retry(t.Context(), func(ctx context.Context, etcd *clientv3.Client) error {
+		_, err := etcd.Put(ctx, "/unrelated", "")
+		return err
+	}))
+	require.Eventually(t, func() bool { return !self.member.IsLeader() }, time.Minute, 10*time.Millisecond)
+}
