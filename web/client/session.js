@@ -599,7 +599,10 @@ export class MeetingSession extends SessionEventTarget {
     } else {
       this.#dispatchChange();
     }
-    this.#stopDeniedSources(previousGeneration !== 0 && previousGeneration !== this.#getRosterGeneration(), previousSelf !== undefined && previousSelf.room !== this.self?.room);
+    const isAfterRestore = previousGeneration !== 0 && previousGeneration !== this.#getRosterGeneration();
+    const isAfterMove = previousSelf !== undefined && previousSelf.room !== this.self?.room;
+    this.#stopDeniedSources(isAfterRestore, isAfterMove);
+    if (isAfterRestore && isAfterMove && this.self) this.#stopRoomSources();
     if (message.roster) this.#repeatLostStops();
     this.#confirmRecording(message);
   }
@@ -635,8 +638,25 @@ export class MeetingSession extends SessionEventTarget {
     for (const kind of this.#publications.listSettledKinds().filter((kind) => !self[kind])) {
       this.#publications.tracks.set(kind, null);
       this.#media.setLocalTrack(kind, null).catch(reportError);
-      this.dispatchEvent(Object.assign(new CustomEvent('unpublished', { detail: kind }), { isAfterRestore, isAfterMove }));
+      this.#dispatchUnpublished(kind, isAfterRestore, isAfterMove);
     }
+  }
+
+  /** Stops the sources that a return from a room stops. A restore of the store changes the room without doing so. */
+  #stopRoomSources() {
+    for (const kind of this.#publications.listActiveKinds().filter((kind) => kind !== 'camera')) {
+      this.publish(kind, null).catch(() => {});
+      this.#dispatchUnpublished(kind, true, false);
+    }
+  }
+
+  /**
+   * @param {SourceKind} kind
+   * @param {boolean} isAfterRestore
+   * @param {boolean} isAfterMove
+   */
+  #dispatchUnpublished(kind, isAfterRestore, isAfterMove) {
+    this.dispatchEvent(Object.assign(new CustomEvent('unpublished', { detail: kind }), { isAfterRestore, isAfterMove }));
   }
 
   /** @param {ServerMessage} message */

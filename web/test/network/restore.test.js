@@ -42,4 +42,18 @@ test('the page and the roster agree after a restore of the store', async (contex
     await teacher.evaluate(() => session.moderate('mute', { participantID: 'student' }));
     await waitForText(student, '#notice', 'The teacher turned off your microphone.');
   });
+
+  await context.test('a restore that undoes a move takes no microphone out of the breakout room', async () => {
+    await toggleMicrophone(teacher, true);
+    const restoreMainRoom = site.createBackup();
+    await teacher.evaluate(() => session.moderate('open_rooms', { rooms: { count: 1, groups: [['student']] } }).then(() => session.enterRoom(1)));
+    await teacher.waitForFunction(() => session.room === 1 && session.self.microphone);
+    await restoreMainRoom();
+    await teacher.waitForFunction(() => session.state === 'joined' && session.self && session.room === 0);
+    const state = await teacher.evaluate(async () => {
+      await session.setHand(true);
+      return [session.self.microphone ?? false, session.self.camera, document.querySelector('#microphone').ariaPressed];
+    });
+    assert.deepEqual(state, [false, true, 'false']);
+  });
 });
