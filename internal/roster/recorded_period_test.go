@@ -162,6 +162,24 @@ func TestPausedSpeechWithoutVersionsIsNotRecordedWithoutACommonLeader(t *testing
 	})
 }
 
+func TestPausedSpeechWithoutVersionsIsNotRecordedAfterResumeBySlowClock(t *testing.T) {
+	knownbug.ExpectFailure(t, "versionless-caption-enters-recording", `Should be empty, but was \[in the pause\]`, func(t *testing.T) {
+		w := startRecordedLesson(t)
+		w.takeOverWithOffset(roster.ClockOffset{LeaderName: "global-1"})
+		w.wallTime = w.wallTime.Add(time.Minute)
+		w.moderate(signaling.ActionPauseRecording, "")
+		w.wallTime = w.wallTime.Add(time.Minute)
+		caption := signaling.Caption{Text: "in the pause", StartUnixMs: w.wallTime.UnixMilli(), DurationMs: 1000}
+		// The takeover takes 4 s, and the successor's clock is 4 s behind.
+		w.takeOverWithOffset(roster.ClockOffset{LeaderName: "global-1", OffsetMs: 4000})
+		w.moderate(signaling.ActionStartRecording, "")
+		w.requireCode("", w.makeRecorderJoin())
+		w.wallTime = w.wallTime.Add(time.Second)
+		w.requireCode("", w.makeCaption("teacher", caption))
+		require.Empty(t, w.listRecordedTexts())
+	})
+}
+
 func TestLateCaptionWithTheVersionOfItsSendingIsRecorded(t *testing.T) {
 	knownbug.ExpectFailure(t, "sending-version-drops-caption", `does not contain "recorded"`, func(t *testing.T) {
 		w := startRecordedLesson(t)

@@ -15,8 +15,8 @@
 **What stays open.** Both cases need a caption without versions, unequal clocks and a takeover.
 
 - The successor never heard the leader of the pause, and its own leader shares its wrong clock. No common reference exists then, so the failed attempt's argument holds: the inputs equal those of recorded speech with equal clocks. A period of an earlier build has no offset either.
-- By reading: a sender dates speech of a pause by a faster predecessor, and the successor resumes the recording before the caption arrives. The inputs equal those of speech after the resume. Applying the predecessor's clock to the successor's resumes would lose such speech for the rest of the lesson.
+- A sender dates speech of a pause by a faster predecessor, and the successor resumes the recording before the caption arrives. The inputs equal those of speech after the resume. Applying the predecessor's clock to the successor's resumes would lose such speech for the rest of the lesson.
 
 **Cost.** With unequal clocks, a recording can omit a caption that is within their difference of the start or end of a period that spans the takeover. The history has it. With equal clocks, that difference is the error of the offsets: a heartbeat's delay. A head takes 768 more bytes in memory, by calculation. Speed was not measured.
 
-**Tests.** `TestPausedSpeechWithoutVersionsIsNotRecordedAfterTakeoverByAnotherClock`, `TestSpeechOfAnUnseenPauseIsNotRecordedAfterTakeoverByAnotherClock`, `TestClockOffsetIsToTheNamedOrElseTheLatestLeader`. `TestPausedSpeechWithoutVersionsIsNotRecordedWithoutACommonLeader` is expected to fail.
+**Tests.** `TestPausedSpeechWithoutVersionsIsNotRecordedAfterTakeoverByAnotherClock`, `TestSpeechOfAnUnseenPauseIsNotRecordedAfterTakeoverByAnotherClock`, `TestClockOffsetIsToTheNamedOrElseTheLatestLeader`. `TestPausedSpeechWithoutVersionsIsNotRecordedWithoutACommonLeader` and `TestPausedSpeechWithoutVersionsIsNotRecordedAfterResumeBySlowClock` are expected to fail. The two open cases were not run on real processes.
