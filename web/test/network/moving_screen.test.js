@@ -9,6 +9,9 @@ const [SOURCE_WIDTH, SOURCE_HEIGHT, TOP_LAYER_HEIGHT, BASE_LAYER_HEIGHT] = [1280
 // A viewer who lags skips to a keyframe about every 2 s, which is 30 pictures.
 const REQUIRED_DELTA_FRAME_COUNT = 120;
 const MAX_PICTURE_AGE_MS = 400;
+// After an overload of the machine, Chromium shrinks a `motion` track and restores it only slowly. With these
+// periods of measured load, overuse and underuse in ms, its detector reports underuse from the third picture on.
+const DISABLE_CPU_ADAPTATION = '--force-fieldtrials=WebRTC-ForceSimulatedOveruseIntervalMs/1-1-3600000/';
 
 // Runs in the teacher's page. The moving shapes use the encoder's whole rate.
 function shareVideo(token, width, height) {
@@ -43,7 +46,7 @@ function describePicture(page, id) {
 test('a shared video stays current on a link below its rate, and the others keep its resolution', async (context) => {
   await createHomeNetwork(context);
   const site = await deploySite(context);
-  const browser = await launchChromium(context);
+  const browser = await launchChromium(context, [], undefined, [DISABLE_CPU_ADAPTATION]);
   const teacher = await openClientPage(browser, site);
   await teacher.evaluate(shareVideo, site.createToken({ id: 'teacher', role: 'teacher' }), SOURCE_WIDTH, SOURCE_HEIGHT);
   const link = Object.assign(new LimitedLink(context, { address: CONTROLLER_ADDRESS, roundTripMs: 40 }), { downlinkKbps: NARROW_LINK_KBPS });

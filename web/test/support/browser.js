@@ -17,8 +17,8 @@ export function findExecutable(variableName, names) {
 }
 
 // commandPrefix runs the browser through another program, such as nsenter.
-export function launchChromium(context, commandPrefix = [], frameRate = 30) {
-  return launchChromiumWithCapture(context, commandPrefix, [`--use-fake-device-for-media-stream=fps=${frameRate}`, '--use-fake-ui-for-media-stream']);
+export function launchChromium(context, commandPrefix = [], frameRate = 30, extraArguments = []) {
+  return launchChromiumWithCapture(context, commandPrefix, [`--use-fake-device-for-media-stream=fps=${frameRate}`, '--use-fake-ui-for-media-stream', ...extraArguments]);
 }
 
 // captureArguments select what getUserMedia and getDisplayMedia return.
