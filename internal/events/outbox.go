@@ -132,6 +132,11 @@ func (o *Outbox) ReadReportedTime(ctx context.Context) (time.Time, error) {
 	return o.global.ReadReportedTime(ctx)
 }
 
+// ReadPeakTime is store.Client.ReadPeakTime.
+func (o *Outbox) ReadPeakTime(ctx context.Context) (time.Time, error) {
+	return o.global.ReadPeakTime(ctx)
+}
+
 // ReadPage returns the first records after afterKey, which is empty for the first page. It returns none at the end.
 func (o *Outbox) ReadPage(ctx context.Context, afterKey string, options ...clientv3.OpOption) (records []Record, err error) {
 	err = o.client.Retry(ctx, func(ctx context.Context, member *clientv3.Client) error {

@@ -41,7 +41,7 @@ func (g *gateway) enableRecording() (stopFinisher func(), _ error) {
 	outbox := events.NewOutbox(g.store)
 	tables := eventdb.NewAttached(opened, outbox)
 	work := &finisher.Finisher{
-		Tables: tables, Objects: objects, IsRecordingOpen: g.admin.IsRecordingOpen, ConfirmTime: g.store.ConfirmTime,
+		Tables: tables, Objects: objects, IsRecordingOpen: g.admin.IsRecordingOpen, ConfirmTime: g.store.ConfirmTime, ReadPeakTime: g.store.ReadPeakTime,
 		ReadClusterTime:  func(ctx context.Context) (time.Time, error) { return tables.ReadClusterTime(ctx, outbox) },
 		WaitUntilCurrent: ingest.New(g.store, tables, g.environment.Logger, nil).WaitUntilCurrent, ListUploads: recorders.ListUploads,
 		HasTranscriber: cluster.Transcription.URL != "",

@@ -85,7 +85,7 @@ func (t *Tables) InsertEvents(ctx context.Context, cursor *Cursor, stored []even
 	if err != nil {
 		return err
 	}
-	_, err = t.InsertBatches(ctx, []Insertion{{cursor, batch}})
+	_, err = t.InsertBatches(ctx, []Insertion{{Cursor: cursor, Batch: batch}})
 	return err
 }
 
@@ -93,10 +93,12 @@ func (t *Tables) InsertEvents(ctx context.Context, cursor *Cursor, stored []even
 type Insertion struct {
 	Cursor *Cursor
 	Batch  *Batch
+	// PeakUnixMs is the store's peak time, to which a slow clock can return at once.
+	PeakUnixMs int64
 }
 
 // InsertBatches commits the batches and cursors of different outboxes together, in as many round trips as one of them needs. The retention counts
-// from the latest Cursor.Inserted.UnixMs. Inserting events again, up to the newest, changes nothing. Of several batches, each can be inserted again.
+// from the latest Cursor.Inserted.UnixMs or PeakUnixMs. Inserting events again, up to the newest, changes nothing. Of several batches, each can be inserted again.
 // It returns database.Transaction.GetBulkDuration.
 func (t *Tables) InsertBatches(ctx context.Context, insertions []Insertion) (bulkDuration time.Duration, _ error) {
 	var cursors []*Cursor
@@ -105,7 +107,7 @@ func (t *Tables) InsertBatches(ctx context.Context, insertions []Insertion) (bul
 	outboxIDs := map[sessionKey]string{}
 	for _, insertion := range insertions {
 		cursors, stored = append(cursors, insertion.Cursor), append(stored, insertion.Batch.events...)
-		recordedMs = max(recordedMs, insertion.Cursor.Inserted.UnixMs)
+		recordedMs = max(recordedMs, insertion.Cursor.Inserted.UnixMs, insertion.PeakUnixMs)
 		for key := range insertion.Batch.openedRows {
 			outboxIDs[key] = insertion.Cursor.OutboxID
 		}

@@ -25,7 +25,9 @@ type QueuedEvent struct {
 	// SequenceNumber increases in the order of insertion, and may skip values.
 	SequenceNumber int64
 	RecordedUnixMs int64
-	ID             string
+	// EventUnixMs is from the clock of a gateway.
+	EventUnixMs int64
+	ID          string
 	// JSON encodes an events.Event.
 	JSON string
 }
@@ -64,17 +66,19 @@ func (t *Tables) RecordSender(ctx context.Context, clusterTime time.Time) error 
 
 // ListBacklog returns up to limit undelivered events after afterSequenceNumber.
 func (t *Tables) ListBacklog(ctx context.Context, afterSequenceNumber int64, limit int) ([]QueuedEvent, error) {
-	return database.QueryRows(ctx, t.database, func(e *QueuedEvent) []any { return []any{&e.SequenceNumber, &e.RecordedUnixMs, &e.ID, &e.JSON} },
-		`SELECT sequence_number, recorded_ms, event_id, event_json FROM webhook_events WHERE sequence_number > (
+	return database.QueryRows(ctx, t.database, func(e *QueuedEvent) []any {
+		return []any{&e.SequenceNumber, &e.RecordedUnixMs, &e.EventUnixMs, &e.ID, &e.JSON}
+	},
+		`SELECT sequence_number, recorded_ms, event_ms, event_id, event_json FROM webhook_events WHERE sequence_number > (
 			SELECT CASE WHEN delivered_sequence_number > $1 THEN delivered_sequence_number ELSE $1 END FROM webhook_state) ORDER BY sequence_number LIMIT $2`, afterSequenceNumber, limit)
 }
 
 // FindQueuedEvent returns the last event of the queue up to sequenceNumber, or the zero value.
 func (t *Tables) FindQueuedEvent(ctx context.Context, sequenceNumber int64) (event QueuedEvent, err error) {
 	_, err = database.QueryRows(ctx, t.database, func(*struct{}) []any {
-		return []any{&event.SequenceNumber, &event.RecordedUnixMs, &event.ID, &event.JSON}
+		return []any{&event.SequenceNumber, &event.RecordedUnixMs, &event.EventUnixMs, &event.ID, &event.JSON}
 	},
-		"SELECT sequence_number, recorded_ms, event_id, event_json FROM webhook_events WHERE sequence_number <= $1 ORDER BY sequence_number DESC LIMIT 1", sequenceNumber)
+		"SELECT sequence_number, recorded_ms, event_ms, event_id, event_json FROM webhook_events WHERE sequence_number <= $1 ORDER BY sequence_number DESC LIMIT 1", sequenceNumber)
 	return event, err
 }
 

@@ -29,9 +29,9 @@ type insertionQueue struct {
 	waiting []*queuedBatch
 
 	// transactionLock is held from before a transaction takes a connection and starts its timeout. It guards the fields below.
-	transactionLock            chan struct{}
-	limit                      batchLimit
-	clusterTime, clockReadTime time.Time
+	transactionLock                      chan struct{}
+	limit                                batchLimit
+	clusterTime, peakTime, clockReadTime time.Time
 	// regroupingTime is the earliest start of the next transaction.
 	regroupingTime time.Time
 }
@@ -116,12 +116,15 @@ func (q *insertionQueue) insertGroup(ctx context.Context, group []*queuedBatch) 
 		if q.clusterTime, err = ingester.tables.ReadClusterTime(ctx, ingester.outbox); err != nil {
 			return err
 		}
+		if q.peakTime, err = ingester.outbox.ReadPeakTime(ctx); err != nil {
+			return err
+		}
 		q.clockReadTime = time.Now()
 	}
 	insertions, eventCount := make([]eventdb.Insertion, len(group)), 0
 	for index, member := range group {
 		member.copier.stampCursor(q.clusterTime)
-		insertions[index] = eventdb.Insertion{Cursor: &member.copier.cursor, Batch: member.batch}
+		insertions[index] = eventdb.Insertion{Cursor: &member.copier.cursor, Batch: member.batch, PeakUnixMs: q.peakTime.UnixMilli()}
 		eventCount += member.batch.CountEvents()
 	}
 	startTime := time.Now()

@@ -10,6 +10,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/events/eventstest"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
@@ -24,4 +25,19 @@ func TestCountEventsThatExpireUndelivered(t *testing.T) {
 	require.NoError(t, f.tables.InsertEvents(t.Context(), &eventdb.Cursor{Inserted: events.Watermark{UnixMs: recordedTime.UnixMilli()}}, batch))
 	require.NoError(t, f.deleteExpiredRows(t.Context()))
 	require.EqualValues(t, len(batch), testutil.ToFloat64(f.droppedCount))
+}
+
+func TestRetentionOfEventsFromSlowClockStartsAtThePeakTime(t *testing.T) {
+	t.Parallel()
+	f, peakTime := newFixture(t, &config.Cluster{Directory: t.TempDir()}), time.Now().AddDate(0, 0, 100)
+	require.NoError(t, f.client.RecordPeakTime(t.Context(), peakTime))
+	eventstest.StartWorker(t, f.Run)
+	f.commitSession("ada")
+	f.requireHistory(2, "ada left")
+	deletedCount, err := f.tables.DeleteBefore(t.Context(), peakTime)
+	require.NoError(t, err)
+	require.Zero(t, deletedCount)
+	deletedCount, err = f.tables.DeleteBefore(t.Context(), peakTime.Add(time.Hour))
+	require.NoError(t, err)
+	require.EqualValues(t, 1, deletedCount)
 }

@@ -188,6 +188,10 @@ func (s *Sender) reportBacklog(ctx context.Context, backlog []eventdb.QueuedEven
 	var backlogCount, ageMs int64
 	if len(backlog) > 0 {
 		backlogCount, ageMs = state.LastSequenceNumber-backlog[0].SequenceNumber+1, clusterTime.UnixMilli()-backlog[0].RecordedUnixMs
+		// While the clocks are behind the store's peak time, RecordedUnixMs is that time.
+		if ageMs < 0 {
+			ageMs = max(0, clusterTime.UnixMilli()-backlog[0].EventUnixMs)
+		}
 	}
 	s.metrics.backlogCount.Set(float64(backlogCount))
 	s.metrics.backlogSeconds.Set(float64(ageMs) / 1000)

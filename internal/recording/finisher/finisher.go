@@ -39,6 +39,8 @@ type Finisher struct {
 	IsRecordingOpen func(ctx context.Context, meetingID string, lessonID, startUnixMs int64) (bool, error)
 	ReadClusterTime func(context.Context) (time.Time, error)
 	ConfirmTime     func(context.Context, time.Time) (time.Time, error)
+	// ReadPeakTime, which may be nil, is that of store.Client. No retention starts before it, because a slow clock can return to it at once.
+	ReadPeakTime func(context.Context) (time.Time, error)
 	// WaitUntilCurrent is that of ingest.Ingester, and ListUploads that of dispatch.Client.
 	WaitUntilCurrent func(ctx context.Context, meetingIDs ...string) error
 	ListUploads      func(context.Context) (map[string]bool, error)
@@ -172,13 +174,22 @@ func (f *Finisher) finishRecording(ctx context.Context, due *eventdb.DueRecordin
 			result.GapCount++
 		}
 	}
-	clusterTime, err := f.ReadClusterTime(ctx)
+	recordedTime, err := f.readRetentionStart(ctx)
 	if err != nil {
 		return false, err
 	}
 	f.commitMutex.Lock()
 	defer f.commitMutex.Unlock()
-	return true, f.Tables.FinishRecording(ctx, due, result, index.ParticipantIDs, clusterTime)
+	return true, f.Tables.FinishRecording(ctx, due, result, index.ParticipantIDs, recordedTime)
+}
+
+func (f *Finisher) readRetentionStart(ctx context.Context) (time.Time, error) {
+	clusterTime, err := f.ReadClusterTime(ctx)
+	if err != nil || f.ReadPeakTime == nil {
+		return clusterTime, err
+	}
+	peakTime, err := f.ReadPeakTime(ctx)
+	return time.UnixMilli(max(clusterTime.UnixMilli(), peakTime.UnixMilli())), err
 }
 
 func (f *Finisher) writeDescription(ctx context.Context, due *eventdb.DueRecording, changes recording.Changes, ownerIDs []string) error {

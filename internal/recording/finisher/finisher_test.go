@@ -345,3 +345,17 @@ func TestUnresponsiveStorageFailsALargeBatchAfterOneTimeout(t *testing.T) {
 		require.LessOrEqual(t, objects.callCount.Load(), int64(2*concurrency), "each recording that starts lists its objects twice")
 	})
 }
+
+func TestRetentionOfRecordingFromSlowClockStartsAtThePeakTime(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		peakTime := time.Now().AddDate(0, 0, 100)
+		f.ReadPeakTime = func(context.Context) (time.Time, error) { return peakTime, nil }
+		added := f.addRecording(time.Now(), "teacher")
+		require.NoError(t, f.finishRecordings())
+		for _, dayCount := range []int{89, 91} {
+			f.ConfirmTime = func(context.Context, time.Time) (time.Time, error) { return peakTime.AddDate(0, 0, dayCount), nil }
+			require.NoError(t, f.DeleteExpiredRecordings(t.Context()))
+			require.Equal(t, dayCount == 89, f.findRecording(added) != nil, dayCount)
+		}
+	})
+}
