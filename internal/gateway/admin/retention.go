@@ -100,7 +100,12 @@ func (c *Client) Prune(ctx context.Context, caller *auth.Caller, retention time.
 		return 0, err
 	}
 	var command eventdb.Command
-	err = c.callHistory(ctx, func(ctx context.Context, _ *eventdb.Tables) error {
+	// The outbox's backlog is newer than any horizon, and on a full disk its insertion would take the space for the deletions.
+	err = c.callDatabase(ctx, func(ctx context.Context, tables *eventdb.Tables) error {
+		// The command must not be recorded while the database is down.
+		if _, err := tables.ReadRetention(ctx, eventdb.HistoryRetention); err != nil {
+			return err
+		}
 		confirmedTime, err := c.store.ConfirmTime(ctx, time.Now())
 		if err == nil && time.Since(confirmedTime) > maxPruneLag {
 			return RejectInput(fmt.Errorf("nothing was deleted: the cluster has confirmed the time only up to %s, as after a downtime; "+

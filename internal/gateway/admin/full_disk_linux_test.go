@@ -1,0 +1,78 @@
+package admin
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/galewood-learning/galemeet/internal/auth"
+	"github.com/galewood-learning/galemeet/internal/database"
+	"github.com/galewood-learning/galemeet/internal/events/eventstest"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
+	"github.com/galewood-learning/galemeet/internal/roster"
+)
+
+// runInMountNamespace repeats the test in a child process, which calls body.
+func runInMountNamespace(t *testing.T, body func()) {
+	const namespaceVariable = "GALEMEET_TEST_MOUNT_NAMESPACE"
+	if os.Getenv(namespaceVariable) != "" {
+		body()
+		return
+	}
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "^"+t.Name()+"$")
+	command.Env = append(os.Environ(), namespaceVariable+"=1")
+	command.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags:  unix.CLONE_NEWUSER | unix.CLONE_NEWNS,
+		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
+		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
+	}
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+// startClientOnFullDisk returns a client whose disk has only the released reserve of 2 MiB, and whose outbox needs more than that.
+func startClientOnFullDisk(t *testing.T) *Client {
+	client, directory := startTestClient(t), t.TempDir()
+	require.NoError(t, unix.Mount("tmpfs", directory, "tmpfs", 0, "size=3900k"))
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
+	cluster := client.environment.Config
+	cluster.History.EmbeddedFile = filepath.Join(directory, "history.db")
+	require.NoError(t, database.Prepare(cluster))
+	require.NoError(t, database.HoldDiskReserve(cluster))
+	require.NoError(t, client.store.ReportClock(t.Context(), "global-1", time.Now()))
+	_, err := client.EraseParticipant(t.Context(), &auth.Caller{ID: "operator"}, "nobody")
+	require.NoError(t, err)
+	require.ErrorIs(t, os.WriteFile(filepath.Join(directory, "filler"), make([]byte, 4<<20), 0o600), unix.ENOSPC)
+	var backlog []roster.Event
+	for index := range 3000 {
+		backlog = append(backlog, eventstest.NewSession(1, fmt.Sprint("student-", index), time.Now(), time.Hour)...)
+	}
+	eventstest.CommitEvents(t, client.store, "math", backlog...)
+	client.ReleaseDiskReserve()
+	return client
+}
+
+func TestPruneOnFullDiskInsertsNoBacklog(t *testing.T) {
+	t.Parallel()
+	runInMountNamespace(t, func() {
+		_, err := startClientOnFullDisk(t).Prune(t.Context(), &auth.Caller{ID: "operator"}, 24*time.Hour)
+		require.NoError(t, err)
+	})
+}
+
+func TestErasureWorksOnFullDiskBesideLargeBacklog(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "backlog-consumes-disk-reserve", "the erasure has failed", func(t *testing.T) {
+		runInMountNamespace(t, func() {
+			_, err := startClientOnFullDisk(t).EraseParticipant(t.Context(), &auth.Caller{ID: "operator"}, "student-1")
+			require.NoError(t, err, "the erasure has failed")
+		})
+	})
+}
