@@ -55,7 +55,7 @@ func (s *session) ObserveEvent(now time.Duration, observed client.Event) {
 	case client.ReservationEvent:
 		s.observeReservation(now, observed.Forwarder)
 	case client.SpeakerEvent:
-		s.updateTiles(now)
+		s.observeSpeaker(now, observed.Speaker)
 	case client.ViewerStatusEvent:
 		s.observeViewerStatus(now, observed.ViewerStatus)
 	case client.LayerDemandEvent:
@@ -82,6 +82,13 @@ func (s *session) observeJoin(now time.Duration, joined *signaling.Joined) {
 	if s.loop.meter.isFinished {
 		s.scheduleTask(now, s.closeEngine)
 	}
+}
+
+func (s *session) observeSpeaker(now time.Duration, announced signaling.Speaker) {
+	if speaker := s.loop.plan.FindParticipant(announced.CurrentID); speaker != nil {
+		s.writeRecord(&history.SpeakerView{At: now, ParticipantIndex: speaker.Index})
+	}
+	s.updateTiles(now)
 }
 
 func (s *session) observeReservation(now time.Duration, incarnation uint64) {

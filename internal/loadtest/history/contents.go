@@ -10,6 +10,7 @@ type Session struct {
 	Evictions           []Eviction
 	RosterViews         []RosterView
 	ChatViews           []ChatView
+	SpeakerViews        []SpeakerView
 	AssignmentViews     []AssignmentView
 	OpenedTransports    []TransportOpened
 	ClosedTransports    []TransportClosed

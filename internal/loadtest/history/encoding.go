@@ -57,6 +57,7 @@ const (
 	kindFrameRateReduction
 	kindDegradation
 	kindLongQueue
+	kindSpeakerView
 	kindCount
 )
 
@@ -100,6 +101,7 @@ var recordConstructors = [kindCount]func() record{
 	kindFrameRateReduction: func() record { return new(FrameRateReduction) },
 	kindDegradation:        func() record { return new(Degradation) },
 	kindStoredChat:         func() record { return new(StoredChat) },
+	kindSpeakerView:        func() record { return new(SpeakerView) },
 }
 
 func (*Attempt) getKind() recordKind            { return kindAttempt }

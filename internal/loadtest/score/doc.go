@@ -37,9 +37,9 @@
 //
 // The checker derives the tiles from the schedule and the admissions, not from what a client subscribed to. A late
 // roster or speaker announcement therefore counts as a freeze. A scheduled speaker counts only if it was connected
-// during its turn, and a turn under 1 s only if a client other than the previous speaker's switched to it. Before the
-// first turn that counts, the host is due. Tiles outside the reference are not scored, nor are pictures whose deadline
-// falls after their tile ends. These periods are excluded:
+// during its turn, and a turn under 1 s only if the servers announced it or a client other than the previous
+// speaker's switched to it. Before the first turn that counts, the host is due. Tiles outside the reference are not
+// scored, nor are pictures whose deadline falls after their tile ends. These periods are excluded:
 //
 //   - 2 s after a tile's scheduled start, its publisher's admission, or a change of other tiles that raises its
 //     reference. For enhancement, 3 s.

@@ -42,7 +42,7 @@ func (m *meeting) hasSpeakerDetection() bool {
 }
 
 // listSpokenTurns returns the speaker changes that took place. A member that was refused has never spoken, so no server
-// could announce it. A turn shorter than minCertainTurn counts if it reached some client's main tile.
+// could announce it. A turn shorter than minCertainTurn counts if it was announced, or reached some client's main tile.
 func (m *meeting) listSpokenTurns() (turns []scenario.SpeakerChange) {
 	if !m.hasSpeakerDetection() {
 		return nil
@@ -56,13 +56,24 @@ func (m *meeting) listSpokenTurns() (turns []scenario.SpeakerChange) {
 		for _, session := range change.Speaker.Sessions {
 			speaker := m.findViewer(session.ID)
 			speech := makeInterval(max(change.At, speaker.getConnectionTime()), min(turnEnd, speaker.GetActualEnd()))
-			if duration := speech.GetDuration(); speaker.isAdmitted && (duration >= minCertainTurn || duration > 0 && m.wasSelected(session.ID, speech.Start, previousSpeaker)) {
+			if duration := speech.GetDuration(); speaker.isAdmitted && duration > 0 &&
+				(duration >= minCertainTurn || m.wasAnnounced(change.Speaker, speech.Start) || m.wasSelected(session.ID, speech.Start, previousSpeaker)) {
 				turns = append(turns, scenario.SpeakerChange{At: max(change.At, speaker.listedAt), Speaker: change.Speaker})
 				previousSpeaker = change.Speaker
 			}
 		}
 	}
 	return turns
+}
+
+// wasAnnounced reports whether the servers named speaker to some client within changeExclusion from start. No main tile
+// shows that if the speaker's camera is off, or was on the main tiles already.
+func (m *meeting) wasAnnounced(speaker *scenario.Participant, start time.Duration) bool {
+	return slices.ContainsFunc(m.viewers, func(v *viewer) bool {
+		return slices.ContainsFunc(v.SpeakerViews, func(view history.SpeakerView) bool {
+			return view.ParticipantIndex == speaker.Index && makeInterval(start, start+changeExclusion).Contains(view.At)
+		})
+	})
 }
 
 // wasSelected reports whether some client subscribed to source as its main tile within changeExclusion from start.

@@ -12,6 +12,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history"
 	"github.com/galewood-learning/galemeet/internal/loadtest/history/historytest"
+	"github.com/galewood-learning/galemeet/internal/loadtest/scenario"
 )
 
 type fixture = historytest.Fixture
@@ -224,6 +225,21 @@ func TestHostIsExpectedUntilAnotherSpeakerIsDetected(t *testing.T) {
 	require.False(t, m.wasSelected(1, 10*time.Second, host))
 	f.GetSession(viewerID).Subscriptions = subscriptions
 	require.True(t, m.wasSelected(1, 10*time.Second, host))
+}
+
+func TestShortTurnCountsOnlyIfItWasAnnouncedInTime(t *testing.T) {
+	f := historytest.Synthesize(t, historytest.Class)
+	meeting, start := f.Meetings[0], 10*time.Second
+	host, speaker, nextSpeaker := meeting.Members[0], meeting.Members[1], meeting.Members[2]
+	meeting.SpeakerChanges = []scenario.SpeakerChange{{Speaker: host}, {At: start, Speaker: speaker}, {At: start + minCertainTurn/2, Speaker: nextSpeaker}}
+	findSpeakerAfterView := func(view history.SpeakerView) *scenario.Participant {
+		f.GetSession(viewerID).SpeakerViews = []history.SpeakerView{view}
+		return NewScorer(f.Manifest, f.Plan, f.Run).newMeeting(meeting).findSpeaker(start)
+	}
+	require.Same(t, speaker, findSpeakerAfterView(history.SpeakerView{At: start + minCertainTurn/3, ParticipantIndex: speaker.Index}))
+	require.Same(t, host, findSpeakerAfterView(history.SpeakerView{At: start + minCertainTurn, ParticipantIndex: nextSpeaker.Index}))
+	require.Same(t, host, findSpeakerAfterView(history.SpeakerView{At: start - 1, ParticipantIndex: speaker.Index}))
+	require.Same(t, host, findSpeakerAfterView(history.SpeakerView{At: start + changeExclusion, ParticipantIndex: speaker.Index}))
 }
 
 func TestFaultFreezeSumsFreezesUntilTwoSecondsOfRendering(t *testing.T) {

@@ -44,6 +44,7 @@ func writeSession(writer *history.Writer, session *history.Session) {
 	writeAll(session.Evictions, write)
 	writeAll(session.RosterViews, write)
 	writeAll(session.ChatViews, write)
+	writeAll(session.SpeakerViews, write)
 	writeAll(session.AssignmentViews, write)
 	writeAll(session.OpenedTransports, write)
 	writeAll(session.ClosedTransports, write)
