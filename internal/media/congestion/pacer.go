@@ -25,8 +25,12 @@ const (
 	// minBurstBytes lets two packets leave together, so that their spacing can be measured.
 	minBurstBytes = 1400
 
+	// A backlog is paced at the estimate once the own queue is standingQueueDelay long. On a nearly full link,
+	// the reported delay therefore varies around that value without any overload, up to maxPacedQueueDelay.
+	maxPacedQueueDelay = 2 * standingQueueDelay
+
 	// Video waits when feedback is missing for restartDelay, or for emptyQueueAllowance while none has
-	// shown a queue or an overload. It is then more likely lost or delayed on its own path.
+	// shown an overload, or a queue other than the pacer's. It is then more likely lost or delayed on its own path.
 	emptyQueueAllowance = 900 * time.Millisecond
 
 	// Retransmissions may use retransmissionShare of the estimate or of twice the allocated rate,
@@ -136,7 +140,8 @@ func (c *Controller) isQueueFull(now time.Duration) bool {
 
 func (c *Controller) isFeedbackMissing(now time.Duration) bool {
 	allowance := restartDelay
-	if c.delay.queueDelay <= standingQueueDelay && c.getState(now) == stateSteady {
+	isPacedQueue := c.delay.isOwnQueue && c.delay.queueDelay < maxPacedQueueDelay
+	if (c.delay.queueDelay <= standingQueueDelay || isPacedQueue) && c.getState(now) == stateSteady {
 		allowance = emptyQueueAllowance
 	}
 	if now-c.queue.updateTime <= allowance {

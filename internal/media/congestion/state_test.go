@@ -53,6 +53,22 @@ func TestLateFeedbackStopsSendingOnlyAfterAQueue(t *testing.T) {
 	}
 }
 
+func TestLateFeedbackDoesNotStopSendingAtThePacersOwnQueue(t *testing.T) {
+	hasSendBudget := func(queueDelay, silence time.Duration, isOwnQueue bool) bool {
+		controller, now := New(0, Config{InitialKbps: 1600}), time.Duration(0)
+		controller.delay.queueDelay, controller.delay.isOwnQueue = queueDelay, isOwnQueue
+		for ; now < silence; now += 7 * time.Millisecond {
+			controller.RecordSentPacket(now, testPacketBytes)
+		}
+		return controller.GetSendBudget(now) > 0
+	}
+	const pacedQueueDelay, silence = standingQueueDelay + 5*time.Millisecond, 700 * time.Millisecond
+	require.True(t, hasSendBudget(pacedQueueDelay, silence, true))
+	require.False(t, hasSendBudget(pacedQueueDelay, silence, false), "a queue of unknown cause can be the start of a collapse")
+	require.False(t, hasSendBudget(2*standingQueueDelay, silence, true))
+	require.False(t, hasSendBudget(pacedQueueDelay, 2*emptyQueueAllowance, true))
+}
+
 func TestCollapseLastsUntilOwnOrSharedQueueHasDrained(t *testing.T) {
 	own := newTestPath(400)
 	own.controller.SetRates(1300, 1300)
