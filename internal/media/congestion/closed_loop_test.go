@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/loadtest/link"
 	"github.com/galewood-learning/galemeet/internal/media/allocation"
 	"github.com/galewood-learning/galemeet/internal/media/twcc"
@@ -165,6 +166,26 @@ func TestTokenBucketKeepsItsBoundUntilItsRateRises(t *testing.T) {
 	l.setRate(5000)
 	l.advance(t, 5*time.Second)
 	require.Equal(t, 1310, l.highestKbps)
+}
+
+// Each link rises by about 10% soon after an overload, to a rate at which the next layer fits with its margin.
+func TestLayerFollowsSmallRiseAboveTheBound(t *testing.T) {
+	lateCount := 0
+	for _, rates := range []struct{ overloadKbps, lowKbps, highKbps float64 }{{550, 580, 645}, {570, 600, 665}, {1320, 1350, 1520}} {
+		l := newClosedLoop(t, link.Config{RateKbps: 10_000, QueueDuration: 100 * time.Millisecond}, 0)
+		l.setRate(rates.overloadKbps)
+		l.advance(t, 2*time.Second)
+		l.setRate(rates.lowKbps)
+		l.advance(t, 400*time.Millisecond)
+		lowLayer := l.tiles[0].Layer
+		l.setRate(rates.highKbps)
+		if l.advance(t, 2*time.Second); l.tiles[0].Layer == lowLayer {
+			lateCount++
+		}
+		l.advance(t, 10*time.Second)
+		require.Equal(t, lowLayer+1, l.tiles[0].Layer, "at %v kbps", rates.highKbps)
+	}
+	knownbug.ExpectExcess(t, "repairs-lower-estimate", lateCount, 0, 3)
 }
 
 func TestNewTransportBehindAFullTokenBucketKeepsThePreviousEstimate(t *testing.T) {
