@@ -136,3 +136,18 @@ galemeet simulate scenarios/forwarder-crash.yaml --packets --seed 9750001 --seed
 | `keyframe-at-650-kbps` | 3 | None, but 12 of 100 other seeds fail |
 | `downshift-during-pause` | 3 | |
 | `forwarder-crash` | 2 | [13 keyframes](keyframe-limits-exceeded.md) |
+
+## Three new seeds each, on real processes
+
+Seeds 9863001 to 9863003 with `galemeet bench`, on an idle 32-vCPU AMD EPYC VM, with [the fix for lost feedback](lost-feedback-freezes-full-link.md). The assembly had 3,000 members instead of 750. The causes of the failed runs were not recorded.
+
+| Scenario | Passed |
+|---|---|
+| `provider-declines-twice` | 0 |
+| `joins-fill-line` | 3 |
+| `line-falls-back` | 3 |
+| `household-link-halves` | 0 |
+| `undeclared-assembly` | 3 |
+| `keyframe-at-650-kbps` | 2; the failed one is 9863001, whose eight runs waited 58 s for the host |
+| `downshift-during-pause` | 3 |
+| `forwarder-crash` | 3 |

@@ -143,11 +143,25 @@ No violation is traced. At 6.5 and 13, every run also misses the limits of smoot
 
 **The blank source of 9700013 did not recur**, neither here nor in the simulator. That search ran 126 seeds from 9810001 with `--packets --cpu-factor F`, where F is 20 + 8 × (seed mod 4). Its school hour had 8 classes, 8 tutorials and 3 lectures of `size: [40, 60, 100]`, `declared_size: 70` and `publisher_share: 0.04`. The speaker changed every 8 s, with 0.5 camera toggles per member and minute.
 
-Check 9 fails in 9 seeds on 8bff71d9, and in 5 on e29937d4. Freezes of over 1 s occur in 5 and 2. These counts are too small to show or exclude a regression. The five are open, and have no test:
+Check 9 fails in 9 seeds on 8bff71d9, and in 5 on e29937d4. Freezes of over 1 s occur in 5 and 2. These counts are too small to show or exclude a regression. The five were traced later:
 
-| Seed | Observation |
-|---|---|
-| 9810042, 9810061 | Several viewers of one source freeze for 5 and 8 s, most of those inspected although every picture arrives. The latter starts at a change of speaker |
-| 9810059 | A forwarder at 88% suspends two thumbnails for 3 s, with estimates above 30 Mbps |
-| 9810071 | Two tiles on wide links are suspended for 2.4 and 7.6 s, on a forwarder at 84% |
-| 9810098 | A tile on 551 kbps freezes for 1.1 s, on a forwarder at 88% |
+| Seed | Observation | Cause |
+|---|---|---|
+| 9810042, 9810061 | Several viewers of one source freeze for 5 and 8 s | The scorer: [short-turn-counts-as-freeze](short-turn-counts-as-freeze.md), which is fixed |
+| 9810059, 9810071 | Thumbnails on wide links are suspended for 2 to 8 s, on forwarders at 84 and 88% | The CPU factor of 44. A packet's send time precedes the system call of its batch, which then takes up to 33 ms. The viewers report that as a common queue of 12 to 22 ms, and their provider group limits them. At a factor of 1 the same batch takes 0.75 ms, and a group needs 15 ms. No real run is known to show it, and small fleets at factors of 44 to 120 did not, so it has no test |
+| 9810098 | A thumbnail on 551 kbps freezes for 1.1 s, on a forwarder at 88% | A new speaker's camera starts. The client requests it as the first thumbnail for 0.7 s, until the main tile changes. The link carries two tiles, so that displaces the thumbnail. Check 9 excuses that only on a forwarder that is not loaded. It has no test, and no fix was tried |
+
+**The blank source of 9700013** has the symptoms of that bug of the scorer: many viewers of one source get no picture for seconds, without a suspension, while most members are refused. So has 9610011. Their histories are gone, so that is an inference. A second real run of 9700013, with the corrected scorer (a94d8b87), had no violation, with 58% refused.
+
+**The roster of 9800001** cannot be traced without its history either. The earlier late rosters above came with saturated control cores or a host that withheld as much CPU time, so it is counted as [refused-joins-saturate-control-plane](../refused-joins.md#open).
+
+## Paired school hours
+
+Real processes on an idle 32-vCPU VM, alternating between e29937d4 and the code of 792946de.
+
+| Scale | Seeds | e29937d4 | 792946de |
+|---|---|---|---|
+| 4.5 | 9850001 to 9850006 | 5 of 6 pass; the failed run had a starved host | 6 of 6 pass |
+| 6.5 | 9850007 to 9850009 | 12 to 17% refused. 9850009 breaks check 9 for 1.2 s | 12 to 17% refused. 9850009 breaks check 9 for 0.7 s |
+
+So the suspected rise of the refusals does not show on one host. The violation is [lost-feedback-freezes-full-link](lost-feedback-freezes-full-link.md). Its four runs of 9850009, on another VM, refused 23 to 31% and had no violation.
