@@ -26,3 +26,27 @@
 ## A click on a row that is not yet rendered
 
 `page_integrity.test.js` timed out once on an idle machine, waiting for the notice of a discarded click. In 1 of 46 repetitions, the click reached the moved row itself instead of its button, and did nothing. The likely cause is `content-visibility`, which skips a reinserted row until the next frame. The test now clicks after that frame. The click's timestamp and the assertions are unchanged. A missing microphone or camera, the first guess, changed nothing.
+
+## Two video tests in one CI run
+
+`moving_screen.test.js` and the speaker's case of `video_switch.test.js` failed in one run, of which only the names were kept. Each cause below was reproduced, and is also in e29937d4 where that was run. Which of them CI met is unknown. Timeouts of both files now print the sessions' video statistics.
+
+`moving_screen.test.js` had two causes. The runs used 2 cores of a VM with about 20 to 50% steal, except the last three, which had almost none.
+
+| Cause | Change | Model | Failures before | After |
+|---|---|---|---|---|
+| [A lost update of the encoding](bugs/screen-freezes-after-smooth-video.md) | The client repeats it | No further load | 2 of 12, and 1 of 12 in e29937d4 | 0 of 16 |
+| Chromium's CPU adaptation shrinks a `motion` track, and had not restored it after 90 s. That is a proper reaction to an overload, and not the test's subject | The test disables it. Its waits and limits are unchanged | All processes pause for 0.4 s every 2.5 s | 6 of 7, with waits of 30 s | 0 of 8, on other cores |
+| | | The same, beside two busy loops | 2 of 2 | 0 of 3 |
+
+A low uplink estimate was the first guess for the second cause. `qualityLimitationReason` was `cpu`.
+
+The switch to 720p took 280 ms to detect the speaker, about 100 ms to restart the encoder, and then two keyframes that were 300 ms apart. It now takes [one keyframe](screens-and-layers.md#from-a-thumbnail-to-720p). The test also measured its own polling of cached statistics, so it now times the first picture of 720p in the page. Its limit is unchanged, and its file runs beside no other. The table has both changes together, with the medians of 5 runs per cell:
+
+| Model | Before | After |
+|---|---|---|
+| 6 idle cores | 758 to 877 ms | 493 to 540 ms |
+| 4 cores beside four busy loops | 915 to 1,000 ms, 1 failure | 562 to 708 ms |
+| 4 cores, and all processes pause for 0.3 s every second | 841 to 1,089 ms, 3 failures | 535 to 801 ms |
+
+e29937d4 failed 1 of 3 runs beside the busy loops, and none of 3 with the pauses. On 2 cores with about 50% steal, both versions mostly fail.

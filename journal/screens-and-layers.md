@@ -45,6 +45,11 @@ A reconfigured Chromium encoder sends a keyframe of its base layer, and adds the
 | Before | 1,007 to 1,069 ms from the subscription |
 | Layers that are added within 300 ms of a keyframe lift that interval | 867 to 1,052 ms from the start of speech. The request still came after 510 ms: the keyframe's announcement of one layer hid the others until the next maintenance |
 | The announcement is corrected | 746 to 824 ms from the start of speech, in 6 rounds |
+| The client raises `maxBitrate` before it adds the layers | 473 to 583 ms in 15 rounds, against 751 to 880 ms. The earlier times include up to 100 ms of polling. With that polling, the median on a loaded machine fell from 1,133 to 718 ms |
+
+Chromium's log showed why the first keyframe lacked the upper layers: the restarted encoder still had the rate of the previous `maxBitrate`. With the higher rate in place, one keyframe has all layers. For the few milliseconds between the two updates, the base layer may use that rate.
+
+The forwarder ends a keyframe before a layer that would be over 400 ms late, and the encoder's restart now counts toward that. A publisher that slow shows 360p first, and 720p with a deferred keyframe. That took 1.8 s in 1 of 15 rounds with pauses of 0.3 s every second. On 2 cores with about 50% steal, single rounds took up to 6.5 s, against 2.1 s before. A viewer whose estimate admits the layers only after the keyframe also waits for a deferred one; that was not measured.
 
 ## After an uplink limit
 
