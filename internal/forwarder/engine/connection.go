@@ -65,7 +65,8 @@ func (l *Loop) handleDatagram(datagram []byte, origin netip.AddrPort, arrivalTim
 	var isAccepted bool
 	session := l.sessions.findSession(origin)
 	if protocol := ice.ClassifyDatagram(datagram); protocol == ice.ProtocolSTUN {
-		isAccepted = l.handleBindingRequest(datagram, origin) || session != nil && session.connection.handleConsentResponse(datagram, origin)
+		isAccepted = l.handleBindingRequest(datagram, origin) ||
+			session != nil && (session.connection.handleConsentResponse(datagram, origin) || session.handleDrainConfirmation(datagram, origin))
 	} else if session != nil {
 		isAccepted = session.handleDatagram(protocol, datagram, origin, arrivalTime)
 	} else if protocol == ice.ProtocolRTCP {

@@ -127,18 +127,25 @@ func (c *connection) requestConsent(client *clientAddress, localAddress netip.Ad
 		return
 	}
 	client.nextCheckTime = l.now + consentCheckInterval
+	c.sendBindingRequest(client, client.transactionID, localAddress)
+}
+
+func (c *connection) sendBindingRequest(client *clientAddress, id ice.TransactionID, localAddress netip.Addr) {
+	s, l := c.session, c.session.loop
 	remote := ice.Credentials{UsernameFragment: client.remoteFragment, Password: c.getRemotePassword(client)}
-	l.queueDatagram(l.stunCodec.AppendConsentRequest(nil, client.transactionID, s.config.Credentials.UsernameFragment+client.restartSuffix, remote), client.address)
+	l.queueDatagram(l.stunCodec.AppendConsentRequest(nil, id, s.config.Credentials.UsernameFragment+client.restartSuffix, remote), client.address)
 	l.batch.messages[len(l.batch.messages)-1].Local = localAddress
+}
+
+func (c *connection) isBindingResponse(datagram []byte, client *clientAddress, expectedID ice.TransactionID) bool {
+	id, err := c.session.loop.stunCodec.ParseResponse(datagram, c.getRemotePassword(client))
+	return err == nil && id == expectedID
 }
 
 // handleConsentResponse reports whether datagram answers the request to origin.
 func (c *connection) handleConsentResponse(datagram []byte, origin netip.AddrPort) bool {
 	client := c.findAddress(origin)
-	if client == nil || client.hasConsent {
-		return false
-	}
-	if id, err := c.session.loop.stunCodec.ParseResponse(datagram, c.getRemotePassword(client)); err != nil || id != client.transactionID {
+	if client == nil || client.hasConsent || !c.isBindingResponse(datagram, client, client.transactionID) {
 		return false
 	}
 	if c.recordConsent(client); c.isBetterAlternative(client) {

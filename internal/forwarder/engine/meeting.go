@@ -21,6 +21,8 @@ type meeting struct {
 	loop *Loop
 	// clientBytes and relayBytes have not been added to state.Usage yet.
 	clientBytes, relayBytes uint64
+	// hasUsedRooms is true from the first state with a breakout room on.
+	hasUsedRooms bool
 
 	// Services and packets read only the fields above.
 	state    MeetingState

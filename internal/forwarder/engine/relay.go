@@ -44,6 +44,8 @@ type upstreamSubscription struct {
 	// nextSequence is the relay.Message.NextSequence that was current on the publisher's loop at statusTime, or zero.
 	nextSequence uint32
 	statusTime   time.Duration
+	// isRoomConfirmed means that the latest status names no other room than the source's. Media before that may be of a previous room.
+	isRoomConfirmed bool
 }
 
 func (l *Loop) handleRelayMessage(sender Peer, encoded []byte) {
@@ -85,6 +87,12 @@ func (s *stream) handleUpstreamMessage(sender Peer, message *relay.Message) {
 	if message.Kind == relay.KindInactive && s.isAwaitingAnswer() {
 		// Upstream may be about to learn of a new stream, so the subscription is still repeated quickly.
 		s.subscription.unansweredSince = 0
+		return
+	}
+	if message.Kind == relay.KindStatus {
+		s.subscription.isRoomConfirmed = !message.HasRoom || message.Room == s.source.room.number
+	}
+	if s.source.meeting.hasUsedRooms && !s.subscription.isRoomConfirmed && message.Kind != relay.KindInactive {
 		return
 	}
 	s.subscription.answerTime = s.getLoop().now
@@ -183,6 +191,9 @@ func (s *stream) handleSubscription(peer Peer, subscription relay.Subscription) 
 		index, s.links = len(s.links), append(s.links, link{peer: peer})
 		canReplay := hasNewerKeyframe && loop.now-start.ArrivalTime < s.log.GetMaxReplayAge() && !loop.isStarved() && loop.governor.AllowsReplays()
 		if isKeyframeInTransit || canReplay {
+			if s.source.meeting.hasUsedRooms {
+				s.sendStatus(peer)
+			}
 			s.replayKeyframe(peer, start, subscription.LayerCount-1, isKeyframeInTransit)
 			isKeyframeInTransit = true
 		}
@@ -203,6 +214,7 @@ func (s *stream) sendStatus(peer Peer) {
 	loop := s.getLoop()
 	status := &loop.relayScratch.outgoing
 	status.ClockMapping, status.NextSequence, status.NextSequenceAge = s.clockMapping, s.log.GetNextSequence(), 0
+	status.Room, status.HasRoom = s.source.room.number, s.source.meeting.hasUsedRooms
 	if s.source.isScreen && s.uplink == nil {
 		// A relayed log may lack its newest entries, so only the status of the publisher's loop proves completeness.
 		status.NextSequence, status.NextSequenceAge = s.subscription.nextSequence, loop.now-s.subscription.statusTime

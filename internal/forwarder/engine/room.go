@@ -11,6 +11,7 @@ import (
 
 // A session is bound only to sources of its own room, and slot.isInSessionRoom checks that again before each packet.
 // A relay subscription names the room, so a loop with an outdated MeetingState.Rooms gets nothing from a publisher that has moved.
+// A relay status names it too, so a subscriber can tell the backlog of a stalled relay from the media of its new subscription.
 
 // room is one loop's part of a breakout room or of the main room.
 type room struct {
@@ -41,6 +42,7 @@ func (m *meeting) ensureRoom(memberIndex uint32) *room {
 
 // applyRooms runs after a change of MeetingState.Rooms.
 func (m *meeting) applyRooms() {
+	m.hasUsedRooms = true
 	m.removeMovedSpeakers(&m.mainRoom)
 	for _, breakoutRoom := range ordered.Entries(m.breakoutRooms) {
 		m.removeMovedSpeakers(breakoutRoom)
@@ -53,6 +55,9 @@ func (m *meeting) applyRooms() {
 			session.viewing.room.sessionCount--
 			session.viewing.enterRoom(entered)
 			session.viewing.admissionTime = m.loop.now
+			if session.publishing != nil {
+				session.publishing.roomEntry = roomEntry{time: m.loop.now}
+			}
 		}
 		session.viewing.applySubscriptions()
 	}
@@ -101,7 +106,6 @@ func (s *source) setRoom(entered *room) {
 		s.detachCursors(stream.log)
 		if stream.uplink != nil {
 			stream.uplink.discardPackets()
-			stream.uplink.audio.meter.roomEntryTime = s.meeting.loop.now
 		} else {
 			stream.endSubscription()
 		}

@@ -140,7 +140,10 @@ func (r *rtcpChannel) handleRTCPPacket(packet rtcppacket.Packet) bool {
 			slot.handleKeyframeRequest(s.loop.now)
 		}
 	case rtcppacket.KindSenderReport:
-		for _, uplink := range s.getUplinks() {
+		if s.publishing == nil {
+			break
+		}
+		for _, uplink := range s.publishing.uplinks {
 			if uplink.ssrc == packet.MediaSSRC {
 				uplink.handleSenderReport(packet.GetClockMapping())
 			}

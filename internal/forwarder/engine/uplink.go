@@ -55,6 +55,7 @@ type publishing struct {
 	// outageReportTime is that of the latest reportUplinkOutage.
 	outageReportTime time.Duration
 	clock            publisherClock
+	roomEntry        roomEntry
 }
 
 // uplink is one source, or one of its simulcast encodings, as its publisher sends it.
@@ -63,6 +64,7 @@ type uplink struct {
 	stream                 *stream
 	ssrc, rtxSSRC          uint32
 	mediaWindow, rtxWindow srtp.ReplayWindow
+	videoClock             videoClock
 	// merger is nil without simulcast. With it, the uplink carries one layer.
 	merger *simulcast.Merger
 	layer  int
@@ -216,11 +218,14 @@ func (u *uplink) ingestPayload(header *rtpheader.Header, payload []byte, arrival
 		packet.Layer = packetlog.PaddingLayer
 	}
 	if u.stream.source.audio {
-		u.measureUplink(&packet)
+		sendTime := u.measureUplink(&packet)
 		u.observeAudio(&packet)
 		u.limitAudioRate(&packet)
-		u.dropAudioOfPreviousRoom(&packet)
-	} else if u.merger != nil {
+		u.dropMediaOfPreviousRoom(&packet, sendTime)
+	} else if len(payload) > 0 {
+		u.dropMediaOfPreviousRoom(&packet, u.videoClock.observePacket(u.session.loop.now, packet.Timestamp))
+	}
+	if u.merger != nil {
 		return u.mergePacket(&packet)
 	}
 	return u.stream.ingestPacket(&packet)
@@ -236,8 +241,13 @@ func (u *uplink) discardPackets() {
 
 func (u *uplink) handleSenderReport(mapping rtcppacket.ClockMapping) {
 	now := u.session.loop.now
+	clock := &u.session.publishing.clock
+	clock.observeSenderReport(now, mapping.NTPTime)
+	u.videoClock.observeSenderReport(mapping.Timestamp, clock.sendTime)
+	if u.layer > 0 {
+		return
+	}
 	u.senderReport, u.senderReportTime, u.needsReport = mapping, now, true
-	u.session.publishing.clock.observeSenderReport(now, mapping.NTPTime)
 	mapping.Timestamp += u.audio.timestampOffset
 	if u.merger != nil {
 		mapping.Timestamp += u.merger.GetTimestampOffset()

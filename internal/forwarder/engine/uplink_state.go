@@ -23,6 +23,14 @@ type publisherClock struct {
 
 func compensateDrift(step time.Duration) time.Duration { return step + step/clockDriftDivisor }
 
+// extrapolateSendTime returns the send time that follows previous by step on the publisher's clock, or now if previous is zero.
+func extrapolateSendTime(previous, step, now time.Duration) time.Duration {
+	if previous == 0 {
+		return now
+	}
+	return min(previous+compensateDrift(step), now)
+}
+
 func (c *publisherClock) observeSenderReport(now time.Duration, ntpTime uint64) {
 	step := time.Duration(float64(int64(ntpTime-c.ntpTime)) / (1 << 32) * float64(time.Second))
 	// The sources of a custom client may have unrelated clocks, and each can be set.
@@ -40,33 +48,28 @@ type uplinkMeter struct {
 	sendTime time.Duration
 	// enableTime is when the microphone was last turned on.
 	enableTime time.Duration
-	// roomEntryTime is when the publisher last changed its room while the microphone was on.
-	roomEntryTime time.Duration
 	// soundPacketCount includes those that louder speakers have displaced.
 	soundPacketCount uint32
 }
 
-// measureUplink sets the uplink state of packet. It precedes observeAudio.
+// measureUplink sets the uplink state of packet, and returns its send time. It precedes observeAudio.
 // Timestamps can stand still, as during a mute, so the latest sender report and enableTime bound the delay too.
-func (u *uplink) measureUplink(packet *packetlog.Packet) {
-	m, now := &u.audio.meter, u.session.loop.now
-	sendTime := now
-	if m.sendTime != 0 {
-		sendTime = min(m.sendTime+compensateDrift(u.audio.getTimestampStep(packet)), now)
-	}
+func (u *uplink) measureUplink(packet *packetlog.Packet) time.Duration {
+	m, p, now := &u.audio.meter, u.session.publishing, u.session.loop.now
+	sendTime := extrapolateSendTime(m.sendTime, u.audio.getTimestampStep(packet), now)
 	if u.isNewestAudio(packet) {
-		sendTime = max(sendTime, u.session.publishing.clock.sendTime, m.enableTime)
+		if sendTime = max(sendTime, p.clock.sendTime); p.roomEntry.isAudioDrained {
+			sendTime = max(sendTime, p.roomEntry.time)
+		}
+		// A backlog from the previous room can outlast a mute.
+		if !p.hasPrecededRoomEntry(sendTime) {
+			sendTime = max(sendTime, m.enableTime)
+		}
 		if m.sendTime = sendTime; u.stream.isForwarded && speaker.IsSound(packet.AudioLevel) {
 			m.soundPacketCount++
 		}
 	}
 	soundStep := m.soundPacketCount/rtpheader.SoundStepPacketCount%rtpheader.MaxSoundStep + 1
 	packet.SetUplinkState(rtpheader.MakeUplinkState(now-sendTime, uint8(soundStep)))
-}
-
-// dropAudioOfPreviousRoom empties a packet that a stalled uplink delivers after its publisher has changed the room.
-func (u *uplink) dropAudioOfPreviousRoom(packet *packetlog.Packet) {
-	if u.session.loop.now-packet.GetUplinkState().GetDelay() < u.audio.meter.roomEntryTime {
-		packet.Payload = nil
-	}
+	return sendTime
 }

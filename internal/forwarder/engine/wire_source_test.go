@@ -41,7 +41,7 @@ type wireSource struct {
 	interval, nextTime                     time.Duration
 	// With announcesLayers, delta pictures have a scalability structure too.
 	isKSVC, announcesLayers bool
-	// clockDelay is the time for which the audio timestamps have stood still.
+	// clockDelay is the time for which the timestamps have stood still.
 	clockDelay time.Duration
 	// frameBytes has the payload size of each layer's frame.
 	frameBytes []int
@@ -132,7 +132,7 @@ func (s *wireSource) sendFrame() {
 				descriptor.SpatialLayerCount = uint8(len(s.frameBytes))
 			}
 			header := rtpheader.Header{
-				SSRC: encoding.ssrc, PayloadType: s.client.getUplinkPayloadType(wireVP9Type), Timestamp: uint32(now.Milliseconds()*90) + uint32(encodingIndex)<<30,
+				SSRC: encoding.ssrc, PayloadType: s.client.getUplinkPayloadType(wireVP9Type), Timestamp: s.getVideoTimestamp(encodingIndex),
 				Marker: stamp.IsLast && (len(s.encodings) > 1 || layer == len(s.frameBytes)-1),
 			}
 			payload := descriptor.Append(nil)
@@ -147,6 +147,10 @@ func (s *wireSource) sendFrame() {
 			s.sendPacket(packet, false)
 		}
 	}
+}
+
+func (s *wireSource) getVideoTimestamp(encodingIndex int) uint32 {
+	return uint32((s.client.meeting.now-s.clockDelay).Milliseconds()*90) + uint32(encodingIndex)<<30
 }
 
 func (s *wireSource) sendPacket(packet wirePacket, isRepair bool) {

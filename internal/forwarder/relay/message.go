@@ -99,7 +99,10 @@ type Message struct {
 	// It is zero if the sender does not know it.
 	NextSequence    uint32
 	NextSequenceAge time.Duration
-	Sequences       []uint32
+	// Room, in KindStatus, is that of the media which follows. HasRoom is false before a meeting's first breakout room, and from an older forwarder.
+	Room      uint8
+	HasRoom   bool
+	Sequences []uint32
 }
 
 // Append encodes the message. A packet's ArrivalTime travels as its age at now.
@@ -133,6 +136,9 @@ func (m *Message) Append(buffer []byte, now time.Duration) []byte {
 	case KindStatus:
 		buffer = order.AppendUint32(order.AppendUint64(buffer, m.ClockMapping.NTPTime), m.ClockMapping.Timestamp)
 		buffer = order.AppendUint64(order.AppendUint32(buffer, m.NextSequence), uint64(m.NextSequenceAge))
+		if m.HasRoom {
+			buffer = append(buffer, m.Room)
+		}
 	case KindRepair:
 		for _, sequence := range m.Sequences {
 			buffer = order.AppendUint32(buffer, sequence)
@@ -179,6 +185,9 @@ func (m *Message) Parse(encoded []byte, now time.Duration) error {
 	case m.Kind == KindStatus && len(body) >= statusBytes:
 		m.ClockMapping = rtcppacket.ClockMapping{NTPTime: order.Uint64(body), Timestamp: order.Uint32(body[8:])}
 		m.NextSequence, m.NextSequenceAge = order.Uint32(body[12:]), time.Duration(order.Uint64(body[16:]))
+		if m.Room, m.HasRoom = 0, len(body) > statusBytes; m.HasRoom {
+			m.Room = body[statusBytes]
+		}
 	case m.Kind == KindRepair && len(body) <= 4*MaxRepairCount:
 		for m.Sequences = m.Sequences[:0]; len(body) >= 4; body = body[4:] {
 			m.Sequences = append(m.Sequences, order.Uint32(body))

@@ -22,6 +22,8 @@ var testMessages = []Message{
 	{Kind: KindSubscribe, Subscription: Subscription{1, keyframe.PriorityNone, 9, time.Second, 7}},
 	{Kind: KindStatus, ClockMapping: rtcppacket.ClockMapping{NTPTime: 1 << 40, Timestamp: 3}},
 	{Kind: KindStatus, NextSequence: 70000, NextSequenceAge: 200 * time.Millisecond},
+	{Kind: KindStatus, HasRoom: true},
+	{Kind: KindStatus, HasRoom: true, Room: 7},
 	{Kind: KindRepair, Sequences: []uint32{1, 70000}},
 }
 
