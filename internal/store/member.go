@@ -84,7 +84,8 @@ func LaunchMember(options MemberOptions) (*Member, error) {
 	deadline, err := newElectionDeadline(etcd.Server)
 	installer, installerErr := newBackendInstaller(etcd.Server, reads)
 	if err = errors.Join(err, installerErr); err == nil {
-		err = errors.Join(enableStreamTimeout(etcd.Server, deadline), installSnapshotTransport(etcd.Server, options.BuildSnapshot))
+		receiver := newProbeLimiter(deadline, deadline.node.Status, time.Duration(config.TickMs)*time.Millisecond)
+		err = errors.Join(enableStreamTimeout(etcd.Server, receiver), installSnapshotTransport(etcd.Server, options.BuildSnapshot))
 	}
 	if err != nil {
 		member.Close()
