@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"sync/atomic"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -19,6 +20,8 @@ type firstStartClaim struct {
 	shardNumber int
 	// processID is the value of the key, so that a repeated write has the result of the first.
 	processID string
+	// idleClient is nil, or the client of the last call of runOnGlobalGroup, which has succeeded.
+	idleClient atomic.Pointer[store.Client]
 }
 
 func newFirstStartClaim(environment *node.Environment, shardNumber int) *firstStartClaim {
@@ -46,19 +49,33 @@ func (c *firstStartClaim) acquireClaim(ctx context.Context, global *store.Client
 	return string(entry.Value) == c.processID, nil
 }
 
-// runOnGlobalGroup calls run with a client of the global group, and bounds it by statusTimeout.
-func (c *firstStartClaim) runOnGlobalGroup(ctx context.Context, run func(ctx context.Context, global *store.Client) error) error {
-	global, err := store.NewClusterClient(c.environment)
-	if err != nil {
-		return err
+// runOnGlobalGroup calls run with a client of the global group, and bounds it by statusTimeout. It keeps the client
+// after a success, because a new one starts with the first member, and waits for its request timeout if that is silent.
+func (c *firstStartClaim) runOnGlobalGroup(ctx context.Context, run func(ctx context.Context, global *store.Client) error) (err error) {
+	global := c.idleClient.Swap(nil)
+	if global == nil {
+		if global, err = store.NewClusterClient(c.environment); err != nil {
+			return err
+		}
 	}
-	defer global.Close()
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	if err = run(ctx, global); err != nil && ctx.Err() != nil {
+	if err = run(ctx, global); err == nil {
+		c.replaceIdleClient(global)
+		return nil
+	}
+	defer global.Close()
+	if ctx.Err() != nil {
 		return fmt.Errorf("a shard member without a log needs the global controllers: %w", err)
 	}
 	return err
+}
+
+// replaceIdleClient closes the idle client. next may be nil.
+func (c *firstStartClaim) replaceIdleClient(next *store.Client) {
+	if previous := c.idleClient.Swap(next); previous != nil {
+		_ = previous.Close() // It has no request in flight.
+	}
 }
 
 // commitIf runs operations if guards hold. It does not report whether they held, because it repeats an attempt with an unknown outcome.

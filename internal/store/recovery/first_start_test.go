@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"context"
+	"io"
 	"log/slog"
 	"net/netip"
 	"os"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/node"
+	"github.com/galewood-learning/galemeet/internal/node/nodetest"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
@@ -80,4 +83,23 @@ func TestNewShardStartsWithoutItsThirdMember(t *testing.T) {
 	defer closePeers()
 	_, err = second.prepareDirectory(s.ctx, peers)
 	require.ErrorContains(t, err, "bootstrap needs all 3")
+}
+
+func TestShardMemberKeepsItsGlobalClientUntilAFailure(t *testing.T) {
+	identity := node.Identity{Role: pki.RoleOperator, Name: "operator"}
+	environment, err := node.NewEnvironment(identity, nodetest.NewCluster(t, 3, "north"), nil, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer environment.Close()
+	claim := newFirstStartClaim(environment, 1)
+	defer claim.replaceIdleClient(nil)
+	getClient := func(result error) (client *store.Client) {
+		require.ErrorIs(t, claim.runOnGlobalGroup(t.Context(), func(_ context.Context, global *store.Client) error {
+			client = global
+			return result
+		}), result)
+		return client
+	}
+	first := getClient(nil)
+	require.Same(t, first, getClient(io.EOF))
+	require.NotSame(t, first, getClient(nil))
 }

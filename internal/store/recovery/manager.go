@@ -163,6 +163,7 @@ func (m *Manager) StartMember(ctx context.Context) (*store.Member, error) {
 	defer func() { closePeers() }()
 	if m.firstStart != nil {
 		defer m.startAdditionRetries(ctx)()
+		defer m.firstStart.replaceIdleClient(nil)
 	}
 	for {
 		if current := listPeers(m.configured.GlobalControllers, m.directory.readRecordedPeers(), m.options.Name); !slices.Equal(current, dialed) {
@@ -277,6 +278,9 @@ func (m *Manager) Close() {
 	}
 	if m.stopEmulation != nil {
 		m.stopEmulation()
+	}
+	if m.firstStart != nil {
+		m.firstStart.replaceIdleClient(nil)
 	}
 	m.releasePortsLocked()
 	m.member, m.stopEmulation, m.isClosed = nil, nil, true

@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/node"
 	"github.com/galewood-learning/galemeet/internal/sharding"
@@ -40,7 +42,12 @@ func (s seedSource) readMovedKeys(ctx context.Context, environment *node.Environ
 		return moved, err
 	}
 	defer closePeers()
-	err = tryEachSource(environment.Logger, "copy from", peers, func(source peer) error {
+	return copyMovedKeys(ctx, environment.Logger, peers, addedNumber, databasePath)
+}
+
+// copyMovedKeys is readMovedKeys from the first of peers whose export succeeds.
+func copyMovedKeys(ctx context.Context, logger *slog.Logger, peers []peer, addedNumber int, databasePath string) (moved movedKeys, err error) {
+	err = tryEachSource(logger, "copy from", preferRespondingPeer(ctx, peers), func(source peer) error {
 		export := func(send sendFunc) error { return receiveExport(ctx, source.client, true, send) }
 		return viewExport(ctx, databasePath, export, func(view checkpoint.View) (err error) {
 			moved, err = selectMovedKeys(view, addedNumber)
@@ -48,6 +55,18 @@ func (s seedSource) readMovedKeys(ctx context.Context, environment *node.Environ
 		})
 	})
 	return moved, err
+}
+
+// preferRespondingPeer returns peers, with the one that first reports a leader at index 0. The moving meetings
+// would otherwise wait for the timeout of a silent member.
+func preferRespondingPeer(ctx context.Context, peers []peer) []peer {
+	for _, status := range collectStatuses(ctx, peers, &clusterpb.GetLogStatusRequest{}) {
+		if status.hasLeader {
+			others := slices.DeleteFunc(slices.Clone(peers), func(other peer) bool { return other.name == status.name })
+			return slices.Insert(others, 0, findPeer(peers, status.name))
+		}
+	}
+	return peers
 }
 
 func selectMovedKeys(view checkpoint.View, addedNumber int) (moved movedKeys, _ error) {

@@ -1,12 +1,20 @@
 package recovery
 
 import (
+	"context"
+	"errors"
+	"log/slog"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
+	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/node/nodetest"
 	"github.com/galewood-learning/galemeet/internal/store"
@@ -35,4 +43,40 @@ func TestSeedAvoidsSourceMembersWithFlippedBit(t *testing.T) {
 	require.Equal(t, store.NewVersion(store.FirstGeneration, recordRevision+1), seed.version)
 	require.Equal(t, []any{movedKey, movedValue, revision}, []any{string(seed.pairs[0].Key), string(seed.pairs[0].Value), seed.pairs[0].ModRevision})
 	require.Equal(t, store.ShardOriginKey, string(seed.pairs[1].Key))
+}
+
+// delayedSource reports a leader after statusDelay, and fails each export after a call of recordExport.
+type delayedSource struct {
+	clusterpb.StoreRecoveryClient
+	statusDelay  time.Duration
+	recordExport func()
+}
+
+func (s delayedSource) GetLogStatus(ctx context.Context, _ *clusterpb.GetLogStatusRequest, _ ...grpc.CallOption) (*clusterpb.GetLogStatusResponse, error) {
+	clock.Sleep(ctx, s.statusDelay)
+	return &clusterpb.GetLogStatusResponse{Running: true, HasLeader: true}, ctx.Err()
+}
+
+func (s delayedSource) ExportState(context.Context, *clusterpb.ExportStateRequest, ...grpc.CallOption) (clusterpb.StoreRecovery_ExportStateClient, error) {
+	s.recordExport()
+	return nil, errors.New("the export is refused")
+}
+
+func TestSeedStartsWithSourceMemberThatAnswersFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var peers []peer
+		var exportedNames []string
+		addPeer := func(name string, statusDelay time.Duration) {
+			recordExport := func() { exportedNames = append(exportedNames, name) }
+			peers = append(peers, peer{name: name, client: delayedSource{statusDelay: statusDelay, recordExport: recordExport}})
+		}
+		addPeer("silent", time.Hour)
+		addPeer("remote", 80*time.Millisecond)
+		addPeer("local", time.Millisecond)
+		startTime := time.Now()
+		_, err := copyMovedKeys(t.Context(), slog.New(slog.DiscardHandler), peers, 1, filepath.Join(t.TempDir(), "database"))
+		require.ErrorIs(t, err, errExportFailed)
+		require.Equal(t, []string{"local", "silent", "remote"}, exportedNames)
+		require.Equal(t, time.Millisecond, time.Since(startTime))
+	})
 }
