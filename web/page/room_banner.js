@@ -12,6 +12,8 @@ export class RoomBanner {
   /** @type {number | undefined} */
   #announcedRoom;
   #wasSharing = false;
+  /** True from the SDK's stop of the microphone until the next render. After a restore, the roster shows that stop later than the move. */
+  #isMicrophoneUnpublished = false;
   #lastRemainingMs = 0;
   #timer = 0;
   #session;
@@ -23,6 +25,9 @@ export class RoomBanner {
   constructor(session, showRooms) {
     this.#session = session;
     handleClick('#show-rooms', showRooms);
+    session.addEventListener('unpublished', (event) => {
+      if (/** @type {CustomEvent<string>} */ (event).detail === 'microphone') this.#isMicrophoneUnpublished = true;
+    });
   }
 
   render() {
@@ -34,8 +39,9 @@ export class RoomBanner {
     const unassignedCount = self.role === 'teacher' && room !== 0 ? members.filter((member) => !member.room && member.role === 'student').length : 0;
     setVisible('#main-room-count', unassignedCount > 0);
     setText('#main-room-count', translate('Students in the main room: {count}', { count: unassignedCount }));
-    if (room !== (this.#announcedRoom ?? room)) showNotice(describeMove(room, hasMicrophoneOn(self), this.#wasSharing));
+    if (room !== (this.#announcedRoom ?? room)) showNotice(describeMove(room, hasMicrophoneOn(self) && !this.#isMicrophoneUnpublished, this.#wasSharing));
     [this.#announcedRoom, this.#wasSharing] = [room, Boolean(self.screen)];
+    this.#isMicrophoneUnpublished = false;
     this.#renderTimer();
   }
 

@@ -48,6 +48,9 @@ test('the page and the roster agree after a restore of the store', async (contex
     const restoreMainRoom = site.createBackup();
     await teacher.evaluate(() => session.moderate('open_rooms', { rooms: { count: 1, groups: [['student']] } }).then(() => session.enterRoom(1)));
     await teacher.waitForFunction(() => session.room === 1 && session.self.microphone);
+    await teacher.$eval('#notice', (notice) => new MutationObserver(() => {
+      if (notice.textContent.includes('back in the main room')) globalThis.moveNotice = notice.textContent;
+    }).observe(notice, { childList: true, characterData: true, subtree: true }));
     await restoreMainRoom();
     await teacher.waitForFunction(() => session.state === 'joined' && session.self && session.room === 0);
     const state = await teacher.evaluate(async () => {
@@ -55,5 +58,7 @@ test('the page and the roster agree after a restore of the store', async (contex
       return [session.self.microphone ?? false, session.self.camera, document.querySelector('#microphone').ariaPressed];
     });
     assert.deepEqual(state, [false, true, 'false']);
+    const moveNotice = await teacher.waitForFunction(() => globalThis.moveNotice, { polling: 100 });
+    assert.equal(await moveNotice.jsonValue(), 'You are back in the main room. Your microphone is off.');
   });
 });
