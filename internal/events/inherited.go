@@ -52,7 +52,8 @@ func parseWatermarks(value string) (watermarks map[string]Watermark, _ error) {
 	return watermarks, err
 }
 
-// EncodeErasures returns, by key, the records of s.Erasures for the global outbox in generation.
+// EncodeErasures returns, by key, the records of s.Erasures for the global outbox in generation. They sort before the key of any commit: after a
+// clock has gone back, an erasure can tell a later session from an earlier one only by its event, and not by its stored row.
 func (s DatabaseSummary) EncodeErasures(generation uint64) (map[string]string, error) {
 	records := map[string]string{}
 	for chunk := range slices.Chunk(s.Erasures, maxRecordErasureCount) {
@@ -64,7 +65,7 @@ func (s DatabaseSummary) EncodeErasures(generation uint64) (map[string]string, e
 		if err != nil {
 			return nil, err
 		}
-		records[formatKey("~erasure-"+rand.Text(), store.NewVersion(generation, 0))] = value
+		records[formatKey("!erasure-"+rand.Text(), store.NewVersion(generation, 0))] = value
 	}
 	return records, nil
 }

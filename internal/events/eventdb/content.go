@@ -19,8 +19,8 @@ type Content struct {
 	generationIDs map[string]map[uint64]string
 	// gapActions has the audit actions of the periods whose events are missing in spite of Positions.
 	gapActions []string
-	// lastUnixMs is the time of the last insertion.
-	lastUnixMs int64
+	// lastUnixMs is the time of the last insertion, and reachedUnixMs is that limited by Cursor.PeakUnixMs.
+	lastUnixMs, reachedUnixMs int64
 }
 
 // ReadContent changes nothing, unlike ReadDatabaseID.
@@ -33,12 +33,13 @@ func (t *Tables) ReadContent(ctx context.Context) (Content, error) {
 		content.Positions[cursor.OutboxID] = cursor.Inserted.Position
 		content.generationIDs[cursor.OutboxID] = cursor.GenerationIDs
 		content.lastUnixMs = max(content.lastUnixMs, cursor.Inserted.UnixMs)
+		content.reachedUnixMs = max(content.reachedUnixMs, min(cursor.Inserted.UnixMs, cmp.Or(cursor.PeakUnixMs, cursor.Inserted.UnixMs)))
 	}
 	return content, cmp.Or(err, listErr, gapErr)
 }
 
-// GetLastUnixMs returns the time of the last insertion, or 0.
-func (c Content) GetLastUnixMs() int64 { return c.lastUnixMs }
+// GetLastUnixMs returns the time of the last insertion as far as its store had reached it, or 0.
+func (c Content) GetLastUnixMs() int64 { return c.reachedUnixMs }
 
 // Contains reports whether c has every event of other.
 func (c Content) Contains(other Content) bool {

@@ -23,6 +23,8 @@ type Cursor struct {
 	ReconciledGeneration uint64 `json:"reconciled_generation"`
 	// CompleteUnixMs precedes every event that the database lacks. During a catch-up it is long before Inserted.UnixMs.
 	CompleteUnixMs int64 `json:"complete_unix_ms,omitempty"`
+	// PeakUnixMs is the store's peak time at the last insertion, or 0. Unlike Inserted.UnixMs, it does not follow a fast clock at once.
+	PeakUnixMs int64 `json:"peak_unix_ms,omitempty"`
 	// GenerationID is the store.Generation.ID of the last insertion.
 	GenerationID string `json:"generation_id,omitempty"`
 	// GenerationIDs has the values of GenerationID by their numbers, which restores on empty hosts can repeat. It may lack the early ones.

@@ -179,9 +179,9 @@ func (c *copier) insertBatch(ctx context.Context, batch *eventdb.Batch) error {
 	return c.queue.insertBatch(ctx, c, batch)
 }
 
-// stampCursor prepares the cursor for an insertion at clusterTime.
-func (c *copier) stampCursor(clusterTime time.Time) {
-	c.cursor.Inserted.UnixMs = clusterTime.UnixMilli()
+// stampCursor prepares the cursor for an insertion at clusterTime. peakTime is that of the store, or zero.
+func (c *copier) stampCursor(clusterTime, peakTime time.Time) {
+	c.cursor.Inserted.UnixMs, c.cursor.PeakUnixMs = clusterTime.UnixMilli(), max(0, peakTime.UnixMilli())
 	if barrier := c.lastBarrier.Load(); barrier != nil && c.cursor.Inserted.Position.Contains(barrier.version) {
 		c.cursor.CompleteUnixMs = min(barrier.unixMs, c.cursor.Inserted.UnixMs)
 	}

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -8,11 +9,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/database/databasetest"
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/events/eventstest"
 	"github.com/galewood-learning/galemeet/internal/roster"
+	"github.com/galewood-learning/galemeet/internal/store"
 )
 
 // recordSummary does what a restore or bootstrap with generation 2 does.
@@ -107,4 +110,46 @@ func TestFailoverThatLosesEventsOfDroppedShardReportsGap(t *testing.T) {
 	f = f.copyAndReconnect(t, server, standbyDirectory, server.GetDataDirectory())
 	eventstest.StartWorker(t, f.Run)
 	require.Len(t, f.listFleetActions(eventdb.ActionGap), 1)
+}
+
+// The replaced store's clock was ahead, so only the generation shows that the second session follows the erasure.
+func TestRefillKeepsSessionThatFollowsInheritedErasure(t *testing.T) {
+	t.Parallel()
+	f, fastUnixMs := newFixture(t, &config.Cluster{Directory: t.TempDir()}), time.Now().AddDate(0, 0, 1).UnixMilli()
+	const fastRevision = 1 << 30
+	eventstest.CommitEvents(t, f.client, "earlier", eventstest.NewSession(1, "ada", time.UnixMilli(fastUnixMs), time.Hour)...)
+	f.replaceGeneration(2)
+	require.NoError(t, f.outbox.RecordInherited(t.Context(), 2, events.DatabaseSummary{
+		Watermarks: map[string]events.Watermark{"lost": {Position: events.Position{1: fastRevision + 1}}},
+		Erasures: []events.StoredEvent{{
+			RosterKey: events.FleetID, RosterVersion: store.NewVersion(1, fastRevision+1),
+			Event:   roster.Event{Kind: events.KindChanged, Detail: eventdb.ActionErase, ParticipantID: "ada", UnixMs: fastUnixMs},
+			Erasure: &events.ErasureScope{Versions: []uint64{store.NewVersion(1, fastRevision)}, UntilUnixMs: fastUnixMs},
+		}},
+	}))
+	// These fill the first batch.
+	committed := eventstest.NewSession(1, "ada", time.Now(), time.Hour)
+	for index := range minBatchEventCount {
+		committed = append(committed, eventstest.NewSession(1, strconv.Itoa(index), time.Now(), time.Hour)...)
+	}
+	eventstest.ApplyOperations(t, f.client, eventstest.NewPut(t, 2, "later", committed...))
+	eventstest.StartWorker(t, f.Run)
+	f.waitUntilCurrent()
+	sessions, err := f.tables.ListSessions(t.Context(), eventdb.Filter{ParticipantID: "ada"}, nil, 10)
+	require.NoError(t, err)
+	require.Len(t, sessions, 1)
+	require.Equal(t, "later", sessions[0].MeetingID)
+}
+
+// The controllers limit their reports after a start with a fast clock, but the insertions have that clock's time.
+func TestLastTimeOfHistoryIsLimitedByTheStorePeak(t *testing.T) {
+	t.Parallel()
+	f, reportedTime := newFixture(t, &config.Cluster{Directory: t.TempDir()}), time.Now().AddDate(0, 0, -100)
+	require.NoError(t, f.client.ReportClock(t.Context(), "global-1", reportedTime))
+	eventstest.StartWorker(t, f.Run)
+	f.commitSession("ada")
+	f.requireHistory(2, "ada left")
+	content, err := f.tables.ReadContent(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, reportedTime.UnixMilli(), content.GetLastUnixMs())
 }

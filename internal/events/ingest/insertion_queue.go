@@ -123,7 +123,7 @@ func (q *insertionQueue) insertGroup(ctx context.Context, group []*queuedBatch) 
 	}
 	insertions, eventCount := make([]eventdb.Insertion, len(group)), 0
 	for index, member := range group {
-		member.copier.stampCursor(q.clusterTime)
+		member.copier.stampCursor(q.clusterTime, q.peakTime)
 		insertions[index] = eventdb.Insertion{Cursor: &member.copier.cursor, Batch: member.batch, PeakUnixMs: q.peakTime.UnixMilli()}
 		eventCount += member.batch.CountEvents()
 	}
