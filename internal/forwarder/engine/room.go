@@ -55,8 +55,8 @@ func (m *meeting) applyRooms() {
 			session.viewing.room.sessionCount--
 			session.viewing.enterRoom(entered)
 			session.viewing.admissionTime = m.loop.now
-			if session.publishing != nil {
-				session.publishing.roomEntry = roomEntry{time: m.loop.now}
+			for _, uplink := range session.getUplinks() {
+				uplink.startBacklogCutoff()
 			}
 		}
 		session.viewing.applySubscriptions()

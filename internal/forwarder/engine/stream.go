@@ -86,6 +86,7 @@ func (s *stream) updateForwarding() {
 		s.isForwarded, s.links = isForwarded, nil
 		if isForwarded && s.uplink != nil {
 			s.uplink.discardPackets()
+			s.uplink.cutOffMutedBacklog()
 			s.uplink.audio.meter.enableTime = s.getLoop().now
 		}
 		if isForwarded {

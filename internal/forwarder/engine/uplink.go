@@ -55,7 +55,6 @@ type publishing struct {
 	// outageReportTime is that of the latest reportUplinkOutage.
 	outageReportTime time.Duration
 	clock            publisherClock
-	roomEntry        roomEntry
 }
 
 // uplink is one source, or one of its simulcast encodings, as its publisher sends it.
@@ -65,6 +64,9 @@ type uplink struct {
 	ssrc, rtxSSRC          uint32
 	mediaWindow, rtxWindow srtp.ReplayWindow
 	videoClock             videoClock
+	// cutoff and mutedFrameCount of the smallest encoding apply to all encodings.
+	cutoff          backlogCutoff
+	mutedFrameCount uint32
 	// merger is nil without simulcast. With it, the uplink carries one layer.
 	merger *simulcast.Merger
 	layer  int
@@ -221,9 +223,9 @@ func (u *uplink) ingestPayload(header *rtpheader.Header, payload []byte, arrival
 		sendTime := u.measureUplink(&packet)
 		u.observeAudio(&packet)
 		u.limitAudioRate(&packet)
-		u.dropMediaOfPreviousRoom(&packet, sendTime)
+		u.applyBacklogCutoff(&packet, sendTime)
 	} else if len(payload) > 0 {
-		u.dropMediaOfPreviousRoom(&packet, u.videoClock.observePacket(u.session.loop.now, packet.Timestamp))
+		u.applyBacklogCutoff(&packet, u.videoClock.observePacket(u.session.loop.now, packet.Timestamp))
 	}
 	if u.merger != nil {
 		return u.mergePacket(&packet)

@@ -55,14 +55,14 @@ type uplinkMeter struct {
 // measureUplink sets the uplink state of packet, and returns its send time. It precedes observeAudio.
 // Timestamps can stand still, as during a mute, so the latest sender report and enableTime bound the delay too.
 func (u *uplink) measureUplink(packet *packetlog.Packet) time.Duration {
-	m, p, now := &u.audio.meter, u.session.publishing, u.session.loop.now
+	m, now := &u.audio.meter, u.session.loop.now
 	sendTime := extrapolateSendTime(m.sendTime, u.audio.getTimestampStep(packet), now)
 	if u.isNewestAudio(packet) {
-		if sendTime = max(sendTime, p.clock.sendTime); p.roomEntry.isAudioDrained {
-			sendTime = max(sendTime, p.roomEntry.time)
+		if sendTime = max(sendTime, u.session.publishing.clock.sendTime); u.cutoff.isAudioDrained {
+			sendTime = max(sendTime, u.cutoff.time)
 		}
-		// A backlog from the previous room can outlast a mute.
-		if !p.hasPrecededRoomEntry(sendTime) {
+		// enableTime would hide the age of a backlog from before the cutoff.
+		if !u.cutoff.excludesSendTime(now, sendTime) {
 			sendTime = max(sendTime, m.enableTime)
 		}
 		if m.sendTime = sendTime; u.stream.isForwarded && speaker.IsSound(packet.AudioLevel) {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/media/rtcppacket"
 	"github.com/galewood-learning/galemeet/internal/transport/ice"
 )
@@ -50,15 +51,15 @@ func (s *wireSource) reportVideoClock() {
 	m.scheduleTask(time.Second, s.reportVideoClock)
 }
 
-// requireFirstCaptureWithin requires that each viewer's first packet of source was captured within maxLoss from moveTime.
-func requireFirstCaptureWithin(t *testing.T, source *wireSource, moveTime, maxLoss time.Duration, viewers ...*wireClient) {
+// requireFirstCaptureWithin requires that each viewer's first packet of source was captured within maxLoss from startTime.
+func requireFirstCaptureWithin(t *testing.T, source *wireSource, startTime, maxLoss time.Duration, viewers ...*wireClient) {
 	t.Helper()
 	for _, viewer := range viewers {
 		stamps := viewer.stampsBySource[source.id]
 		require.NotEmpty(t, stamps)
 		// The estimate includes the uplink's latency and the compensation of drift.
-		require.GreaterOrEqual(t, stamps[0].CaptureTime-moveTime, -audioFrameDuration)
-		require.LessOrEqual(t, stamps[0].CaptureTime-moveTime, maxLoss)
+		require.GreaterOrEqual(t, stamps[0].CaptureTime-startTime, -audioFrameDuration, "the backlog is forwarded")
+		require.LessOrEqual(t, stamps[0].CaptureTime-startTime, maxLoss)
 	}
 }
 
@@ -113,6 +114,55 @@ func TestAudioBacklogStaysInItsRoomAcrossMute(t *testing.T) {
 	}
 }
 
+// checkBacklogOfMute turns source off, while it keeps sending. Its uplink stalls from stallDelay after that until after the unmute.
+func checkBacklogOfMute(t *testing.T, source *wireSource, addViewer func(int) *wireClient, stallDelay time.Duration) {
+	m := source.client.meeting
+	m.advanceTime(time.Second)
+	source.setEnabled(false)
+	viewers := []*wireClient{addViewer(0), addViewer(1)}
+	m.advanceTime(stallDelay)
+	source.stallUplink(3*time.Second, 2)
+	m.advanceTime(1500 * time.Millisecond)
+	source.needsKeyframe = !source.isAudio
+	m.advanceTime(500 * time.Millisecond)
+	unmuteTime := m.now
+	source.setEnabled(true)
+	m.advanceTime(8 * time.Second)
+	requireFirstCaptureWithin(t, source, unmuteTime, 3*time.Second, viewers...)
+}
+
+func TestBacklogOfMuteIsNotForwardedAfterUnmute(t *testing.T) {
+	runForEachSourceKind(t, func(t *testing.T, _ *wireMeeting, source *wireSource, addViewer func(int) *wireClient) {
+		checkBacklogOfMute(t, source, addViewer, (minMutedFrameCount+1)*source.interval)
+	})
+}
+
+func TestBacklogOfMuteWithinStallIsNotForwarded(t *testing.T) {
+	knownbug.ExpectFailure(t, "backlog-leaks-muted-speech", "the backlog is forwarded", func(t *testing.T) {
+		m := newWireMeeting(t, 1)
+		checkBacklogOfMute(t, m.addPublisher(signaling.SourceMicrophone, 1), func(loopIndex int) *wireClient { return m.addViewer(loopIndex, 0) }, 0)
+	})
+}
+
+func TestUnmuteAfterPausedTimestampsLosesNoSpeech(t *testing.T) {
+	m := newWireMeeting(t, 1)
+	microphone := m.addPublisher(signaling.SourceMicrophone, 1)
+	microphone.answerBindingRequests()
+	microphone.client.downlinkDelay = 200 * time.Millisecond
+	m.advanceTime(time.Second)
+	microphone.isPaused, microphone.clockDelay = true, 2*time.Second
+	microphone.setEnabled(false)
+	listener := m.addViewer(0, 0)
+	m.advanceTime(2 * time.Second)
+	// A browser sends before the commit of its unmute.
+	microphone.isPaused = false
+	m.advanceTime(200 * time.Millisecond)
+	unmuteTime := m.now
+	microphone.setEnabled(true)
+	m.advanceTime(time.Second)
+	requireFirstCaptureWithin(t, microphone, unmuteTime, audioFrameDuration, listener)
+}
+
 func TestMoveAfterTimestampStepLosesLittleMedia(t *testing.T) {
 	for _, step := range []time.Duration{-time.Minute, time.Minute} {
 		t.Run(step.String(), func(t *testing.T) {
@@ -145,8 +195,8 @@ func TestDroppingEndsWithoutSenderReportsAndResponses(t *testing.T) {
 		source.clockDelay = time.Minute
 		moveTime := m.now
 		m.moveToRoom(0, source.client)
-		m.advanceTime(roomBacklogTimeout + 2*time.Second)
-		requireFirstCaptureWithin(t, source, moveTime, roomBacklogTimeout+time.Second, viewer)
+		m.advanceTime(backlogCutoffTimeout + 2*time.Second)
+		requireFirstCaptureWithin(t, source, moveTime, backlogCutoffTimeout+time.Second, viewer)
 	})
 }
 
