@@ -19,6 +19,6 @@ On real processes under load, the standby was promoted between `restore` and the
 
 **Cost of the second fix.** Three more queries per `restore` or `bootstrap`, one more store read per term, and one more query per batch with an erasure, which skips those that are applied; not measured. The store has the erased participants' IDs for 5 more minutes.
 
-**Open.** If the failover precedes the command, or the command cannot read the primary, neither the backup nor the database has a trace of the lost events. The command logs a warning in the second case. The model tester `operator-10` saw the first once, with a bootstrap 2 s after a failover. Only the replaced store could have one, and a restore must work without it. Its outbox cannot replace the primary's position either: it is always ahead of that, so each restore of a busy cluster would report a gap and block the teachers' downloads.
+**Open.** If the failover precedes the command, or the command cannot read the primary, neither the backup nor the database has a trace of the lost events. The command logs a warning in the second case. The model tester `operator-10` saw the first once, with a bootstrap 2 s after a failover. The model tester `verify-history` repeated it on an idle cluster, where only the barrier of each minute detects a failover. The loss of the store 0, 2 or 20 s after the promotion lost 10 sessions and an erasure. After 70 s, or after one read of the history, it lost nothing. Only the replaced store could have one, and a restore must work without it. Its outbox cannot replace the primary's position either: it is always ahead of that, so each restore of a busy cluster would report a gap and block the teachers' downloads.
 
 **Tests.** `TestFailoverToStandbyFromBeforeRestoreReportsGap`, `TestFailoverToStandbyFromBeforeNewGenerationKeepsErasureAndReportsGap`, `TestFailoverThatLosesEventsOfDroppedShardReportsGap` and `TestBootstrapAndRestoreStoreTheDatabasePositionAndRecentErasures` fail without their fix. `TestFailoverAfterRestoreOfCompleteBackupIsRefilledWithoutGap` excludes a false gap. `TestFailoverBeforeRestoredStoreReachesPrimaryReportsGap`, whose restore reads no database, is an expected failure.
