@@ -1,6 +1,8 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { joinMeeting, launchChromium, waitForText, waitForVideo } from '../support/browser.js';
+import { joinMeeting, launchChromium, pressButton, waitForText, waitForVideo } from '../support/browser.js';
+import { expectFailure } from '../support/known_bug.js';
+import { installSignalingFaults } from '../support/members.js';
 import { createHomeNetwork, deploySite } from '../support/site.js';
 
 test('the page and the roster agree after a restore of the store', async (context) => {
@@ -8,7 +10,7 @@ test('the page and the roster agree after a restore of the store', async (contex
   const site = await deploySite(context, { outageLease: '4s' });
   const browser = await launchChromium(context, homePrefix, 5);
   const teacher = await joinMeeting(browser, site.createLink({ id: 'teacher', role: 'teacher' }));
-  const student = await joinMeeting(browser, site.createLink({ id: 'student' }));
+  const student = await joinMeeting(browser, site.createLink({ id: 'student' }), (page) => page.evaluateOnNewDocument(installSignalingFaults));
   const toggleMicrophone = async (page, isOn) => {
     await page.click('#microphone');
     await page.waitForFunction((isOn) => Boolean(session.self.microphone) === isOn, {}, isOn);
@@ -60,5 +62,28 @@ test('the page and the roster agree after a restore of the store', async (contex
     assert.deepEqual(state, [false, true, 'false']);
     const moveNotice = await teacher.waitForFunction(() => globalThis.moveNotice, { polling: 100 });
     assert.equal(await moveNotice.jsonValue(), 'You are back in the main room. Your microphone is off.');
+  });
+
+  await context.test('a reload during such a restore takes no microphone out of the breakout room', async () => {
+    await teacher.evaluate(() => session.moderate('reset_permission', { participantID: 'student' }));
+    await student.waitForFunction(() => session.state === 'joined' && session.room === 0);
+    const restoreMainRoom = site.createBackup();
+    await teacher.evaluate(() => session.moderate('open_rooms', { rooms: { count: 1, groups: [['student']] } }));
+    await student.waitForFunction(() => session.room === 1);
+    await pressButton(student, '#microphone');
+    await student.waitForFunction(() => session.self.microphone);
+    await teacher.waitForFunction(() => session.members.some((member) => member.room === 1));
+    // Only the next page gets the restored roster.
+    await student.evaluate(() => (signaling.isCut = true));
+    await restoreMainRoom();
+    await teacher.waitForFunction(() => session.state === 'joined' && session.members.every((member) => !member.room));
+    await student.reload();
+    await student.waitForFunction(() => globalThis.session?.state === 'joined' && !document.querySelector('[aria-busy="true"].control'));
+    const [room, isMicrophoneOn] = await student.evaluate(async () => {
+      await session.setHand(true);
+      return [session.room, session.self.microphone ?? false];
+    });
+    assert.equal(room, 0);
+    await expectFailure('restore-returns-live-microphone', /the microphone is on/, async () => assert.ok(!isMicrophoneOn, 'the microphone is on'));
   });
 });
