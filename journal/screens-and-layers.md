@@ -49,7 +49,7 @@ A reconfigured Chromium encoder sends a keyframe of its base layer, and adds the
 
 Chromium's log showed why the first keyframe lacked the upper layers: the restarted encoder still had the rate of the previous `maxBitrate`. With the higher rate in place, one keyframe has all layers. For the few milliseconds between the two updates, the base layer may use that rate.
 
-The forwarder ends a keyframe before a layer that would be over 400 ms late, and the encoder's restart now counts toward that. A publisher that slow shows 360p first, and 720p with a deferred keyframe. That took 1.8 s in 1 of 15 rounds with pauses of 0.3 s every second. On 2 cores with about 50% steal, single rounds took up to 6.5 s, against 2.1 s before. A viewer whose estimate admits the layers only after the keyframe also waits for a deferred one; that was not measured.
+The forwarder ends a keyframe before a layer that would be over 400 ms late, and the encoder's restart now counts toward that. A publisher that slow shows 360p first, and [720p with a deferred keyframe](bugs/late-keyframe-delays-upshift.md). A viewer whose estimate admits the layers only after the keyframe also waits for a deferred one; that was not measured.
 
 ## After an uplink limit
 

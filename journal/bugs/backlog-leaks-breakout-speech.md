@@ -24,7 +24,7 @@ Timestamps can stand still or step back, as Chromium's do during a mute. New med
 
 **Rejected.** By reading, neither a STUN response nor a sender report's arrival can end a backlog of video, because both overtake the pictures in a sender's pacer. A room in each relayed packet would break older forwarders, which take the rest of the message for its payload.
 
-**Limits.**
+**Still open.** No fix was tried for these. A cutoff per listener at its entry could end the backlog that a visitor hears.
 
 - A queue that has stood since the connection began counts as latency, [as for recordings](backlog-stores-paused-speech.md). A new transport has no earlier packet to compare with.
 - The boundary is the forwarder's change of room. A speaker who has not yet learned of it is heard in the new room, and a member who enters a room hears its speakers' backlogs.
@@ -32,4 +32,4 @@ Timestamps can stand still or step back, as Chromium's do during a mute. New med
 
 **Cost.** A Chromium speaker who moves while muted, and unmutes before its next sender report, loses one round trip of speech. Speech after an unmute within the stall is lost with the backlog. After a step of its timestamps, video waits for the next sender report. A status has one more byte in a meeting that has used rooms. The check of a received video packet takes 5 ns in a microbenchmark, and allocates nothing.
 
-**Test.** `TestAudioBacklogDoesNotFollowItsSpeakerToAnotherRoom`, `TestUplinkBacklogStaysInItsRoom`, `TestAudioBacklogStaysInItsRoomAcrossMute` and `TestRelayBacklogStaysInItsRoom` fail without the fix. `TestMoveAfterTimestampStepLosesLittleMedia` and `TestDroppingEndsWithoutSenderReportsAndResponses` bound the loss.
+**Test.** `TestAudioBacklogDoesNotFollowItsSpeakerToAnotherRoom`, `TestUplinkBacklogStaysInItsRoom`, `TestAudioBacklogStaysInItsRoomAcrossMute` and `TestRelayBacklogStaysInItsRoom` fail without the fix. `TestMoveAfterTimestampStepLosesLittleMedia` and `TestDroppingEndsWithoutSenderReportsAndResponses` bound the loss. `TestVisitorHearsNoBacklogFromBeforeItsEntry` and `TestBacklogThatOutlastsTheCutoffStaysInItsRoom` are expected to fail.
