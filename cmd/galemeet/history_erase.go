@@ -27,9 +27,11 @@ func newEraseCommand(flags *adminFlags) *cobra.Command {
 	command.Long = command.Short + ".\nNobody can be cut out of a recording. Those with the participant's voice, camera or screen are listed and kept, unless --delete-recordings is given."
 	deletesRecordings := command.Flags().Bool("delete-recordings", false, "also delete each whole recording that has the participant's voice, camera or screen")
 	return completeAdminCommand(flags, command, func(ctx context.Context, client *admin.Client, arguments []string) (result erasureResult, err error) {
-		defer client.ReleaseDiskReserve()()
+		var restoreReserve func()
 		// This needs the sessions that the erasure deletes. It also refuses an empty ID, which would select all recordings.
-		if result.UnfinishedRecordings, err = client.ListUnfinishedRecordings(ctx, arguments[0]); err != nil {
+		result.UnfinishedRecordings, restoreReserve, err = client.PrepareErasure(ctx, arguments[0])
+		defer restoreReserve()
+		if err != nil {
 			return result, err
 		}
 		if result.RecordCount, err = client.EraseParticipant(ctx, operatorCaller, arguments[0]); err != nil {

@@ -41,9 +41,21 @@ func HoldDiskReserve(cluster *config.Cluster) error {
 
 // ReleaseDiskReserve frees the space of HoldDiskReserve, and returns the function that holds as much again as fits.
 func ReleaseDiskReserve(cluster *config.Cluster) (restoreReserve func()) {
+	return truncateReserve(cluster, func(int64) int64 { return 0 })
+}
+
+// HalveDiskReserve is ReleaseDiskReserve for half of the present reserve.
+func HalveDiskReserve(cluster *config.Cluster) (restoreReserve func()) {
+	return truncateReserve(cluster, func(byteCount int64) int64 { return byteCount / 2 })
+}
+
+func truncateReserve(cluster *config.Cluster, computeSize func(byteCount int64) int64) (restoreReserve func()) {
 	path, err := cluster.GetEmbeddedDatabasePath()
+	if err != nil {
+		return func() {}
+	}
 	// Truncation keeps the file's owner. Without a reserve, the deletion itself reports a full disk.
-	if err != nil || os.Truncate(path+reserveSuffix, 0) != nil {
+	if info, err := os.Stat(path + reserveSuffix); err != nil || os.Truncate(path+reserveSuffix, computeSize(info.Size())) != nil {
 		return func() {}
 	}
 	return func() { _ = HoldDiskReserve(cluster) } // The next start of a gateway repeats it.

@@ -8,8 +8,12 @@
 
 **Fix.** `prune` no longer waits: an event is recorded at its insertion, so the backlog is newer than any horizon. In the tester's script, the first `prune` now succeeds, and 16 MiB of the reserve remain. It had nothing to delete there; a long deletion still competes with the gateways' insertions.
 
-**Open.** `history erase` still fails and uses up the reserve, after which `prune` fails too. It cannot skip the wait: it reads its scope and the participant's recordings from the database, and only the insertion of its own record applies it, which follows the backlog. A larger reserve only moves the limit.
+**Second fix.** `history erase` releases half of the reserve for the backlog, and the rest only once that is inserted. So `prune` still has space after a failed erasure.
 
-**Cost.** None.
+**Failed attempt.** An erasure without the wait. It took its versions from a barrier in each outbox, recorded itself, and stored its tombstone directly. `TestErasureWorksOnFullDiskBesideLargeBacklog` passed. But `TestErasureCoversExactlyTheEarlierSessionsWhateverTheirClock` failed: the tombstone's time comes from the stored rows, so the erasure succeeded, and a session from a fast gateway in the backlog was inserted afterwards. The command also lists the participant's recordings, which is incomplete without the backlog, so it would still have to fail. The attempt was not kept.
 
-**Test.** `TestPruneOnFullDiskInsertsNoBacklog`. `TestErasureWorksOnFullDiskBesideLargeBacklog` is an expected failure.
+**Open.** `history erase` fails until the backlog fits, and each failure halves the reserve. A larger reserve only moves the limit. Not tried: reading the participant's times and recordings from the outbox without inserting it. The gateways' insertions would still take the released space.
+
+**Cost.** A backlog that needs more than half of the reserve, and less than all, takes a repetition of `history erase`.
+
+**Tests.** `TestPruneOnFullDiskInsertsNoBacklog`, `TestFailedErasureOnFullDiskLeavesReserveForPrune`. `TestErasureWorksOnFullDiskBesideLargeBacklog` is an expected failure.

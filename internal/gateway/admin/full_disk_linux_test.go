@@ -39,6 +39,13 @@ func runInMountNamespace(t *testing.T, body func()) {
 
 // startClientOnFullDisk returns a client whose disk has only the released reserve of 2 MiB, and whose outbox needs more than that.
 func startClientOnFullDisk(t *testing.T) *Client {
+	client := startClientWithHeldReserve(t)
+	client.ReleaseDiskReserve()
+	return client
+}
+
+// startClientWithHeldReserve is startClientOnFullDisk before the release.
+func startClientWithHeldReserve(t *testing.T) *Client {
 	client, directory := startTestClient(t), t.TempDir()
 	require.NoError(t, unix.Mount("tmpfs", directory, "tmpfs", 0, "size=3900k"))
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
@@ -55,7 +62,6 @@ func startClientOnFullDisk(t *testing.T) *Client {
 		backlog = append(backlog, eventstest.NewSession(1, fmt.Sprint("student-", index), time.Now(), time.Hour)...)
 	}
 	eventstest.CommitEvents(t, client.store, "math", backlog...)
-	client.ReleaseDiskReserve()
 	return client
 }
 
@@ -63,6 +69,22 @@ func TestPruneOnFullDiskInsertsNoBacklog(t *testing.T) {
 	t.Parallel()
 	runInMountNamespace(t, func() {
 		_, err := startClientOnFullDisk(t).Prune(t.Context(), &auth.Caller{ID: "operator"}, 24*time.Hour)
+		require.NoError(t, err)
+	})
+}
+
+func TestFailedErasureOnFullDiskLeavesReserveForPrune(t *testing.T) {
+	t.Parallel()
+	runInMountNamespace(t, func() {
+		client := startClientWithHeldReserve(t)
+		_, restoreReserve, err := client.PrepareErasure(t.Context(), "student-1")
+		require.Error(t, err)
+		restoreReserve()
+		reserve, err := os.Stat(client.environment.Config.History.EmbeddedFile + ".reserve")
+		require.NoError(t, err)
+		require.EqualValues(t, 1<<20, reserve.Size())
+		client.ReleaseDiskReserve()
+		_, err = client.Prune(t.Context(), &auth.Caller{ID: "operator"}, 24*time.Hour)
 		require.NoError(t, err)
 	})
 }

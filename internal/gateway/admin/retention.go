@@ -136,3 +136,13 @@ func (c *Client) Prune(ctx context.Context, caller *auth.Caller, retention time.
 func (c *Client) ReleaseDiskReserve() (restoreReserve func()) {
 	return database.ReleaseDiskReserve(c.environment.Config)
 }
+
+// PrepareErasure combines ListUnfinishedRecordings and ReleaseDiskReserve. The outbox's backlog gets only half of the reserve,
+// so that Prune has space if the backlog does not fit. The caller must call restoreReserve also after an error.
+func (c *Client) PrepareErasure(ctx context.Context, participantID string) (unfinished []eventdb.Recording, restoreReserve func(), err error) {
+	restoreReserve = database.HalveDiskReserve(c.environment.Config)
+	if unfinished, err = c.ListUnfinishedRecordings(ctx, participantID); err != nil {
+		return nil, restoreReserve, err
+	}
+	return unfinished, c.ReleaseDiskReserve(), nil
+}
