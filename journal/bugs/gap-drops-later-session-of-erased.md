@@ -8,7 +8,7 @@
 
 **Fix.** The tombstone must reach the session's start. Its time is at least that of every session that it has deleted, whichever clock gave that.
 
-**Limit.** An erasure by b5090c41 has only the command's time. If a gateway's clock was ahead of that, an erased session that stays open through the upgrade is recorded again. This is from reading the code.
+**Limit.** An erasure by b5090c41 has only the command's time, so [it needs another rule](upgrade-records-erased-session.md).
 
 **Cost.** None.
 

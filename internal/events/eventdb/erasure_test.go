@@ -9,10 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/database"
 	"github.com/galewood-learning/galemeet/internal/database/databasetest"
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventstest"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/roster"
 	"github.com/galewood-learning/galemeet/internal/store"
 )
@@ -149,5 +151,46 @@ func TestErasureSparesLaterSessionWhoseJoinIsLost(t *testing.T) {
 		corrections, err := f.ListCorrections(t.Context(), &f.cursor, members, members[0].RosterVersion, func(string) bool { return true })
 		require.NoError(t, err)
 		require.Len(t, corrections, 1)
+	})
+}
+
+// requireLegacyErasureOfOpenSession checks a session that b5090c41 has erased, whose gateway's clock was an hour ahead.
+// Its tombstone has no row in erasure_versions.
+func (f *fixture) requireLegacyErasureOfOpenSession() {
+	_, err := f.database.ExecuteStatement(f.t.Context(), "INSERT INTO erasures VALUES ('ada', $1, 0, 0)", startTime.UnixMilli())
+	require.NoError(f.t, err)
+	session := eventstest.NewSession(1, "ada", startTime.Add(time.Hour), time.Hour)
+	members := f.newCommit("math", session[0])
+	corrections, err := f.ListCorrections(f.t.Context(), &f.cursor, members, members[0].RosterVersion, func(string) bool { return true })
+	require.NoError(f.t, err)
+	f.insertCommit(startTime, "math", session[1])
+	require.Empty(f.t, f.listSessions(Filter{}), "the erased session is recorded again")
+	require.Empty(f.t, corrections)
+	require.Empty(f.t, f.listBacklog())
+}
+
+func TestLegacyErasureCoversOpenSessionOfFastClock(t *testing.T) {
+	runWithTables(t, func(t *testing.T, f *fixture) {
+		f.cursor.ReconciledGeneration = 1
+		f.requireLegacyErasureOfOpenSession()
+
+		// The upgrade inserts the records of the recent erasures again.
+		f.insertCommit(startTime, events.FleetID, newErasure("ada", startTime))
+		f.insertCommit(startTime, "art", eventstest.NewSession(1, "ada", startTime.Add(time.Hour), time.Hour)[1])
+		require.Empty(t, f.listSessions(Filter{}))
+
+		f.insertCommit(startTime, "later", eventstest.NewSession(1, "ada", startTime.Add(3*time.Hour), time.Hour)...)
+		// reportGap resets ReconciledGeneration.
+		f.cursor.ReconciledGeneration = 0
+		f.insertCommit(startTime, "lost", eventstest.NewSession(1, "ada", startTime.Add(5*time.Hour), time.Hour)[1])
+		require.Equal(t, []string{"later ada left", "lost ada left"}, f.listSessions(Filter{}))
+	})
+}
+
+func TestLegacyErasureCoversOpenSessionOfFastClockAfterGap(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "upgrade-records-erased-session", "the erased session is recorded again", func(t *testing.T) {
+		f := &fixture{Tables: New(databasetest.Open(t, &config.Cluster{Directory: t.TempDir()})), t: t}
+		f.requireLegacyErasureOfOpenSession()
 	})
 }

@@ -2,6 +2,7 @@ package eventdb
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
@@ -15,16 +16,30 @@ import (
 const (
 	matchesInput = " WHERE (" + sessionKeyColumns + ") = (input.meeting_id, input.joined_ms, input.participant_id, input.lesson_id) LIMIT 1"
 
+	// selectFinishedSessions has a format verb for the condition under which a tombstone covers a session.
 	selectFinishedSessions = "SELECT * FROM input WHERE CASE WHEN (SELECT 1 FROM open_sessions" + matchesInput + ") IS NULL THEN coalesce(" +
 		"(SELECT true FROM ended_sessions" + matchesInput + "), " +
-		"(SELECT true FROM erasures WHERE participant_id = input.participant_id AND erased_ms >= input.joined_ms)) END"
+		"(SELECT true FROM erasures WHERE participant_id = input.participant_id AND (%s))) END"
+
+	reachesJoinTime = "erased_ms >= input.joined_ms"
+	// The tombstone of an erasure by b5090c41 has only the command's time, which can precede the join time from a fast clock.
+	// It has no row in erasure_versions, or an empty one once this build has inserted its record again.
+	isLegacyErasure = "coalesce((SELECT versions_json FROM erasure_versions AS known " +
+		"WHERE (known.participant_id, known.erased_ms) = (erasures.participant_id, erasures.erased_ms)), '[]') IN ('[]', 'null')"
 )
 
-// findFinishedSessions takes the values of sessionKeyColumns for each session.
-func findFinishedSessions(ctx context.Context, transaction *database.Transaction, keys [][]any) (isFinished map[sessionKey]bool, _ error) {
+// mayLackJoins is true for a new cursor, and from a gap until the rosters have corrected the open sessions.
+func (c *Cursor) mayLackJoins() bool { return c.ReconciledGeneration == 0 }
+
+// findFinishedSessions takes the values of sessionKeyColumns for each session. Unless mayLackJoins is set, only an erasure can have removed a session's row.
+func findFinishedSessions(ctx context.Context, transaction *database.Transaction, keys [][]any, mayLackJoins bool) (isFinished map[sessionKey]bool, _ error) {
+	erasureCondition := reachesJoinTime
+	if !mayLackJoins {
+		erasureCondition += " OR " + isLegacyErasure
+	}
 	finishedKeys, err := database.QueryForRows(ctx, transaction, sessionKeyColumns, keys, func(key *sessionKey) []any {
 		return []any{&key.meetingID, &key.joinedMs, &key.participantID, &key.lessonID}
-	}, selectFinishedSessions)
+	}, fmt.Sprintf(selectFinishedSessions, erasureCondition))
 	isFinished = map[sessionKey]bool{}
 	for _, key := range finishedKeys {
 		isFinished[key] = true
@@ -33,7 +48,7 @@ func findFinishedSessions(ctx context.Context, transaction *database.Transaction
 }
 
 // omitRepeatedLeaves returns batch without the leaves of finished sessions. A real leave replaces an end with EndReasonUnknown.
-func omitRepeatedLeaves(ctx context.Context, transaction *database.Transaction, batch []events.StoredEvent) ([]events.StoredEvent, error) {
+func omitRepeatedLeaves(ctx context.Context, transaction *database.Transaction, batch []events.StoredEvent, mayLackJoins bool) ([]events.StoredEvent, error) {
 	var keys [][]any
 	isOpenedByBatch := map[sessionKey]bool{}
 	for index := range batch {
@@ -43,7 +58,7 @@ func omitRepeatedLeaves(ctx context.Context, transaction *database.Transaction, 
 			keys = append(keys, key.listValues())
 		}
 	}
-	isFinished, err := findFinishedSessions(ctx, transaction, keys)
+	isFinished, err := findFinishedSessions(ctx, transaction, keys, mayLackJoins)
 	if err != nil || len(isFinished) == 0 {
 		return batch, err
 	}
@@ -55,7 +70,7 @@ func omitRepeatedLeaves(ctx context.Context, transaction *database.Transaction, 
 		}
 	}
 	if err = reopenSessions(ctx, transaction, reopenedRows); err == nil {
-		isFinished, err = findFinishedSessions(ctx, transaction, keys)
+		isFinished, err = findFinishedSessions(ctx, transaction, keys, mayLackJoins)
 	}
 	return slices.DeleteFunc(slices.Clone(batch), func(event events.StoredEvent) bool {
 		return isCommittedLeave(&event) && isFinished[getSessionKey(&event)]

@@ -121,7 +121,7 @@ func (t *Tables) InsertBatches(ctx context.Context, insertions []Insertion) (bul
 		if anonymized != nil {
 			remaining = anonymized
 		}
-		remaining, err = omitRepeatedLeaves(ctx, transaction, remaining)
+		remaining, err = omitRepeatedLeaves(ctx, transaction, remaining, slices.ContainsFunc(cursors, (*Cursor).mayLackJoins))
 		if err == nil {
 			remaining, err = omitSupersededResults(ctx, transaction, remaining)
 		}

@@ -50,7 +50,7 @@ func (t *Tables) ListCorrections(ctx context.Context, cursor *Cursor, members []
 		}
 		delete(missingMembers, key)
 	}
-	if err := t.omitKnownSessions(ctx, cursor.OutboxID, missingMembers); err != nil {
+	if err := t.omitKnownSessions(ctx, cursor, missingMembers); err != nil {
 		return nil, err
 	}
 	for _, member := range missingMembers {
@@ -73,7 +73,7 @@ func buildUnknownEnd(join events.StoredEvent, isForWebhook bool) events.StoredEv
 }
 
 // omitKnownSessions deletes the finished sessions from members, and those that reopenSessions opens.
-func (t *Tables) omitKnownSessions(ctx context.Context, outboxID string, members map[sessionKey]events.StoredEvent) error {
+func (t *Tables) omitKnownSessions(ctx context.Context, cursor *Cursor, members map[sessionKey]events.StoredEvent) error {
 	var keys [][]any
 	for key := range members {
 		keys = append(keys, key.listValues())
@@ -81,10 +81,10 @@ func (t *Tables) omitKnownSessions(ctx context.Context, outboxID string, members
 	for chunk := range slices.Chunk(keys, maxQueriedSessionCount) {
 		// An erasure must not run between the read of an ended row and the insertion of its open one.
 		err := t.runExclusively(ctx, func(transaction *database.Transaction) error {
-			isFinished, err := findFinishedSessions(ctx, transaction, chunk)
+			isFinished, err := findFinishedSessions(ctx, transaction, chunk, cursor.mayLackJoins())
 			var finishedRows [][]any
 			for key := range isFinished {
-				finishedRows = append(finishedRows, key.listValues(int64(members[key].RosterVersion), outboxID))
+				finishedRows = append(finishedRows, key.listValues(int64(members[key].RosterVersion), cursor.OutboxID))
 				delete(members, key)
 			}
 			if err != nil {
