@@ -11,6 +11,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/events"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
 	"github.com/galewood-learning/galemeet/internal/events/eventstest"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
@@ -40,4 +41,19 @@ func TestRetentionOfEventsFromSlowClockStartsAtThePeakTime(t *testing.T) {
 	deletedCount, err = f.tables.DeleteBefore(t.Context(), peakTime.Add(time.Hour))
 	require.NoError(t, err)
 	require.EqualValues(t, 1, deletedCount)
+}
+
+// The store's state equals that of TestRetentionOfEventsFromSlowClockStartsAtThePeakTime, but here the present time is the true one.
+func TestRetentionAfterCorrectedFastClockStartsAtInsertion(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "corrected-fast-clock-delays-expiry", "the lesson has outlasted its retention", func(t *testing.T) {
+		f := newFixture(t, &config.Cluster{Directory: t.TempDir()})
+		require.NoError(t, f.client.RecordPeakTime(t.Context(), time.Now().AddDate(0, 0, 100)))
+		eventstest.StartWorker(t, f.Run)
+		f.commitSession("ada")
+		f.requireHistory(2, "ada left")
+		deletedCount, err := f.tables.DeleteBefore(t.Context(), time.Now().AddDate(0, 0, 1))
+		require.NoError(t, err)
+		require.EqualValues(t, 1, deletedCount, "the lesson has outlasted its retention")
+	})
 }

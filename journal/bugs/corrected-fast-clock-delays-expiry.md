@@ -1,0 +1,15 @@
+# After a corrected fast clock, new records outlast the retention
+
+**Found by** a model's reading of the fix of [slow-clock-deletes-new-records](slow-clock-deletes-new-records.md), of which it is a cost. It is open.
+
+**How it shows.** The only host ran 100 days ahead, and that time was confirmed. A lesson followed the clock's correction. Two days later, `prune --keep 1d` deleted 0 records and exited with 0. Without the fast clock it deleted the lesson.
+
+**Cause.** No retention starts before the store's peak time, which never falls. Its lead is at most the time for which the wrong clock ran, unless that clock created the store or was confirmed.
+
+**Failed attempt.** Starting the retention at the present time, as before that fix, deletes the records of a slow clock at its correction. At the insertion the two cases have the same store and the same clocks, so `TestRetentionOfEventsFromSlowClockStartsAtThePeakTime` and the test below demand opposite results of one state. A deletion is final, and a late one is not.
+
+**Rejected, by reading.** Lowering the peak in `history confirm-time`. The command confirms only that a time has passed, which is also true of a slow clock's.
+
+**Not tried.** Deciding later: rows get the present time, and a return of the reports to the peak exempts the period that it ends from every deletion by age.
+
+**Test.** `TestRetentionAfterCorrectedFastClockStartsAtInsertion` is an expected failure.
