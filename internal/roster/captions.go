@@ -196,17 +196,18 @@ func (d *draft) addCaption(captionID, authorID string, caption *signaling.Captio
 		StartUnixMs: d.getSpeechStart(caption), DurationMs: caption.DurationMs,
 	}}
 	var role signaling.Role
-	noticeVersion := uint64(math.MaxUint64)
+	noticeRevision := uint64(math.MaxUint64)
 	if speaker := d.findRecord(caption.SpeakerID); speaker.IsListed() && speaker.findRoomAt(d.roster.version) == room {
 		added.Name, role = speaker.Name, speaker.Role
 		// A speaker who joins in this draft has JoinVersion 0.
 		if speakerNoticeID != nil && speaker.Session.JoinVersion != 0 {
-			noticeVersion = max(*speakerNoticeID, speaker.Session.JoinVersion, d.roster.recordingLog.NoticeIDs[speaker.Index])
+			// A restore can move JoinVersion to the next generation, but keeps its revision.
+			noticeRevision = max(getRevision(*speakerNoticeID), getRevision(speaker.Session.JoinVersion), getRevision(d.roster.recordingLog.NoticeIDs[speaker.Index]))
 		}
 	} else if caption.SpeakerID != "" {
 		return captionOfAbsentSpeaker
 	}
-	added.IsRecorded = room == signaling.MainRoom && d.isSpeechRecorded(role, caption, noticeVersion)
+	added.IsRecorded = room == signaling.MainRoom && d.isSpeechRecorded(role, caption, noticeRevision)
 	// The message type has no field that JSON cannot represent.
 	encoded, _ := json.Marshal(LoggedCaption{added.CaptionMessage, added.IsRecorded})
 	d.events = append(d.events, Event{Kind: EventCaption, UnixMs: d.unixMs, LessonID: d.head.Lesson.ID, ParticipantID: added.SpeakerID, ActorID: authorID, Detail: string(encoded)})

@@ -61,11 +61,11 @@ func (d *draft) updateRecordedPeriod(role signaling.Role) {
 
 // isSpeechRecorded reports whether one period of role has all speech of caption, both by the sender's roster versions and by time.
 // The versions miss a change that has not reached the sender, and the times are only as exact as its estimate of the owner's clock.
-// The speaker has no notice of the periods that start after noticeVersion.
-func (d *draft) isSpeechRecorded(role signaling.Role, caption *signaling.Caption, noticeVersion uint64) bool {
+// The speaker has no notice of the periods that start after noticeRevision.
+func (d *draft) isSpeechRecorded(role signaling.Role, caption *signaling.Caption, noticeRevision uint64) bool {
 	clock, startUnixMs := &d.roster.captionClock, d.getSpeechStart(caption)
 	includesSpeech := func(period RecordedPeriod) bool {
-		hasNotice := period.StartVersion <= noticeVersion || !period.HasStoredNotices && period.StartVersion <= clock.LoadedVersion
+		hasNotice := getRevision(period.StartVersion) <= noticeRevision || !period.HasStoredNotices && period.StartVersion <= clock.LoadedVersion
 		if !hasNotice || !period.includesVersions(caption) {
 			return false
 		}

@@ -73,3 +73,24 @@ func TestPeriodOfAnEarlierBuildCountsAsConfirmed(t *testing.T) {
 	w.Roster = roster.New(state, w.options, w.now)
 	require.Equal(t, []string{"a", "b", "c"}, w.listInformedSpeakers())
 }
+
+func TestRestoreConfirmsNoNotice(t *testing.T) {
+	const generationStep = 1 << 40
+	w := startRecordingOfStudents(t)
+	w.confirmNotice("a")
+	w.commitPending()
+	w.addMembers(signaling.RoleStudent, "later")
+	state, _ := w.store.ReadState()
+	// A record that was last written by its join takes JoinVersion from its key, which a restore moves to the next generation.
+	for index, stored := range state.Participants {
+		restored := *stored
+		restored.Session.JoinVersion += generationStep
+		state.Participants[index] = &restored
+	}
+	w.Roster = roster.New(state, w.options, w.now)
+	require.Equal(t, []string{"a"}, w.listInformedSpeakers())
+	request := w.makeCaption("teacher", signaling.Caption{Text: "later", SpeakerID: "later"})
+	request.SpeakerNoticeID = new(uint64)
+	w.requireCode("", request)
+	require.Equal(t, []string{"a", "later"}, w.listRecordedTexts())
+}
