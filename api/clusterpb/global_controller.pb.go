@@ -909,7 +909,8 @@ type AssignmentUpdate struct {
 	// Whether a recent GatewayLoad of any gateway has is_refusing_connections.
 	HasRefusingGateway bool `protobuf:"varint,40,opt,name=has_refusing_gateway,json=hasRefusingGateway,proto3" json:"has_refusing_gateway,omitempty"`
 	// The leader's wall clock, by which it routes joins to lessons.
-	LeaderUnixMs  int64  `protobuf:"varint,41,opt,name=leader_unix_ms,json=leaderUnixMs,proto3" json:"leader_unix_ms,omitempty"`
+	LeaderUnixMs int64 `protobuf:"varint,41,opt,name=leader_unix_ms,json=leaderUnixMs,proto3" json:"leader_unix_ms,omitempty"`
+	// Identifies the clock of leader_unix_ms. It changes with the leader, and with a step of that clock.
 	LeaderName    string `protobuf:"bytes,42,opt,name=leader_name,json=leaderName,proto3" json:"leader_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -8,7 +8,8 @@ import (
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
 
-// leaderClocks remembers the wall clock of each global controller that has led since the gateway's start. It is safe for concurrent use.
+// leaderClocks remembers the wall clock of each global controller that has led since the gateway's start.
+// A clock has another name after a step, so the offset to its earlier time remains. It is safe for concurrent use.
 type leaderClocks struct {
 	mutex      sync.Mutex
 	latestName string

@@ -1,11 +1,13 @@
 package globalcontroller
 
 import (
+	"fmt"
 	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
+	"github.com/galewood-learning/galemeet/internal/clock"
 	"github.com/galewood-learning/galemeet/internal/clusternet"
 	"github.com/galewood-learning/galemeet/internal/globalcontroller/core"
 )
@@ -60,6 +62,11 @@ func (t *term) setProbeTargets(incarnations []uint64) {
 	t.update(func(time.Duration) { t.probeTargets = t.leader.ListRegistrations(incarnations) })
 }
 
+// formatClockName returns AssignmentUpdate.leader_name. Its suffix is the wall clock at the host's boot, in seconds, which only a step changes.
+func formatClockName(nodeName string, unixMs int64, bootTime time.Duration) string {
+	return fmt.Sprintf("%s@%d", nodeName, time.UnixMilli(unixMs).Add(-bootTime).Unix())
+}
+
 // streamAssignments sends a gateway's assignments until the stream or the term ends.
 func (t *term) streamAssignments(gatewayIncarnation uint64, stream grpc.ServerStreamingServer[clusterpb.AssignmentUpdate]) error {
 	current := &watcher{needsSnapshot: true, wakeups: make(chan struct{}, 1)}
@@ -87,7 +94,7 @@ func (t *term) streamAssignments(gatewayIncarnation uint64, stream grpc.ServerSt
 			}
 			message.ProbeTargets, message.ShardAvailability = t.probeTargets, t.leader.ListShardAvailability()
 			message.HasRefusingGateway, message.LeaderUnixMs = t.leader.HasRefusingGateway(now), time.Now().UnixMilli()
-			message.LeaderName = t.replica.environment.Name
+			message.LeaderName = formatClockName(t.replica.environment.Name, message.LeaderUnixMs, clock.ReadBootTime())
 		})
 		if message == nil {
 			return errNotLeader
