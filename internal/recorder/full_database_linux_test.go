@@ -5,7 +5,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +13,7 @@ import (
 	"github.com/galewood-learning/galemeet/api/signaling"
 	"github.com/galewood-learning/galemeet/internal/config"
 	"github.com/galewood-learning/galemeet/internal/database"
+	"github.com/galewood-learning/galemeet/internal/diskspace/diskspacetest"
 	"github.com/galewood-learning/galemeet/internal/pki"
 	"github.com/galewood-learning/galemeet/internal/recording/storage"
 )
@@ -42,20 +42,11 @@ func TestDeletionOfARecordingFreesTheFullDiskOfTheEmbeddedDatabase(t *testing.T)
 }
 
 func TestErasureAndPruneWorkRepeatedlyOnAFullDisk(t *testing.T) {
-	const namespaceVariable = "GALEMEET_TEST_MOUNT_NAMESPACE"
 	t.Parallel()
-	if os.Getenv(namespaceVariable) == "" {
-		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "^"+t.Name()+"$")
-		command.Env = append(os.Environ(), namespaceVariable+"=1")
-		command.SysProcAttr = &syscall.SysProcAttr{
-			Cloneflags:  unix.CLONE_NEWUSER | unix.CLONE_NEWNS,
-			UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
-			GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
-		}
-		output, err := command.CombinedOutput()
-		require.NoError(t, err, "%s", output)
-		return
-	}
+	diskspacetest.RunInMountNamespace(t, func() { checkRepeatedDeletionsOnFullDisk(t) })
+}
+
+func checkRepeatedDeletionsOnFullDisk(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, unix.Mount("tmpfs", directory, "tmpfs", 0, "size=48m"))
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })

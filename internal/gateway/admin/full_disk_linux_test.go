@@ -3,9 +3,7 @@ package admin
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"syscall"
 	"testing"
 	"time"
 
@@ -14,28 +12,11 @@ import (
 
 	"github.com/galewood-learning/galemeet/internal/auth"
 	"github.com/galewood-learning/galemeet/internal/database"
+	"github.com/galewood-learning/galemeet/internal/diskspace/diskspacetest"
 	"github.com/galewood-learning/galemeet/internal/events/eventstest"
 	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
-
-// runInMountNamespace repeats the test in a child process, which calls body.
-func runInMountNamespace(t *testing.T, body func()) {
-	const namespaceVariable = "GALEMEET_TEST_MOUNT_NAMESPACE"
-	if os.Getenv(namespaceVariable) != "" {
-		body()
-		return
-	}
-	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "^"+t.Name()+"$")
-	command.Env = append(os.Environ(), namespaceVariable+"=1")
-	command.SysProcAttr = &syscall.SysProcAttr{
-		Cloneflags:  unix.CLONE_NEWUSER | unix.CLONE_NEWNS,
-		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
-		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
-	}
-	output, err := command.CombinedOutput()
-	require.NoError(t, err, "%s", output)
-}
 
 // startClientOnFullDisk returns a client whose disk has only the released reserve of 2 MiB, and whose outbox needs more than that.
 func startClientOnFullDisk(t *testing.T) *Client {
@@ -67,7 +48,7 @@ func startClientWithHeldReserve(t *testing.T) *Client {
 
 func TestPruneOnFullDiskInsertsNoBacklog(t *testing.T) {
 	t.Parallel()
-	runInMountNamespace(t, func() {
+	diskspacetest.RunInMountNamespace(t, func() {
 		_, err := startClientOnFullDisk(t).Prune(t.Context(), &auth.Caller{ID: "operator"}, 24*time.Hour)
 		require.NoError(t, err)
 	})
@@ -75,7 +56,7 @@ func TestPruneOnFullDiskInsertsNoBacklog(t *testing.T) {
 
 func TestFailedErasureOnFullDiskLeavesReserveForPrune(t *testing.T) {
 	t.Parallel()
-	runInMountNamespace(t, func() {
+	diskspacetest.RunInMountNamespace(t, func() {
 		client := startClientWithHeldReserve(t)
 		_, restoreReserve, err := client.PrepareErasure(t.Context(), "student-1")
 		require.Error(t, err)
@@ -92,7 +73,7 @@ func TestFailedErasureOnFullDiskLeavesReserveForPrune(t *testing.T) {
 func TestErasureWorksOnFullDiskBesideLargeBacklog(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "backlog-consumes-disk-reserve", "the erasure has failed", func(t *testing.T) {
-		runInMountNamespace(t, func() {
+		diskspacetest.RunInMountNamespace(t, func() {
 			_, err := startClientOnFullDisk(t).EraseParticipant(t.Context(), &auth.Caller{ID: "operator"}, "student-1")
 			require.NoError(t, err, "the erasure has failed")
 		})
