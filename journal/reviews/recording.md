@@ -54,3 +54,23 @@ The model tester `verify-recording` read the changed tests.
 | `web/test/service_faults.test.js` | Its mock can answer 503, for a new case | Accepted. The earlier cases never set that mode, and keep their assertions |
 | `internal/recorder/playback_corruption_test.go` | One more assertion | Accepted |
 | `internal/forwarder/engine/recorder_test.go`, `internal/media/packetlog/audio_test.go`, `internal/gateway/meeting/recorder_messages_test.go`, `internal/recorder/corrupt_index_test.go` | New tests only | Accepted |
+
+## Uplink delays and backlog cutoffs
+
+The model tester `verify-recording` read the changed tests. It wrote none of them.
+
+| File | Change | Verdict |
+|---|---|---|
+| `internal/recorder/audio_backlog_test.go` | Two expected failures are assertions. The slow drain allows one frame from before the consent, where the expected failure asked for none | Accepted, although that limit is 20 ms weaker. The old case never passed, and its recorder had no delay to go by. The delay's unit is 40 ms, so rounding up would drop consented speech instead. The new cases also count later frames and gaps. `TestBacklogStoresOnlyTheSpeechSinceTheConsent` still allows no frame |
+| `internal/recorder/publisher_outage_test.go` | Two expected failures are assertions, and cases are added | Accepted. Both now require the exact span. The third case remains an expected failure with the same input |
+| `internal/forwarder/engine/uplink_outage_test.go` | Renamed, with two more cases | Accepted. The six earlier cases keep their inputs and counts |
+| `internal/forwarder/engine/wire_meeting_test.go` | One more field of the meeting's state | Accepted. Its zero value keeps the behavior |
+| `internal/forwarder/engine/wire_source_test.go` | `clockDelay` also shifts video timestamps | Accepted. Its zero value keeps the timestamps |
+| `internal/forwarder/engine/room_test.go`, `internal/forwarder/relay/relay_test.go` | New tests and cases only | Accepted |
+
+The tests of each of these mechanisms failed with the mechanism disabled: the cutoff, the relay's room, the delay, the sound count, students' outage reports, the recorder's slot after a stall, the rejection of earlier speech, the end of a burst, and both rules for an expiry. The new tests run in virtual time.
+
+On separate processes, no speech or video was lost beyond the usual switch:
+
+- With Chromium and Firefox as the speaker, a room move or a recording's start followed a silence of 7 s, a mute, a replaced or disabled track, a suspended audio clock, or a browser's stall of 3 s.
+- Forwarders of e29937d4 and of this build relayed to each other through room moves and a forwarder's loss. A recorder of each build stored both speakers without a gap.
