@@ -35,7 +35,7 @@ var ErrShardUnavailable = status.Error(codes.Unavailable, "a shard of the store 
 
 // LeaderConnection is a grpc.ClientConnInterface that follows the global leader.
 //
-// A unary call tries each replica at most once, for at most leaderTimeout, and fails with
+// A unary call tries each replica at most once, for at most leaderTimeout unless it has SlowLeaderOption, and fails with
 // UNAVAILABLE if none leads. A stream fails if a receive waits for leaderTimeout;
 // the next stream then opens to the next replica. It fails earlier if another replica leads.
 type LeaderConnection struct {
@@ -125,7 +125,7 @@ func (c *LeaderConnection) Invoke(ctx context.Context, method string, request, r
 	replicas, firstIndex := c.ListReplicas(), c.leaderIndex.Load()
 	for offset := range int32(len(replicas)) {
 		index := (firstIndex + offset) % int32(len(replicas))
-		attemptContext, cancel := context.WithTimeout(ctx, leaderTimeout)
+		attemptContext, cancel := startAttempt(ctx, replicas, index, options)
 		stop := context.AfterFunc(c.getCallScope(replicas[index]).ctx, cancel)
 		err = replicas[index].Invoke(attemptContext, method, request, response, options...)
 		stop()

@@ -2,6 +2,7 @@ package clusternet
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -32,6 +33,25 @@ func (s leadershipServer) Check(context.Context, *grpc_health_v1.HealthCheckRequ
 		return nil, ErrNotLeader
 	}
 	return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_SERVING}, nil
+}
+
+// SlowLeaderOption makes a unary call of a LeaderConnection wait beyond leaderTimeout, until another replica leads.
+// It is for a call with a deadline whose repetition takes as long again, as a write on slow disks does.
+type SlowLeaderOption struct{ grpc.EmptyCallOption }
+
+// startAttempt returns the context of a unary call to the replica at index.
+func startAttempt(ctx context.Context, replicas []*grpc.ClientConn, index int32, options []grpc.CallOption) (context.Context, context.CancelFunc) {
+	if !slices.Contains(options, grpc.CallOption(SlowLeaderOption{})) {
+		return context.WithTimeout(ctx, leaderTimeout)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		if clock.Sleep(ctx, leaderTimeout) {
+			findSuccessor(ctx, replicas, index)
+		}
+	}()
+	return ctx, cancel
 }
 
 // findSuccessor returns the index of a replica other than silentIndex that leads, or false once ctx has ended.

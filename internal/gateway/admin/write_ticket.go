@@ -9,6 +9,7 @@ import (
 
 	"github.com/galewood-learning/galemeet/api/clusterpb"
 	"github.com/galewood-learning/galemeet/api/signaling"
+	"github.com/galewood-learning/galemeet/internal/clusternet"
 )
 
 // callLeaderWithTicket is callLeader for a write. It fills ticket, a field of request, so that the leader
@@ -22,7 +23,7 @@ func callLeaderWithTicket[Request, Response any](ctx context.Context, leader clu
 			if *ticket, err = leader.GetWriteTicket(ctx, &clusterpb.GetWriteTicketRequest{}); err != nil {
 				return response, err
 			}
-			response, err = method(ctx, request, options...)
+			response, err = method(ctx, request, append(options, clusternet.SlowLeaderOption{})...)
 			// The connection repeats a call whose answer was lost, and the ticket is then stale.
 			mayHaveApplied = mayHaveApplied || status.Code(err) == codes.Unavailable || status.Code(err) == codes.Aborted
 			if status.Code(err) != codes.Aborted {
