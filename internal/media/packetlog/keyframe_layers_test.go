@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 func TestKeyframeEndsBeforeLayerThatWouldBeLate(t *testing.T) {
@@ -37,6 +39,26 @@ func TestKeyframeLayersAllowForQueueOfUplink(t *testing.T) {
 		sender.insertPackets(picture...)
 		require.Equal(t, expectedLayers, sender.readLayers(cursor), "uplink delay of %v", uplinkDelay)
 	}
+}
+
+// The encoder's restart has made the keyframe late already, and its upper layers add under 1 ms on this link.
+func TestKeyframeOfSlowEncoderKeepsLayersOnWideLink(t *testing.T) {
+	countOmittedLayers := func(encoderDelay time.Duration) int {
+		sender := newTestSender(1)
+		cursor := startCursor(t, sender, 0)
+		cursor.SetLinkKbps(50_000)
+		cursor.SetTargetLayer(TopLayer)
+		picture := sender.buildPicture(true, 3)
+		sender.now += encoderDelay
+		for index := range picture {
+			picture[index].ArrivalTime = sender.now
+		}
+		sender.insertPackets(picture...)
+		require.NotEmpty(t, sender.readOutputs(cursor))
+		return TopLayer - cursor.GetLayer()
+	}
+	require.Zero(t, countOmittedLayers(pictureDeadline/2))
+	knownbug.ExpectExcess(t, "slow-encoder-delays-upshift", countOmittedLayers(pictureDeadline+pictureInterval), 0, TopLayer)
 }
 
 func TestKeyframeWaitsForLayerThatCouldBeLate(t *testing.T) {
