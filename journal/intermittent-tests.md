@@ -50,3 +50,5 @@ The switch to 720p took 280 ms to detect the speaker, about 100 ms to restart th
 | 4 cores, and all processes pause for 0.3 s every second | 841 to 1,089 ms, 3 failures | 535 to 801 ms |
 
 e29937d4 failed 1 of 3 runs beside the busy loops, and none of 3 with the pauses. On 2 cores with about 50% steal, both versions mostly fail.
+
+A second model ran both files on 4 cores: beside four busy loops, beside two with pauses of 0.3 s every 2 s, and with pauses of 1.3 to 3.8 s every 12 s. `moving_screen.test.js` passed 6 of 6 runs, and the speaker's case 4 of 4, with rounds of 470 to 669 ms. The longest pauses failed `every layer of L3T1_KEY decodes` in both of their runs, by a keyframe request of the viewer, and they fail it with 792946de too. With pauses of 0.4 to 1.2 s, it passed 4 of 4 times with each build. That case is unchanged.

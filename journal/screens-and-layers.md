@@ -49,7 +49,17 @@ A reconfigured Chromium encoder sends a keyframe of its base layer, and adds the
 
 Chromium's log showed why the first keyframe lacked the upper layers: the restarted encoder still had the rate of the previous `maxBitrate`. With the higher rate in place, one keyframe has all layers. For the few milliseconds between the two updates, the base layer may use that rate.
 
-The forwarder ends a keyframe before a layer that would be over 400 ms late, and the encoder's restart now counts toward that. A publisher that slow shows 360p first, and [720p with a deferred keyframe](bugs/late-keyframe-delays-upshift.md). A viewer whose estimate admits the layers only after the keyframe also waits for a deferred one; that was not measured.
+The forwarder ends a keyframe before a layer that would be over 400 ms late, and the encoder's restart now counts toward that. A publisher that slow shows 360p first, and [720p with a deferred keyframe](bugs/late-keyframe-delays-upshift.md). That bug is [open](bugs/slow-encoder-delays-upshift.md).
+
+A second model timed the first picture of 720p from the subscription, with real Chromium on 4 cores and 3 or 4 rounds per cell:
+
+| Viewer's link | 792946de | One keyframe |
+|---|---|---|
+| Unlimited, round trips of 20 to 300 ms | 459 to 659 ms | 231 to 402 ms |
+| 1,500 to 2,200 kbps | 570 to 645 ms | 395 to 543 ms, and once 1,132 ms |
+| 300 kbps until the subscription and then 5,000, with a round trip of 200 ms | 784 to 1,107 ms | 1,113 to 1,240 ms |
+
+The last row is a viewer whose estimate admits the layers only after the keyframe. The single keyframe has a second cost, because its transfer directly follows the encoder's restart. The switching viewer's longest gap between pictures rose from about 110 to 230 ms on unlimited links, and from about 160 to 430 ms on the narrow ones. A thumbnail of the same camera on an unlimited link had about the same gaps as before, unless the publisher's uplink was narrow: at 1,600 kbps, 307 to 374 ms instead of 187 to 208.
 
 ## After an uplink limit
 
