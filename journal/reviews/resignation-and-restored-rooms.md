@@ -19,4 +19,4 @@ No acknowledged request was lost. Defragmentations and Raft snapshots were only 
 
 A restore that changes the room stopped the microphone and the screen in Chromium and Firefox. In Chromium it also stopped a screen that was published during the outage, and nobody heard a member whose page resumed 6 s after the listener's. A restore without a change of the room stopped nothing. The page's [notice was incomplete](../bugs/restore-notice-omits-microphone.md).
 
-An unexamined lead, also without these fixes: at 350 ms per `fsync`, three concurrent imports of 1,000 schedules were refused for 30 s, with status 503.
+At 350 ms per `fsync`, [imports of schedules were refused](../bugs/slow-disk-refuses-schedule-writes.md), also without these fixes.
