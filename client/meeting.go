@@ -41,6 +41,8 @@ type meetingReplica struct {
 	// lessonID is that of the acknowledged join, and before it that of the last timetable or Config.LessonID.
 	lessonID        int64
 	isResyncPending bool
+	// isMovedByRestore is true from a snapshot of a new cluster generation with another room until repeatLostStops.
+	isMovedByRestore bool
 }
 
 // GetRoster returns the roster's version and its members, sorted by Index. The
@@ -56,9 +58,11 @@ func (e *Engine) GetSettings() signaling.Settings { return e.meeting.settings }
 func (e *Engine) GetRooms() signaling.Rooms { return e.meeting.rooms }
 
 // GetRoom returns the session's own Member.Room.
-func (e *Engine) GetRoom() uint8 {
-	if index, isPresent := e.meeting.findMember(signaling.Member{Index: e.meeting.memberIndex}); isPresent {
-		return e.meeting.members[index].Room
+func (e *Engine) GetRoom() uint8 { return e.meeting.getRoom() }
+
+func (m *meetingReplica) getRoom() uint8 {
+	if index, isPresent := m.findMember(signaling.Member{Index: m.memberIndex}); isPresent {
+		return m.members[index].Room
 	}
 	return signaling.MainRoom
 }
@@ -92,9 +96,13 @@ func (m *meetingReplica) applySnapshot(now time.Duration, snapshot *signaling.Ro
 	if snapshot.Version < m.rosterVersion {
 		return
 	}
+	previousVersion, previousRoom := m.rosterVersion, m.getRoom()
 	m.rosterVersion, m.members = snapshot.Version, snapshot.Students.AppendMembers(append(m.members[:0], snapshot.Members...))
 	m.settings, m.rooms = snapshot.Settings, snapshot.Rooms
 	slices.SortFunc(m.members, compareMembers)
+	if previousVersion != 0 && previousVersion>>signaling.GenerationShift != snapshot.Version>>signaling.GenerationShift && previousRoom != m.getRoom() {
+		m.isMovedByRestore = true
+	}
 	m.idHashes = m.idHashes[:0]
 	for index := range m.members {
 		m.idHashes = append(m.idHashes, hashMemberID(m.members[index].ID))

@@ -34,6 +34,11 @@ func (m *membership) repeatLostStops(now time.Duration) {
 	if !isPresent {
 		return
 	}
+	if m.meeting.isMovedByRestore {
+		// A return from a room would have stopped these sources.
+		m.meeting.isMovedByRestore = false
+		m.stops.recordChange(&signaling.Change{Microphone: new(false), Screen: new(false)}, m.meeting.rosterVersion)
+	}
 	state, change := m.meeting.members[index].MemberState, signaling.Change{}
 	for kind, isOn := range [3]bool{state.Microphone, state.Camera, state.Screen} {
 		isLost := isOn && m.stops[kind] != 0 && m.stops[kind] <= m.meeting.rosterVersion

@@ -69,3 +69,34 @@ func TestResumeStopsOnlySourcesThatMemberTurnedOff(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoreThatChangesRoomStopsMicrophoneAndScreen(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		generation uint64
+		room       uint8
+		isStopped  bool
+	}{
+		"RestoredOtherRoom": {generation: 1, isStopped: true},
+		"RestoredSameRoom":  {generation: 1, room: 1},
+		"OrdinaryMove":      {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startMember(t)
+			resumeSession := func(version uint64, room uint8) {
+				h.engine.HandleConnectionClosed(h.now, h.connection, io.EOF)
+				h.advanceTime(time.Second)
+				joined := buildJoined(h.takeMessage())
+				joined.Roster.Version = version
+				joined.Roster.Members[1].MemberState, joined.Roster.Members[1].Room = signaling.MemberState{Microphone: true, Camera: true, Screen: true}, room
+				h.receive(joined)
+			}
+			resumeSession(20, 1)
+			require.Empty(t, h.messages)
+			resumeSession(testCase.generation<<signaling.GenerationShift+21, testCase.room)
+			if testCase.isStopped {
+				require.Equal(t, &signaling.Change{Microphone: new(false), Screen: new(false)}, h.takeMessage().Change)
+			}
+			require.Empty(t, h.messages)
+		})
+	}
+}

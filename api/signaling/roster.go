@@ -49,6 +49,7 @@ type MemberState struct {
 //
 // The bits of a version from bit 40 on are the cluster generation, which a restore raises. The next snapshot can then
 // lack acknowledged changes. If it shows a source on that the member has stopped, the client sends that Change anew.
+// If it shows the member in another room, the client stops the microphone and the screen.
 type RosterSnapshot struct {
 	Version uint64   `json:"version"`
 	Members []Member `json:"members"`
@@ -77,3 +78,6 @@ type RosterDelta struct {
 	// Rooms is valid if Settings is present.
 	Rooms Rooms `json:"rooms,omitzero"`
 }
+
+// GenerationShift is the position of the cluster generation in a roster version.
+const GenerationShift = 40

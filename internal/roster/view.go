@@ -7,7 +7,7 @@ import (
 )
 
 // generationShift separates the cluster generation from the revision in a version, as store.NewVersion does.
-const generationShift = 40
+const generationShift = signaling.GenerationShift
 
 // getRevision returns the part of version that a restore of the store keeps.
 func getRevision(version uint64) uint64 { return version & (1<<generationShift - 1) }

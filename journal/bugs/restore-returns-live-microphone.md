@@ -8,10 +8,10 @@
 
 **Fix.** If the first roster of a new cluster generation changes its room, the browser SDK stops the microphone and the screen, and reports that as `unpublished`. It does so while it handles that roster, without waiting for the server's answer.
 
-**Still open.** A page that is reloaded during the restore has no earlier roster, and turns its microphone on again in the main room (Chromium, real processes). By reading, the SDK of b5090c41 and the Go client stop nothing either.
+**The first fix was incomplete.** The model tester `manual` showed that a page which is reloaded during the restore turned its microphone on again in the main room. `suspend()` now saves the room, and the next page refuses to restore the microphone in another room of a new generation. The Go client treats such a move as a lost stop of both sources, so its sources last until the server has applied that request.
 
-**Not tried.** `suspend()` could save the room, so that the next page restores no microphone in another room of a new generation. The Go client could repeat the browser's rule.
+**Limit.** The SDK of b5090c41 names no room in a resume, so the server cannot do this for it. The changelog asks to replace copies of it.
 
 **Cost.** A member whose room a restore changes turns the microphone on again.
 
-**Test.** `restore.test.js`, which failed without the fix. Its case of a reload is expected to fail. The tester's script passes.
+**Tests.** Two cases of `restore.test.js`, and `TestRestoreThatChangesRoomStopsMicrophoneAndScreen`. Each failed without its fix. The tester's script passes.

@@ -515,7 +515,7 @@
  */
 
 /**
- * RosterSnapshot is the whole roster at one version, except for a preview, which has version 0. A first join of a meeting of over 50 members gets a preview, so that the Answer does not wait for the snapshot, which follows. It has the settings and at most 33 members: the receiver, the speakers, then screens, the spotlight, teachers, cameras and microphones. The bits of a version from bit 40 on are the cluster generation, which a restore raises. The next snapshot can then lack acknowledged changes. If it shows a source on that the member has stopped, the client sends that Change anew.
+ * RosterSnapshot is the whole roster at one version, except for a preview, which has version 0. A first join of a meeting of over 50 members gets a preview, so that the Answer does not wait for the snapshot, which follows. It has the settings and at most 33 members: the receiver, the speakers, then screens, the spotlight, teachers, cameras and microphones. The bits of a version from bit 40 on are the cluster generation, which a restore raises. The next snapshot can then lack acknowledged changes. If it shows a source on that the member has stopped, the client sends that Change anew. If it shows the member in another room, the client stops the microphone and the screen.
  * @typedef {object} RosterSnapshot
  * @property {number} version
  * @property {Member[]} members

@@ -7,6 +7,7 @@ export const FIRST_AUDIO_SLOT_SSRC = 2048;
 export const FIRST_MESSAGE_TIMEOUT_MS = 2000;
 export const FIRST_VIDEO_SLOT_SSRC = 4096;
 export const FRAGMENTS_PARAMETER = "fragments";
+export const GENERATION_SHIFT = 40;
 export const HANDSHAKE_COUNT = 3;
 export const HEARTBEAT_INTERVAL_MS = 1000;
 export const HEARTBEAT_TIMEOUT_MS = 2000;

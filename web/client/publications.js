@@ -18,6 +18,7 @@ export class Publications {
   /** The same for the sources of the earlier page that this one has not published. */
   #restoredVersions;
   #restorationDeadlineMs = performance.now() + RESTORATION_TIMEOUT_MS;
+  #isMicrophoneRestorable = true;
 
   /** @param {SourceVersions} [restoredVersions] The result of getRestorableVersions in an earlier page. */
   constructor(restoredVersions) {
@@ -34,10 +35,31 @@ export class Publications {
   beginChange(kind, track, seenVersion, isNewChoice) {
     this.tracks.set(kind, track);
     this.#pendingCounts[kind]++;
-    isNewChoice ??= performance.now() > this.#restorationDeadlineMs && globalThis.navigator?.userActivation?.hasBeenActive;
-    this.#requestVersions[kind] = track ? this.#requestVersions[kind] || (!isNewChoice && this.#restoredVersions[kind]) || seenVersion : undefined;
+    this.#requestVersions[kind] = track ? this.#requestVersions[kind] || this.#findRestoredVersion(kind, isNewChoice) || seenVersion : undefined;
     this.#restoredVersions[kind] = undefined;
     return { [kind]: track !== null, roster_version: this.#requestVersions[kind] };
+  }
+
+  /**
+   * @param {SourceKind} kind
+   * @param {boolean} [isNewChoice]
+   * @returns {number | undefined} The earlier page's version, if a publication now restores its source.
+   */
+  #findRestoredVersion(kind, isNewChoice) {
+    isNewChoice ??= performance.now() > this.#restorationDeadlineMs && globalThis.navigator?.userActivation?.hasBeenActive;
+    return isNewChoice ? undefined : this.#restoredVersions[kind];
+  }
+
+  forbidMicrophoneRestoration() {
+    this.#isMicrophoneRestorable = false;
+  }
+
+  /**
+   * @param {SourceKind} kind
+   * @param {boolean} [isNewChoice]
+   */
+  isForbiddenRestoration(kind, isNewChoice) {
+    return kind === 'microphone' && !this.#isMicrophoneRestorable && Boolean(this.#findRestoredVersion(kind, isNewChoice));
   }
 
   /** @param {SourceKind} kind */

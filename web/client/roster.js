@@ -1,6 +1,6 @@
 /** @import { Member, Rooms, RosterDelta, RosterSnapshot, Settings, StudentColumns } from './messages.js' */
 
-const GENERATION_SHIFT = 40;
+import { GENERATION_SHIFT } from './protocol.js';
 
 /**
  * @param {number} version A roster version, or zero.

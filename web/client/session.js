@@ -39,6 +39,7 @@ import { OWN_SOURCE_ID } from './voice_activity.js';
  * @property {Timetable} [timetable]
  * @property {string[]} gatewayURLs
  * @property {number} seenVersion
+ * @property {number} [room]
  * @property {SourceVersions} sourceVersions
  * @property {number} lastTransportID
  * @property {number} contactUnixMs
@@ -128,6 +129,8 @@ export class MeetingSession extends SessionEventTarget {
   #joinAgeMs = 0;
   /** The room for which the participant has turned the sources on. */
   #lastRoom = 0;
+  /** The cluster generation of the roster that had #lastRoom, or 0. */
+  #roomGeneration = 0;
   /** Whether a replacement session raises the hand. */
   #isHandRaised = false;
   /** Counts the calls of setHand(false) that have no outcome yet, and that the roster may lag behind. */
@@ -165,6 +168,8 @@ export class MeetingSession extends SessionEventTarget {
     this.#lessonID = suspended.lessonID;
     this.timetable = suspended.timetable ?? {};
     this.#seenVersion = suspended.seenVersion ?? 0;
+    this.#lastRoom = suspended.room ?? 0;
+    this.#roomGeneration = this.#getRosterGeneration();
     this.#versionHistory.addVersion(performance.now(), this.#seenVersion);
     this.#contactTimer.contactUnixMs = suspended.contactUnixMs;
     this.#isHandRaised = suspended.isHandRaised;
@@ -319,6 +324,7 @@ export class MeetingSession extends SessionEventTarget {
       timetable: this.timetable,
       gatewayURLs: this.gatewayURLs,
       seenVersion: this.#seenVersion,
+      room: this.#lastRoom,
       sourceVersions: this.#publications.getRestorableVersions(this.#seenVersion),
       lastTransportID: this.#media.lastTransportID,
       contactUnixMs: this.#contactTimer.contactUnixMs,
@@ -341,6 +347,10 @@ export class MeetingSession extends SessionEventTarget {
     if (this.state === 'idle') {
       this.#publications.tracks.set(kind, track);
       return this.#media.setLocalTrack(kind, track);
+    }
+    if (track && this.#publications.isForbiddenRestoration(kind, isNewChoice)) {
+      queueMicrotask(() => this.#dispatchUnpublished(kind, true, false));
+      throw new SignalingError({ code: 'forbidden', message: `a restore of the store has changed the room in which the ${kind} was turned on` });
     }
     // The request is queued at once, so that the calls take effect in their order.
     const change = { ...this.#publications.beginChange(kind, track, this.#seenVersion, isNewChoice), ...(isScreenAudioOnly && { screen_audio_only: true }) };
@@ -582,7 +592,7 @@ export class MeetingSession extends SessionEventTarget {
     this.#seenVersion = Math.max(this.#seenVersion, this.#roster.version, message.joined?.roster_version ?? 0);
     this.#versionHistory.addVersion(performance.now(), this.#seenVersion);
     if (this.self) this.#isHandRaised = Boolean(this.self.hand_order) && this.#pendingLoweringCount === 0;
-    if (this.self) this.#lastRoom = this.room;
+    const isMovedByRestore = this.#updateLastRoom();
     this.#chat.handleMessage(message);
     this.#captions.handleMessage(message);
     if (message.joined) {
@@ -602,7 +612,7 @@ export class MeetingSession extends SessionEventTarget {
     const isAfterRestore = previousGeneration !== 0 && previousGeneration !== this.#getRosterGeneration();
     const isAfterMove = previousSelf !== undefined && previousSelf.room !== this.self?.room;
     this.#stopDeniedSources(isAfterRestore, isAfterMove);
-    if (isAfterRestore && isAfterMove && this.self) this.#stopRoomSources();
+    if (isMovedByRestore) this.#stopRoomSources();
     if (message.roster) this.#repeatLostStops();
     this.#confirmRecording(message);
   }
@@ -642,8 +652,18 @@ export class MeetingSession extends SessionEventTarget {
     }
   }
 
+  /** Returns whether the room differs from that of an earlier cluster generation. */
+  #updateLastRoom() {
+    if (!this.self) return false;
+    const isMovedByRestore = this.room !== this.#lastRoom && this.#roomGeneration !== 0 && this.#roomGeneration !== this.#getRosterGeneration();
+    this.#lastRoom = this.room;
+    this.#roomGeneration = this.#getRosterGeneration();
+    return isMovedByRestore;
+  }
+
   /** Stops the sources that a return from a room stops. A restore of the store changes the room without doing so. */
   #stopRoomSources() {
+    this.#publications.forbidMicrophoneRestoration();
     for (const kind of this.#publications.listActiveKinds().filter((kind) => kind !== 'camera')) {
       this.publish(kind, null).catch(() => {});
       this.#dispatchUnpublished(kind, true, false);

@@ -15,3 +15,10 @@ test('a restored version dates a restoration, but not a later click', (context) 
     assert.equal(publications.beginChange('microphone', {}, 10).roster_version, 10);
   }
 });
+
+test('a forbidden restoration covers neither the camera nor a new choice', () => {
+  const publications = new Publications({ microphone: 5, camera: 5 });
+  assert.equal(publications.isForbiddenRestoration('microphone', false), false);
+  publications.forbidMicrophoneRestoration();
+  assert.deepEqual([['microphone', false], ['microphone', true], ['camera', false]].map((choice) => publications.isForbiddenRestoration(...choice)), [true, false, false]);
+});

@@ -1,7 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { joinMeeting, launchChromium, pressButton, waitForText, waitForVideo } from '../support/browser.js';
-import { expectFailure } from '../support/known_bug.js';
 import { installSignalingFaults } from '../support/members.js';
 import { createHomeNetwork, deploySite } from '../support/site.js';
 
@@ -83,7 +82,7 @@ test('the page and the roster agree after a restore of the store', async (contex
       await session.setHand(true);
       return [session.room, session.self.microphone ?? false];
     });
-    assert.equal(room, 0);
-    await expectFailure('restore-returns-live-microphone', /the microphone is on/, async () => assert.ok(!isMicrophoneOn, 'the microphone is on'));
+    assert.deepEqual([room, isMicrophoneOn], [0, false]);
+    await toggleMicrophone(student, true);
   });
 });
