@@ -8,7 +8,9 @@
 - Once each, in one run of random faults on starved cores: a tile was missing for 25 s after a change of the leases and a kill of the leader, and a member lacked a caption after a kill of its shard and owner. That caption's `roster_version` was 58 behind its commit, so the checker may be outdated.
 - When a failover followed a restore or `bootstrap` under load, the webhook got a second leave for 6 and 8 sessions. In those that were inspected, the real leave had been delivered and then lost in the reported `history_gap`.
 - In a drain on an overloaded machine, a tester's script saw 2 packets out of order. It passed on a later run.
-- At 350 ms per `fsync`, three concurrent imports of 1,000 schedules were [refused for 30 s](reviews/resignation-and-restored-rooms.md).
+- At 350 ms per `fsync`, single reads of schedules [failed beside an import](bugs/slow-disk-refuses-schedule-writes.md).
+- A click on **Share screen** 300 ms after the teacher's own change of room shared nothing, in Chromium and Firefox. After 1 s it worked. The tester's script was not ruled out.
+- Two recordings that started during the restarts of a `history import` ended as `failed`. The only recorder was probably draining.
 - A saturated machine with 23,000 waiting joiners stopped committing (store-overload.md).
 - [roster-loads-exceed-timeout](bugs/roster-loads-exceed-timeout.md): loading 2,000 rosters at once failed twice under load, with 16.5 s against 15 s. Two later runs passed, the last on four cores without a refused join.
 - [joins-exceed-5s-untraced](bugs/joins-exceed-5s-untraced.md): simulated joins of over 5 s in `breakout-rooms.yaml` (seed 7001) and `school-day-hundredth.yaml` were never traced. Both runs now have none.

@@ -49,7 +49,7 @@ A reconfigured Chromium encoder sends a keyframe of its base layer, and adds the
 
 Chromium's log showed why the first keyframe lacked the upper layers: the restarted encoder still had the rate of the previous `maxBitrate`. With the higher rate in place, one keyframe has all layers. For the few milliseconds between the two updates, the base layer may use that rate.
 
-The forwarder ends a keyframe before a layer that would be over 400 ms late, and the encoder's restart now counts toward that. A publisher that slow shows 360p first, and [720p with a deferred keyframe](bugs/late-keyframe-delays-upshift.md). That bug is [open](bugs/slow-encoder-delays-upshift.md).
+The forwarder ends a keyframe before a layer that would be over 400 ms late, and the encoder's restart now counts toward that. A publisher that slow shows 360p first, and [720p with a deferred keyframe](bugs/slow-encoder-delays-upshift.md).
 
 A second model timed the first picture of 720p from the subscription, with real Chromium on 4 cores and 3 or 4 rounds per cell:
 

@@ -128,6 +128,13 @@ func TestPausedSpeechWithoutVersionsIsNotRecordedAfterTakeoverByAnotherClock(t *
 	}
 }
 
+func TestSpeechJustBeforeAPauseIsRecordedAfterTakeoverByAnotherClock(t *testing.T) {
+	knownbug.ExpectFailure(t, "leader-clock-step-drops-caption", `does not contain "just before the pause"`, func(t *testing.T) {
+		// The gateways' clocks are equal, and that of the successor's only leader is 4 s ahead.
+		require.Contains(t, sendCaptionsAcrossTakeover(t, 0, roster.ClockOffset{LeaderName: "global-2", OffsetMs: 4000}, true), "just before the pause")
+	})
+}
+
 func TestSpeechOfAnUnseenPauseIsNotRecordedAfterTakeoverByAnotherClock(t *testing.T) {
 	for _, lead := range []time.Duration{-4 * time.Second, 4 * time.Second} {
 		w := startRecordedLesson(t)

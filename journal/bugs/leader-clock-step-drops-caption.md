@@ -12,4 +12,4 @@
 
 **Cost.** 11 more bytes per heartbeat and per stored offset. Speed was not measured.
 
-**Test.** `TestClockNameChangesWithTheLeaderOrAStep` covers the name, and `TestClockOffsetIsToTheNamedOrElseTheLatestLeader` its use. No Go test steps a running leader's clock. The tester's case passes on real processes.
+**Test.** `TestClockNameChangesWithTheLeaderOrAStep` covers the name, and `TestClockOffsetIsToTheNamedOrElseTheLatestLeader` its use. `TestSpeechJustBeforeAPauseIsRecordedAfterTakeoverByAnotherClock` is expected to fail. No Go test steps a running leader's clock. The tester's case passes on real processes.

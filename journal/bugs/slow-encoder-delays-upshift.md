@@ -21,4 +21,4 @@ On a VM with about 50% steal, single rounds took up to 6.5 s, against 2.1 s befo
 
 35d4a860 stays, because it shortens the switch by 0.1 to 0.3 s for a publisher that is not starved.
 
-**Test.** Expected to fail: `TestKeyframeOfSlowEncoderKeepsLayersOnWideLink`.
+**Test.** Expected to fail: `TestKeyframeOfSlowEncoderKeepsLayersOnWideLink`, and in the engine `TestAddedLayersReachViewerSoonAfterLateKeyframe`.

@@ -30,7 +30,7 @@ func TestAddedLayersReachViewerWithTheirFirstKeyframe(t *testing.T) {
 }
 
 func TestAddedLayersReachViewerSoonAfterLateKeyframe(t *testing.T) {
-	knownbug.ExpectFailure(t, "late-keyframe-delays-upshift", "the top layer 1 s after the restart", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "slow-encoder-delays-upshift", "the top layer 1 s after the restart", func(t *testing.T) {
 		checkUpshiftAfterEncoderRestart(t, 450*time.Millisecond)
 	})
 }

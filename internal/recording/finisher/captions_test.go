@@ -12,6 +12,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/captions"
 	"github.com/galewood-learning/galemeet/internal/database"
 	"github.com/galewood-learning/galemeet/internal/events"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 	"github.com/galewood-learning/galemeet/internal/recording"
 	"github.com/galewood-learning/galemeet/internal/roster"
 )
@@ -49,27 +50,29 @@ func TestRecordingGetsTheCaptionsThatItsRecorderLacks(t *testing.T) {
 	})
 }
 
+// makeLateCaption returns a caption that is committed now, of speech at startMs after startTime.
+func (f *fixture) makeLateCaption(startTime time.Time, text string, startMs int64, isRecorded bool) events.StoredEvent {
+	message := signaling.CaptionMessage{ID: text, SpeakerID: "teacher", Text: text, StartUnixMs: startTime.UnixMilli() + startMs}
+	detail, err := json.Marshal(roster.LoggedCaption{CaptionMessage: message, IsRecorded: isRecorded})
+	require.NoError(f.t, err)
+	event := roster.Event{Kind: roster.EventCaption, UnixMs: time.Now().UnixMilli(), LessonID: testLessonID, ParticipantID: "teacher", Detail: string(detail)}
+	return f.setVersion(events.StoredEvent{RosterKey: testMeetingID, Event: event})
+}
+
 func TestCaptionAfterTheFinishEntersItsRecording(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		startTime := time.Now().Add(-time.Minute)
 		targets := []*testRecording{f.addRecording(startTime, "teacher"), f.addRecording(startTime.Add(10*time.Second), "teacher")}
 		require.NoError(t, f.finishRecordings())
-		makeCaption := func(text string, startMs int64, isRecorded bool) events.StoredEvent {
-			message := signaling.CaptionMessage{ID: text, SpeakerID: "teacher", Text: text, StartUnixMs: startTime.UnixMilli() + startMs}
-			detail, err := json.Marshal(roster.LoggedCaption{CaptionMessage: message, IsRecorded: isRecorded})
-			require.NoError(t, err)
-			event := roster.Event{Kind: roster.EventCaption, UnixMs: time.Now().UnixMilli(), LessonID: testLessonID, ParticipantID: "teacher", Detail: string(detail)}
-			return f.setVersion(events.StoredEvent{RosterKey: testMeetingID, Event: event})
-		}
 		listDueIDs := func() []string {
 			recordingIDs, err := database.QueryRows(t.Context(), f.database, func(recordingID *string) []any { return []any{recordingID} }, "SELECT recording_id FROM recording_uploads")
 			require.NoError(t, err)
 			return recordingIDs
 		}
-		f.insertEvents(makeCaption("outside the scope", 1000, false), makeCaption("third recording", 20_000, true))
+		f.insertEvents(f.makeLateCaption(startTime, "outside the scope", 1000, false), f.makeLateCaption(startTime, "third recording", 20_000, true))
 		require.Empty(t, listDueIDs())
 
-		late := []events.StoredEvent{makeCaption("first", 1000, true), makeCaption("second", 4000, true)}
+		late := []events.StoredEvent{f.makeLateCaption(startTime, "first", 1000, true), f.makeLateCaption(startTime, "second", 4000, true)}
 		// The second insertion is a replay of the outbox.
 		for range 2 {
 			require.NoError(t, f.Tables.InsertEvents(t.Context(), &f.cursor, late))
@@ -82,5 +85,22 @@ func TestCaptionAfterTheFinishEntersItsRecording(t *testing.T) {
 			}, index.Captions)
 			require.Equal(t, []roster.EventKind{"recording_ready", "recording_ready", "recording_ready"}, f.listWebhookKinds())
 		}
+	})
+}
+
+func TestRepeatedLateCaptionsDoNotPostponeTheFinish(t *testing.T) {
+	knownbug.ExpectFailure(t, "repeated-captions-delay-recording", "the second caption has postponed the finish", func(t *testing.T) {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			startTime := time.Now().Add(-time.Minute)
+			f.addRecording(startTime, "teacher")
+			f.insertEvents(f.makeLateCaption(startTime, "first", 1000, true))
+			// The delay of the first caption ends.
+			_, err := f.database.ExecuteStatement(t.Context(), "UPDATE recording_uploads SET expiry_ms = 0")
+			require.NoError(t, err)
+			f.insertEvents(f.makeLateCaption(startTime, "second", 4000, true))
+			dueUnixMs, err := database.QueryValue[int64](t.Context(), f.database, "SELECT max(expiry_ms) FROM recording_uploads")
+			require.NoError(t, err)
+			require.Zero(t, dueUnixMs, "the second caption has postponed the finish")
+		})
 	})
 }
