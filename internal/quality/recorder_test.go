@@ -14,6 +14,7 @@ import (
 	"github.com/galewood-learning/galemeet/internal/database"
 	"github.com/galewood-learning/galemeet/internal/database/databasetest"
 	"github.com/galewood-learning/galemeet/internal/events/eventdb"
+	"github.com/galewood-learning/galemeet/internal/knownbug"
 )
 
 var startTime = time.Date(2030, 9, 2, 8, 0, 0, 0, time.UTC)
@@ -107,6 +108,26 @@ func TestRecorderKeepsSummaryUntilDatabaseHasItsSession(t *testing.T) {
 		require.NoError(t, recorder.flushEntries(t.Context(), endTime.Add(elapsed)))
 	}
 	require.Empty(t, recorder.entries)
+}
+
+// A crash discards the Recorder without its final flush, and the restarted gateway creates a new one.
+func TestReportDuringDatabaseOutageSurvivesGatewayCrash(t *testing.T) {
+	knownbug.ExpectFailure(t, "quality-summaries-lost", "the database lacks the report", func(t *testing.T) {
+		writeErr := errors.New("the database is down")
+		var writtenRows []eventdb.QualityRow
+		writeRows := func(_ context.Context, rows []eventdb.QualityRow) ([]int, error) {
+			if writeErr == nil {
+				writtenRows = append(writtenRows, rows...)
+			}
+			return nil, writeErr
+		}
+		recorder := NewRecorder(writeRows)
+		recorder.RecordReport(startTime, eventdb.QualityKey{}, "f1", newReport(metrics{DurationMs: 20_000}))
+		require.ErrorIs(t, recorder.flushEntries(t.Context(), startTime.Add(flushInterval)), writeErr)
+		recorder, writeErr = NewRecorder(writeRows), nil
+		require.NoError(t, recorder.flushEntries(t.Context(), startTime.Add(2*flushInterval)))
+		require.Len(t, writtenRows, 1, "the database lacks the report")
+	})
 }
 
 func TestRecorderRepeatsWrittenSummariesAtTheNextFlushAfterFailover(t *testing.T) {

@@ -12,7 +12,14 @@
 
 **Failed attempt.** An erasure without the wait. It took its versions from a barrier in each outbox, recorded itself, and stored its tombstone directly. `TestErasureWorksOnFullDiskBesideLargeBacklog` passed. But `TestErasureCoversExactlyTheEarlierSessionsWhateverTheirClock` failed: the tombstone's time comes from the stored rows, so the erasure succeeded, and a session from a fast gateway in the backlog was inserted afterwards. The command also lists the participant's recordings, which is incomplete without the backlog, so it would still have to fail. The attempt was not kept.
 
-**Open.** `history erase` fails until the backlog fits, and each failure halves the reserve. A larger reserve only moves the limit. Not tried: reading the participant's times and recordings from the outbox without inserting it. The gateways' insertions would still take the released space.
+**Second failed attempt.** The same, with the participant's times read from the outboxes. The lists of recordings waited only if an outbox had an event of a recording. Both of those tests passed, and so did one run of the tester's script, in which the gateway's insertions took the reserve down to 4 MiB. It was not kept, because it reported success for an incomplete result:
+
+- With the participant's session in the backlog, it listed no unfinished recording of that lesson and counted 0 records. The present code gives 1 and 3. More code could correct both.
+- The participant's name stayed in the outbox. It would stay there, and enter each new backup, for as long as the disk is full, instead of minutes.
+
+**Open.** `history erase` fails until the backlog fits, and each failure halves the reserve. A larger reserve only moves the limit.
+
+**Not tried.** Skipping the wait only if the outboxes have no event of the participant or of a recording. That avoids both faults and is worth trying, but covers neither the script nor the test, whose participant is in the backlog. Those need the erasure to rewrite the outbox's records too.
 
 **Cost.** A backlog that needs more than half of the reserve, and less than all, takes a repetition of `history erase`.
 

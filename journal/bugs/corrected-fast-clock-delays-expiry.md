@@ -10,6 +10,10 @@
 
 **Rejected, by reading.** Lowering the peak in `history confirm-time`. The command confirms only that a time has passed, which is also true of a slow clock's.
 
-**Not tried.** Deciding later: rows get the present time, and a return of the reports to the peak exempts the period that it ends from every deletion by age.
+**Second failed attempt.** Deciding later, for the history's tables only. Rows got the present time, and the cursor kept the period of the insertions behind the peak. Once the confirmed time reached the peak, the expiry and `prune` moved that period's rows to it. On real processes, `prune --keep 1d` then deleted the lesson above, and kept that of a clock that was 100 days slow and then fully corrected. But when the slow clock was corrected by only 2 days, it deleted a lesson that was seconds old. The present code keeps that lesson, so the attempt was not kept.
+
+Exempting the period at every step below the peak would restore the bug: a partial correction of a slow clock gives the same reports as a downtime after a corrected fast one.
+
+**Not tried.** A new command by which the operator states that the peak was wrong, and lowers it. It would leave the default as it is. No automatic fix is known.
 
 **Test.** `TestRetentionAfterCorrectedFastClockStartsAtInsertion` is an expected failure.

@@ -12,4 +12,4 @@
 
 **Test.** `TestRecorderKeepsSummaryUntilDatabaseHasItsSession`, `TestRecorderWritesEachReportAndRepeatsLastOne`.
 
-**Limit.** A gateway's crash loses the reports of its last 5 s, or those of a database outage. No report is acknowledged, and the manual states both. Keeping them in the outbox would let an outage fill the store's disks, which stops joins.
+**Limit.** A gateway's crash loses the reports of its last 5 s, or those of a database outage. No report is acknowledged, and the manual states both. Keeping them in the outbox would let an outage fill the store's disks, which stops joins. That was not built. `TestReportDuringDatabaseOutageSurvivesGatewayCrash` is an expected failure.
