@@ -10,6 +10,6 @@
 
 **Rejected.** A longer wait would delay every recording, and only move the bound.
 
-**Cost.** One more query per batch of the history with recorded captions. A caption after the stop delays an unfinished recording until 10 s after it. So a member who may send captions can [delay it](repeated-captions-delay-recording.md), or cause a new index every 10 s, until the lesson ends. Speed was not measured.
+**Cost.** One more query per batch of the history with recorded captions. A caption after the stop delays an unfinished recording until 10 s after it. That delay [is bounded](repeated-captions-delay-recording.md). A member who may send captions can cause a new index every 10 s, until the lesson ends. Speed was not measured.
 
 **Test.** `TestCaptionAfterTheFinishEntersItsRecording`. Both cases of the tester pass on real processes.
