@@ -9,6 +9,7 @@
 - When a failover followed a restore or `bootstrap` under load, the webhook got a second leave for 6 and 8 sessions. In those that were inspected, the real leave had been delivered and then lost in the reported `history_gap`.
 - In a drain on an overloaded machine, a tester's script saw 2 packets out of order. It passed on a later run.
 - At 350 ms per `fsync`, single reads of schedules [failed beside an import](bugs/slow-disk-refuses-schedule-writes.md).
+- At a round trip of 80 ms, a source member that was isolated for 5 s made [`shard add` take 19 s](reviews/probed-followers-and-seed-sources.md#sources-of-a-seed), and a request 5.8 s (one run).
 - A click on **Share screen** 300 ms after the teacher's own change of room shared nothing, in Chromium and Firefox. After 1 s it worked. The tester's script was not ruled out.
 - Two recordings that started during the restarts of a `history import` ended as `failed`. The only recorder was probably draining.
 - A saturated machine with 23,000 waiting joiners stopped committing (store-overload.md).
