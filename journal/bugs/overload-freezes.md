@@ -165,3 +165,35 @@ Real processes on an idle 32-vCPU VM, alternating between e29937d4 and the code 
 | 6.5 | 9850007 to 9850009 | 12 to 17% refused. 9850009 breaks check 9 for 1.2 s | 12 to 17% refused. 9850009 breaks check 9 for 0.7 s |
 
 So the suspected rise of the refusals does not show on one host. The violation is [lost-feedback-freezes-full-link](lost-feedback-freezes-full-link.md). Its four runs of 9850009, on another VM, refused 23 to 31% and had no violation.
+
+## Second acceptance series
+
+9ac63960, with the same command, on two 32-vCPU VMs: one up to seed 9865010, and one after it. All 23 runs are valid, and none was repeated. **The series meets its target at 6.5 and 13, and misses that of ten consecutive passes at 4.5:** it has seven. Ten runs at 4.5 were planned. Three more followed because the host had starved the first three.
+
+| Scale | Seed | Viewers per core | Refused, % | Result or violations | Wait, s |
+|---|---|---|---|---|---|
+| 4.5 | 9865001 | 267 | 12 | Check 9: nine freezes; the printed ones last 0.2 to 0.4 s, with late pictures on a forwarder at 55%. One violation each of checks 10 and 12 | 535 |
+| | 9865002 | 519 | 0 | Passes | 279 |
+| | 9865003 | 535 | 0 | 97.7% of the sessions are smooth. Check 12: layers of 1,172 kbps on 930 kbps, as the speaker changed twice within 0.4 s | 326 |
+| | 9865004 | 523 | 0 | Passes | 3 |
+| | 9865005 | 522 | 0 | Passes | 8 |
+| | 9865006 | 532 | 0 | Passes | 13 |
+| | 9865007 | 532 | 0 | Passes | 15 |
+| | 9865008 | 547 | 0 | Passes | 2 |
+| | 9865009 | 536 | 0 | Passes | 4 |
+| | 9865010 | 509 | 0 | Passes | 2 |
+| | 9865011 | 535 | 0 | No violation, but the first frame takes 1.60 s at p99, above 1.5 s | 17 |
+| | 9865012 | 521 | 0 | Passes | 2 |
+| | 9865013 | 520 | 0 | Passes | 1 |
+| 6.5 | 9865014 | 627 | 19 | No violation | 3 |
+| | 9865015 | 673 | 13 | No violation | 12 |
+| | 9865016 | 622 | 23 | No violation | 4 |
+| | 9865017 | 649 | 19 | No violation | 1 |
+| | 9865018 | 588 | 24 | No violation | 2 |
+| 13 | 9865019 | 640 | 58 | No violation | 1 |
+| | 9865020 | 630 | 58 | No violation | 1 |
+| | 9865021 | 667 | 56 | No violation | 1 |
+| | 9865022 | 668 | 56 | No violation | 2 |
+| | 9865023 | 672 | 56 | No violation | 1 |
+
+The freezes of 9865001 resemble [long-stall-freezes](long-stall-freezes.md). No failure is traced further. At 6.5 and 13, every run misses the limits of smoothness and of the first frame, which count refused members.
