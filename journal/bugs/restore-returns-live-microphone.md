@@ -10,8 +10,10 @@
 
 **The first fix was incomplete.** The model tester `manual` showed that a page which is reloaded during the restore turned its microphone on again in the main room. `suspend()` now saves the room, and the next page refuses to restore the microphone in another room of a new generation. The Go client treats such a move as a lost stop of both sources, so its sources last until the server has applied that request.
 
+**A second reload forgot that refusal.** The model tester `verify-late` reloaded again before the microphone had started, as at a permission prompt. The main room then heard the member, in 2 of 2 runs, because the refusal was only in the page's memory. It now replaces the microphone's saved version, which every later page inherits until a new choice.
+
 **Limit.** The SDK of b5090c41 names no room in a resume, so the server cannot do this for it. The changelog asks to replace copies of it.
 
 **Cost.** A member whose room a restore changes turns the microphone on again.
 
-**Tests.** Two cases of `restore.test.js`, and `TestRestoreThatChangesRoomStopsMicrophoneAndScreen`. Each failed without its fix. The tester's script passes.
+**Tests.** Two cases of `restore.test.js`, the further reloads in `publications.test.js`, and `TestRestoreThatChangesRoomStopsMicrophoneAndScreen`. Each failed without its fix. The testers' scripts pass.

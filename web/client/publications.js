@@ -6,6 +6,8 @@ import { SOURCE_KINDS } from './sources.js';
 
 /** By default, a publication that comes this long after a reload, and after a click or key press, is no restoration. */
 const RESTORATION_TIMEOUT_MS = 10_000;
+/** Replaces the version of a source that neither this page nor a later one may restore. */
+const FORBIDDEN_VERSION = -1;
 
 /** The tracks that the application publishes, and what the roster has not confirmed of them. */
 export class Publications {
@@ -18,7 +20,6 @@ export class Publications {
   /** The same for the sources of the earlier page that this one has not published. */
   #restoredVersions;
   #restorationDeadlineMs = performance.now() + RESTORATION_TIMEOUT_MS;
-  #isMicrophoneRestorable = true;
 
   /** @param {SourceVersions} [restoredVersions] The result of getRestorableVersions in an earlier page. */
   constructor(restoredVersions) {
@@ -51,7 +52,7 @@ export class Publications {
   }
 
   forbidMicrophoneRestoration() {
-    this.#isMicrophoneRestorable = false;
+    this.#restoredVersions.microphone &&= FORBIDDEN_VERSION;
   }
 
   /**
@@ -59,7 +60,7 @@ export class Publications {
    * @param {boolean} [isNewChoice]
    */
   isForbiddenRestoration(kind, isNewChoice) {
-    return kind === 'microphone' && !this.#isMicrophoneRestorable && Boolean(this.#findRestoredVersion(kind, isNewChoice));
+    return this.#findRestoredVersion(kind, isNewChoice) === FORBIDDEN_VERSION;
   }
 
   /** @param {SourceKind} kind */

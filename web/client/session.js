@@ -344,13 +344,13 @@ export class MeetingSession extends SessionEventTarget {
    */
   async publish(kind, track, { isNewChoice, isScreenAudioOnly } = {}) {
     validateSource(kind, track);
-    if (this.state === 'idle') {
-      this.#publications.tracks.set(kind, track);
-      return this.#media.setLocalTrack(kind, track);
-    }
     if (track && this.#publications.isForbiddenRestoration(kind, isNewChoice)) {
       queueMicrotask(() => this.#dispatchUnpublished(kind, true, false));
       throw new SignalingError({ code: 'forbidden', message: `a restore of the store has changed the room in which the ${kind} was turned on` });
+    }
+    if (this.state === 'idle') {
+      this.#publications.tracks.set(kind, track);
+      return this.#media.setLocalTrack(kind, track);
     }
     // The request is queued at once, so that the calls take effect in their order.
     const change = { ...this.#publications.beginChange(kind, track, this.#seenVersion, isNewChoice), ...(isScreenAudioOnly && { screen_audio_only: true }) };

@@ -22,3 +22,13 @@ test('a forbidden restoration covers neither the camera nor a new choice', () =>
   publications.forbidMicrophoneRestoration();
   assert.deepEqual([['microphone', false], ['microphone', true], ['camera', false]].map((choice) => publications.isForbiddenRestoration(...choice)), [true, false, false]);
 });
+
+test('a forbidden restoration lasts through further reloads, until a new choice', () => {
+  const publications = new Publications({ microphone: 5 });
+  publications.forbidMicrophoneRestoration();
+  const reloadPage = (previous) => new Publications(JSON.parse(JSON.stringify(previous.getRestorableVersions(10))));
+  const reloaded = reloadPage(publications);
+  assert.equal(reloaded.isForbiddenRestoration('microphone', false), true);
+  assert.equal(reloaded.beginChange('microphone', {}, 10, true).roster_version, 10);
+  assert.equal(reloadPage(reloaded).isForbiddenRestoration('microphone', false), false);
+});
