@@ -24,7 +24,21 @@ Timestamps can stand still or step back, as Chromium's do during a mute. New med
 
 **Rejected.** By reading, neither a STUN response nor a sender report's arrival can end a backlog of video, because both overtake the pictures in a sender's pacer. A room in each relayed packet would break older forwarders, which take the rest of the message for its payload.
 
-**Still open.** No fix was tried for these. A cutoff per listener at its entry could end the backlog that a visitor hears.
+**Failed attempts.** With a cutoff per listener, an audio slot started only at a packet whose delay dated it after the listener's entry. A second build also sent a STUN request to each delayed speaker at a change of rooms. The table has the start of what the visitor hears, relative to its entry. It is from the engine's harness, with a round trip of 300 ms, and is the same behind a relay.
+
+| Speaker | Unchanged | Cutoff | Cutoff and STUN |
+|---|---|---|---|
+| Stalled for 3 s | -2,095 ms | 25 ms | 25 ms |
+| Undelayed, or just unmuted | 5 ms | 5 ms | 5 ms |
+| Audio clock paused for 2 s without a mute | 5 ms | 2,005 ms | 365 ms |
+| The same, and answers no STUN request | 5 ms | 2,005 ms | 2,005 ms |
+| Audio clock 10% slow for 4 s | 5 ms | 405 ms | 365 ms |
+
+Both pass `TestVisitorHearsNoBacklogFromBeforeItsEntry` and the engine's other tests. Neither was kept, because the visitor loses speech from after its entry: until a response or a sender report arrives, a paused clock looks like a queue. Neither covers video, or ran with browsers.
+
+The second is still worth finishing, if the loss of a round trip is acceptable for visitors too. Not tried: to drop only once the response is overdue, which would leak a round trip of the backlog instead.
+
+**Still open.** Of these, only the queue since the connection began and the visitor's audio have had an attempt.
 
 - A queue that has stood since the connection began counts as latency, [as for recordings](backlog-stores-paused-speech.md). A new transport has no earlier packet to compare with.
 - The boundary is the forwarder's change of room. A speaker who has not yet learned of it is heard in the new room, and a member who enters a room hears its speakers' backlogs.

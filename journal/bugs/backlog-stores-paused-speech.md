@@ -19,7 +19,20 @@
 
 **Rejected.** Sender reports alone: audio has one every 5 s, and the recorder has no undelayed one either. The position of the confirming client's microphone: a page cannot read its RTP sequence numbers.
 
-**Still open.** A queue that has stood since the connection's first sender report counts as the path's latency. On an uplink that was limited to 90 kbit/s from the join on, 0.1 to 0.6 s from before the consent were still stored, in four runs. Anchoring that report at the audio's delay is not built: one pause of the audio clock would then count as a delay for minutes, and cost consented speech. Only a round trip could tell them apart. By reading, a mute and an unmute within the stall also date its earlier packets too late, so that only the first fix applies. Pictures are not checked.
+**Still open.** A queue that has stood since the connection's first sender report counts as the path's latency. On an uplink that was limited to 90 kbit/s from the join on, 0.1 to 0.6 s from before the consent were still stored, in four runs, and 2.0 s in two later ones. By reading, a mute and an unmute within the stall also date its earlier packets too late, so that only the first fix applies. Pictures are not checked.
+
+**Failed attempts.** The first report was anchored at the delay of the latest audio packet. A second build also sent a STUN request then, whose response bounds the delay. The first row is from Chromium, and the others are from the engine's harness.
+
+| Case | Unchanged | Anchor | Anchor and STUN |
+|---|---|---|---|
+| Speech stored from before the consent, at 90 kbit/s | 2.0 s (2 runs) | 0 (3 runs) | 0 (2 runs) |
+| Measured delay of a 2 s queue that began before the first report | 0 | 1.96 s, and 0 within 7 minutes | The same |
+| Measured delay of a 2 s queue since the first packet | 0 | 0 | 0 |
+| False delay after a 2 s pause of the audio clock before the first report | 0 | 1.96 s, and still 0.48 s after 5 minutes | 0.32 s with a round trip of 300 ms, and 0 after a minute |
+
+Both pass the engine's tests, and neither passes the expected failure: a constant queue since the first packet gives the same arrival times as a longer path. Neither was kept, because each start or resume rejects as much consented speech as the false delay. By reading, the second equals the first for a client that answers no STUN request.
+
+The second is still worth finishing. Not tried: to apply the anchor only at the response, and only by as much as that round trip exceeds the connection's shortest.
 
 **Cost.** The delay is an upper bound. If a publisher's audio clock pauses without a mute, between its last sender report and a start, up to that much consented speech is rejected. Rejections that last for 1 s are a gap, also those of a slow backlog; shorter ones are within the unmarked second of a start. The CPU time is not measured.
 
