@@ -31,10 +31,13 @@ func newEraseCommand(flags *adminFlags) *cobra.Command {
 		// This needs the sessions that the erasure deletes. It also refuses an empty ID, which would select all recordings.
 		result.UnfinishedRecordings, restoreReserve, err = client.PrepareErasure(ctx, arguments[0])
 		defer restoreReserve()
-		if err != nil {
-			return result, err
+		if err == nil {
+			result.RecordCount, err = client.EraseParticipant(ctx, operatorCaller, arguments[0])
+		} else if !*deletesRecordings {
+			// The deletion of a recording needs the insertion of the backlog.
+			result.UnfinishedRecordings, result.RecordCount, err = client.EraseWithoutBacklog(ctx, operatorCaller, arguments[0], err)
 		}
-		if result.RecordCount, err = client.EraseParticipant(ctx, operatorCaller, arguments[0]); err != nil {
+		if err != nil {
 			return result, err
 		}
 		result.KeptRecordings, err = collectSelection(ctx, admin.AttendanceQuery{ParticipantID: arguments[0]}, client.ListRecordings)

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
 	"github.com/galewood-learning/galemeet/internal/config"
+	"github.com/galewood-learning/galemeet/internal/diskspace"
 )
 
 const (
@@ -59,4 +61,14 @@ func truncateReserve(cluster *config.Cluster, computeSize func(byteCount int64) 
 		return func() {}
 	}
 	return func() { _ = HoldDiskReserve(cluster) } // The next start of a gateway repeats it.
+}
+
+// IsDiskFull reports whether cluster selects the embedded database, and its disk has less free space than a whole reserve.
+func IsDiskFull(cluster *config.Cluster) bool {
+	path, err := cluster.GetEmbeddedDatabasePath()
+	if err != nil || cluster.History.DatabaseURLFile != "" {
+		return false
+	}
+	freeBytes, err := diskspace.ReadFreeBytes(filepath.Dir(path))
+	return err == nil && freeBytes < reserveBytes
 }

@@ -17,10 +17,14 @@
 - With the participant's session in the backlog, it listed no unfinished recording of that lesson and counted 0 records. The present code gives 1 and 3. More code could correct both.
 - The participant's name stayed in the outbox. It would stay there, and enter each new backup, for as long as the disk is full, instead of minutes.
 
-**Open.** `history erase` fails until the backlog fits, and each failure halves the reserve. A larger reserve only moves the limit.
+**Third fix.** If the wait fails and the SQLite disk has less than 32 MiB free, `history erase` scans the outboxes. If they have no event of the participant or of a recording, it releases another quarter of the reserve, records itself and stores its tombstone directly. That avoids both faults of the second attempt. It still fails with `--delete-recordings`, and while the database has not followed a restore, a gap or a new shard; no test covers those two conditions.
 
-**Not tried.** Skipping the wait only if the outboxes have no event of the participant or of a recording. That avoids both faults and is worth trying, but covers neither the script nor the test, whose participant is in the backlog. Those need the erasure to rewrite the outbox's records too.
+In one run on real processes with 30,000 waiting sessions, it erased an earlier participant in 10 s, `prune` worked afterwards, and the session stayed erased after the backlog's insertion. The build before all three fixes failed both commands. Three runs whose participant was in the outbox failed with that cause.
 
-**Cost.** A backlog that needs more than half of the reserve, and less than all, takes a repetition of `history erase`.
+**Open.** If the outboxes have an event of the participant or of a recording, `history erase` fails until the backlog fits, and each failure halves the reserve. That includes events from the 6 minutes before the disk filled, because their deletion from the outbox needs a write to the database. So the tester's script still fails. A larger reserve only moves the limit.
 
-**Tests.** `TestPruneOnFullDiskInsertsNoBacklog`, `TestFailedErasureOnFullDiskLeavesReserveForPrune`. `TestErasureWorksOnFullDiskBesideLargeBacklog` is an expected failure.
+**Not tried.** Rewriting the outbox's records in the erasure, with the counts and the lists of recordings taken from them too. That could cover the rest, but is a large change to records that are now immutable.
+
+**Cost.** A backlog that needs more than half of the reserve, and less than all, takes a repetition of `history erase`. Until the backlog is inserted, the audit log lacks an erasure that skipped it.
+
+**Tests.** `TestPruneOnFullDiskInsertsNoBacklog`, `TestFailedErasureOnFullDiskLeavesReserveForPrune`, `TestErasureOnFullDiskSkipsOnlyUnrelatedBacklog`. `TestErasureWorksOnFullDiskBesideLargeBacklog` is an expected failure.

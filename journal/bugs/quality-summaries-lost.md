@@ -12,4 +12,15 @@
 
 **Test.** `TestRecorderKeepsSummaryUntilDatabaseHasItsSession`, `TestRecorderWritesEachReportAndRepeatsLastOne`.
 
-**Limit.** A gateway's crash loses the reports of its last 5 s, or those of a database outage. No report is acknowledged, and the manual states both. Keeping them in the outbox would let an outage fill the store's disks, which stops joins. That was not built. `TestReportDuringDatabaseOutageSurvivesGatewayCrash` is an expected failure.
+**Limit.** A gateway's crash loses the reports of its last 5 s, or those of a database outage. No report is acknowledged, and the manual states both. `TestReportDuringDatabaseOutageSurvivesGatewayCrash` is an expected failure.
+
+**Prototype.** A Recorder wrote its rows to a store of one member instead of the database: 1,000 sessions with a report every 2 minutes for 46 minutes, a tenth of them with random metrics. In one run, both variants made 23,000 writes of about 7 MB in all, in 2 to 3 s, and every last summary could be read back.
+
+| Variant | Live bytes per session | At 100,000 concurrent sessions, extrapolated |
+|---|---|---|
+| A record per write, as in the outbox | 7,032 | 0.9 GB per hour of outage, so the store's quota in 9 hours |
+| One key per session, overwritten | 356 | 46 MB per hour, with lessons of that length |
+
+The first variant would let an outage fill the store's disks, which stops joins. The second does not support that objection.
+
+**Left to try.** The second variant is worth completing. The prototype has no copier from those keys to the database, no erasure of their participant IDs and no handling of shards or backups, and it killed no process. It would add about 830 store writes per second at 100,000 sessions, whose effect on joins is not measured. Neither variant covers the last 5 s.

@@ -292,3 +292,9 @@ func (t *Tables) EraseParticipant(ctx context.Context, participantID string) err
 	}
 	return t.database.OverwriteDeletedRows(ctx)
 }
+
+// StoreErasure applies an erasure whose record is in the outbox, ahead of that record's insertion. unixMs and scope must be those of the record.
+func (t *Tables) StoreErasure(ctx context.Context, participantID string, unixMs int64, scope *events.ErasureScope) error {
+	event := &events.StoredEvent{Event: roster.Event{ParticipantID: participantID, UnixMs: unixMs}, Erasure: scope}
+	return t.runExclusively(ctx, func(transaction *database.Transaction) error { return storeErasure(ctx, transaction, event) })
+}
