@@ -23,6 +23,8 @@ In one run on real processes with 30,000 waiting sessions, it erased an earlier 
 
 **Open.** If the outboxes have an event of the participant or of a recording, `history erase` fails until the backlog fits, and each failure halves the reserve. That includes events from the 6 minutes before the disk filled, because their deletion from the outbox needs a write to the database. So the tester's script still fails. A larger reserve only moves the limit.
 
+It can also fail beside an unrelated backlog. In one run of the model tester `verify-late`, with 26,000 waiting sessions, two erasures stored their records and then failed with `database or disk is full`. They took the reserve from 32 to 8 and then 2 MiB. The gateway's insertions probably take the released space first. Both had applied once the disk was freed, and a later session was kept.
+
 **Not tried.** Rewriting the outbox's records in the erasure, with the counts and the lists of recordings taken from them too. That could cover the rest, but is a large change to records that are now immutable.
 
 **Cost.** A backlog that needs more than half of the reserve, and less than all, takes a repetition of `history erase`. Until the backlog is inserted, the audit log lacks an erasure that skipped it.

@@ -6,7 +6,7 @@ The model tester `verify-late` wrote none of these tests or fixes.
 |---|---|
 | `network/restore.test.js` | Accepted, and stricter. The expected failure is an assertion, and a click must then turn the microphone on. It fails without the fix, and passed on one core beside a busy loop |
 | `finisher/captions_test.go` | Accepted. The expected failure required a due time of 0, and the test requires exactly 1 ms. With 0, a finish in progress would drop the new caption. A postponement fails both |
-| `admin/full_disk_linux_test.go` | Accepted. Two helper functions are moved or split, and no assertion changes |
+| `admin/full_disk_linux_test.go` | Accepted. Its helper functions are moved, split or given an optional parameter, and no assertion changes |
 | `recorder/full_database_linux_test.go` | Accepted. It uses the moved helper function, and no assertion changes |
 
 The fixes' new Go tests passed 10 times with `-race`.
