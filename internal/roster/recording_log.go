@@ -38,7 +38,7 @@ func (l *RecordingLog) Clone() RecordingLog {
 
 // ConfirmNotice makes the next commit store that member has confirmed noticeID, unless a later owner would learn nothing from it.
 func (r *Roster) ConfirmNotice(member *Participant, noticeID uint64) {
-	if max(member.Session.JoinVersion, r.recordingLog.NoticeIDs[member.Index]) >= r.head.getRecordedPeriods(member.Role)[0].StartVersion {
+	if max(getRevision(member.Session.JoinVersion), getRevision(r.recordingLog.NoticeIDs[member.Index])) >= getRevision(r.head.getRecordedPeriods(member.Role)[0].StartVersion) {
 		return
 	}
 	if r.unstoredNoticeIDs == nil {

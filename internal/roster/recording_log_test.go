@@ -94,3 +94,19 @@ func TestRestoreConfirmsNoNotice(t *testing.T) {
 	w.requireCode("", request)
 	require.Equal(t, []string{"a", "later"}, w.listRecordedTexts())
 }
+
+func TestFirstConfirmationAfterRestoreSurvivesTakeover(t *testing.T) {
+	w := startRecordingOfStudents(t)
+	state, _ := w.store.ReadState()
+	for index, stored := range state.Participants {
+		restored := *stored
+		restored.Session.JoinVersion += 1 << signaling.GenerationShift
+		state.Participants[index] = &restored
+	}
+	w.Roster = roster.New(state, w.options, w.now)
+	w.confirmNotice("a")
+	w.commitPending()
+	state, _ = w.store.ReadState()
+	w.Roster = roster.New(state, w.options, w.now)
+	require.Equal(t, []string{"a"}, w.listInformedSpeakers())
+}

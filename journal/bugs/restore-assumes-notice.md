@@ -6,8 +6,8 @@
 
 **Cause.** A member who joins during a recording needs no notice. A record that only its join has written takes the join's version from its key, and a restore moves that to the next generation. So the join seemed to follow every period.
 
-**Fix.** The comparison uses the versions' revisions, which a restore keeps.
+**Fix.** The comparison uses the versions' revisions, which a restore keeps. By reading, the model tester `verify-late` found the same mistake in `Roster.ConfirmNotice`: a first confirmation after a restore was not stored, so a further takeover omitted that member's typed captions. It compares revisions too.
 
 **Cost.** None.
 
-**Test.** `TestRestoreConfirmsNoNotice`. The tester's case passes on real processes.
+**Test.** `TestRestoreConfirmsNoNotice`. The tester's case passes on real processes. `TestFirstConfirmationAfterRestoreSurvivesTakeover` failed without the second fix, which did not run on real processes.

@@ -22,4 +22,4 @@ These ran on one machine, once per case unless stated.
 
 ## From reading only
 
-`Roster.ConfirmNotice` compares whole versions. So it does not store the first confirmation of a member whose join a restore has moved to the next generation. After a further takeover, a typed caption of that member is omitted from the recording until the member confirms again.
+`Roster.ConfirmNotice` compares whole versions. So it does not store the first confirmation of a member whose join a restore has moved to the next generation. After a further takeover, a typed caption of that member is omitted from the recording until the member confirms again. [That is fixed](../bugs/restore-assumes-notice.md).
